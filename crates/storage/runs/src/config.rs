@@ -8,7 +8,7 @@ const MEMORY_BYTES_MIN: u64 = 16 << 20;
 pub struct Config {
     /// The budget for memtables, indexes and filters. Filters are given up to keep it, which costs disk reads.
     ///
-    /// Indexes are never given up. They take about a three-hundredth of what is on disk.
+    /// Indexes are never given up. They take about a five-hundredth of what is on disk.
     pub memory_bytes: u64,
     /// The size at which a memtable wants a checkpoint. Up to three are in memory at once.
     pub memtable_bytes: usize,
@@ -28,6 +28,8 @@ pub struct Config {
     pub depth: usize,
     /// How many threads read indexes and filters at the start. At least one, which is the caller's own.
     pub open_threads: usize,
+    /// How much of them is read then. The rest is read in the background, or when it is first needed.
+    pub open_bytes: u64,
     /// Random, and drawn anew for each start. The numbers of runs jump by it, so that no two stores share any.
     pub number_jump: u32,
 }
@@ -45,6 +47,7 @@ impl Default for Config {
             fanout: 4,
             depth: 12,
             open_threads: 16,
+            open_bytes: 2 << 30,
             number_jump: 0,
         }
     }
@@ -66,6 +69,7 @@ impl Config {
             fanout: 3,
             depth: 4,
             open_threads: 1,
+            open_bytes: 4096,
             number_jump: 0,
         }
     }

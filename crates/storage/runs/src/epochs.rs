@@ -1,5 +1,6 @@
 //! What the stage of an epoch means for its shelves.
 
+use crate::format::Filter;
 use crate::rows::Place;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
@@ -47,6 +48,16 @@ impl Stages {
             Place::Shelf(Shelf { epoch, table: Table::Outputs }) => self.of(epoch) == EpochState::Issuing,
             Place::Tombstones => false,
             Place::Locator => true,
+        }
+    }
+
+    /// The bits for each key in the filter of a new run, if it is to have one.
+    pub fn filter_bits(&self, place: Place) -> Option<u64> {
+        match place {
+            _ if self.is_open(place) => Some(Filter::FINE),
+            // Only restores look here, and they cost one read without a filter.
+            Place::Shelf(Shelf { table: Table::Outputs, .. }) if !place.is_sales() => None,
+            _ => Some(Filter::COARSE),
         }
     }
 

@@ -47,5 +47,6 @@ mod slots;
 pub use config::Config;
 pub use copy::{Chunk, Cursor, Import, Scratch, Snapshot, Tally, Tombstone};
 pub use engine::{ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, Search, Task, Usage};
+pub use engine::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
 pub use error::{Damage, Error};
 pub use folder::{discard_aside, set_aside};

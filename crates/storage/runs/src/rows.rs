@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use tallow_cashu::{Denomination, Hex, SpendId};
-use tallow_protocol::{EpochNumber, Key, Kind, Record, RecordSum, Shelf, Table};
+use tallow_protocol::{EpochNumber, Key, Kind, Record, RecordSum, Shelf, Table, is_sales};
 
 /// How much of a key its tombstone keeps.
 pub(crate) const TOMBSTONE_BYTES: usize = 12;
@@ -26,6 +26,10 @@ impl Place {
         if let Self::Shelf(shelf) = self { Some(shelf) } else { None }
     }
 
+    pub fn is_sales(self) -> bool {
+        self.shelf().is_some_and(|shelf| is_sales(shelf.epoch))
+    }
+
     pub fn key_bytes(self) -> usize {
         self.row_bytes().min(Key::BYTES)
     }
@@ -42,6 +46,13 @@ impl Place {
 /// The first eight bytes of a key or a row, which nearly always decide its order.
 pub(crate) fn prefix(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*bytes.first_chunk().expect("every row starts with a key"))
+}
+
+/// As many of a row's first bytes as every row has.
+pub(crate) fn rank(bytes: &[u8]) -> u128 {
+    let mut word = [0; size_of::<u128>()];
+    word[size_of::<u128>() - TOMBSTONE_BYTES..].copy_from_slice(&bytes[..TOMBSTONE_BYTES]);
+    u128::from_be_bytes(word)
 }
 
 /// One record or tombstone.
@@ -146,8 +157,9 @@ impl Rows {
         }
     }
 
+    /// Gives the next row its witness.
     #[inline]
-    fn attach(&mut self, witness: Option<&[u8]>) {
+    pub fn attach(&mut self, witness: Option<&[u8]>) {
         if let Some(witness) = witness {
             self.witnesses.insert(self.len() as u32, witness.into());
         }

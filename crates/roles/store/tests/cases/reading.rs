@@ -82,7 +82,12 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
     rig.run(5000);
     rig.paying = false;
     rig.run(1500);
-    let before = rig.disk(10).used();
+    let in_runs = |rig: &Rig| {
+        let disk = rig.disk(10).mount();
+        let runs = disk.list().unwrap().into_iter().filter(|name| name.ends_with(".run"));
+        runs.map(|name| disk.open(&name).unwrap().size().unwrap()).sum::<u64>()
+    };
+    let (before, others) = (in_runs(&rig), rig.disk(10).used() - in_runs(&rig));
     rig.skip_seconds(60);
     for _ in 0..2 {
         assert_eq!(rig.look_up(10, spent), Answer::Tombstone);
@@ -95,5 +100,6 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
         rig.start(10);
         rig.run_until_whole(10);
     }
-    assert!(rig.disk(10).used() < before / 3, "{} of {before} bytes are left", rig.disk(10).used());
+    let left = rig.disk(10).used().saturating_sub(others);
+    assert!(left < before / 4, "{left} of {before} bytes are left, beside {others}");
 }

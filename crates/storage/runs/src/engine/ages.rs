@@ -4,6 +4,7 @@
 //! stopped following the log, or took it up again.
 
 use super::Engine;
+use super::planner::Planner;
 use super::shelves::Part;
 use crate::Config;
 use crate::rows::Place;
@@ -30,7 +31,9 @@ impl Engine {
     pub(super) fn any_age(&self) -> Positions {
         Positions { first: 0, last: self.position }
     }
+}
 
+impl Planner {
     /// Sorts the parts of one place into the groups that may be merged, each with its sizes.
     ///
     /// Only the oldest group gets the full depth, since a look-up pays for the stacks of all.

@@ -1,13 +1,11 @@
 //! Decides which runs keep their filters in memory.
 
-use super::Engine;
+use super::planner::{MERGES_MAX, Planner, URGENT_MERGES_MAX};
 use super::shelves::Part;
-use super::upkeep::{MERGES_MAX, URGENT_MERGES_MAX};
 use crate::format::{Filter, RunId};
 use crate::rows::Place;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use tallow_protocol::{EpochNumber, EpochState, Shelf, Table};
 
 /// One that is filling, and two on their way to disk.
@@ -21,69 +19,85 @@ pub(super) enum Need {
     /// Little memory saves as many reads here as much does for a large run.
     Small,
     Retired,
-    /// Status by serial alone looks here.
+    /// Status by serial alone, and the search for a twin, look here: in expired serials, and in the small runs of tombstones.
+    Serials,
+    /// Only swaps that name a sale look here.
+    Sales,
+    /// It stands in for the filters of retired and expired serials, and saves only time if those are in memory.
     Locator,
-    /// So it does here, until the locator covers the run.
-    Expired,
-    /// Only retries and restore look here, and they cost one read without a filter.
+    /// It costs one read without a filter: closed outputs, and the largest run of tombstones.
     Closed,
 }
 
-impl Engine {
+impl Planner {
     /// The memory for filters. A fixed amount is kept back for memtables and merges, so that filters do not come and
     /// go with them.
     fn filter_budget(&self) -> u64 {
-        let indexes: u64 = self.shelves.runs().map(|owned| owned.run.summary.index.bytes).sum();
+        let parts = self.layout.parts().chain(self.withdrawn.iter());
+        let indexes: BTreeMap<_, _> = parts.map(|part| (part.run.id(), part.run.summary.index.bytes)).collect();
         // Sorting a memtable takes about as much again, and the allocator is slow to give back what is freed.
         // A snapshot for a copy or a recount keeps one more, and its sorted rows.
         let memtables = (2 * MEMTABLES + 1 + 2) * self.config.memtable_bytes;
         // Each merge and import builds the filter of one run at a time.
-        let writers = MERGES_MAX + URGENT_MERGES_MAX + Arc::strong_count(&self.importing) - 1;
-        let building = writers as u64 * Filter::bytes_for(self.config.run_bytes / 21);
-        (self.config.memory_bytes.saturating_sub(memtables as u64 + building)).saturating_sub(indexes)
+        let writers = MERGES_MAX + URGENT_MERGES_MAX + self.imports;
+        let building = writers as u64 * Filter::bytes_for(self.config.run_bytes / 21, Filter::FINE);
+        self.config.memory_bytes.saturating_sub(memtables as u64 + building + indexes.values().sum::<u64>())
     }
 
-    /// The live runs that have filters on disk, neediest first, with the size of each filter.
-    fn needs(&self) -> Vec<(Need, RunId, u64)> {
-        let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), u64>::new();
-        for (place, parts) in self.shelves.places() {
-            let shelf = place.shelf().map(|Shelf { epoch, table }| (self.current.stages.of(epoch), table));
-            let density_max = parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
-            for Part { run, .. } in parts {
-                let is_small = run.density() * 8.0 < density_max;
+    /// A part of each live run that has a filter on disk, neediest first.
+    fn needs(&self, relies_on_locator: bool) -> Vec<(Need, &Part)> {
+        let densest = |parts: &[Part]| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
+        let coins = self.layout.places().filter(|(place, _)| place.shelf().is_some() && !place.is_sales());
+        let coins_max = coins.map(|(_, parts)| densest(parts)).fold(0.0, f64::max);
+        let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), &Part>::new();
+        for (place, parts) in self.layout.places() {
+            let shelf = place.shelf().map(|Shelf { epoch, table }| (self.layout.stages().of(epoch), table));
+            // Sales pile up for years, so a run that is small among them could still displace the filters of coins.
+            let density_max = if place.is_sales() { coins_max } else { densest(parts) };
+            for part in parts.iter().filter(|part| part.run.summary.has_filter()) {
+                let is_small = part.run.density() * 8.0 < density_max;
                 let need = match shelf {
-                    None if place == Place::Tombstones => continue,
-                    None | Some((EpochState::Retired, Table::Serials)) if is_small => Need::Small,
+                    None if place == Place::Tombstones && is_small => Need::Serials,
+                    None if place == Place::Tombstones => Need::Closed,
+                    None if relies_on_locator && is_small => Need::Small,
                     None => Need::Locator,
+                    Some(_) if place.is_sales() && is_small => Need::Small,
+                    Some(_) if place.is_sales() => Need::Sales,
                     Some((EpochState::Issuing, _)) => Need::Issuing,
+                    Some((EpochState::Retired, Table::Serials)) if is_small => Need::Small,
                     Some((EpochState::Retired, Table::Serials)) => Need::Retired,
-                    Some((_, Table::Serials)) if !self.shelves.is_located(run.id()) => Need::Expired,
+                    Some((EpochState::Expired, Table::Serials)) if relies_on_locator && part.is_located => Need::Closed,
+                    Some((_, Table::Serials)) => Need::Serials,
                     Some(_) => Need::Closed,
                 };
-                let shelf = place.shelf().filter(|_| need != Need::Issuing);
+                let shelf = place.shelf().filter(|_| !matches!(need, Need::Issuing | Need::Sales));
                 let epoch = shelf.map_or(EpochNumber::MAX, |shelf| shelf.epoch);
                 // Any run without a filter costs a read for each look-up in its slots, so the sparsest are best value.
-                let density = run.density().to_bits();
-                needs.insert((need, Reverse(epoch), density, run.id()), run.summary.filter.bytes);
+                needs.insert((need, Reverse(epoch), part.run.density().to_bits(), part.run.id()), part);
             }
         }
-        needs.into_iter().map(|((need, _, _, id), bytes)| (need, id, bytes)).collect()
+        needs.into_iter().map(|((need, ..), part)| (need, part)).collect()
     }
 
-    /// Drops the filters that no longer fit, and returns the runs whose filters should be loaded, neediest first.
-    pub(super) fn fit_filters(&mut self) -> Vec<(Need, RunId)> {
-        let budget = self.filter_budget();
-        let (mut spare, mut wanted) = (budget, Vec::new());
-        for (need, id, bytes) in self.needs() {
-            let is_loaded = self.shelves.run(id).is_some_and(|owned| owned.filter.is_some());
-            // The margin keeps a filter at the edge of the budget from being dropped and loaded over and over.
-            if bytes + if is_loaded { 0 } else { budget / 32 } <= spare {
+    /// The runs whose filters should be loaded, neediest first, and those whose filters no longer fit.
+    pub(super) fn fit_filters(&self) -> (Vec<(Need, RunId)>, Vec<RunId>) {
+        let (budget, mut needs) = (self.filter_budget(), self.needs(false));
+        let of_serials = needs.iter().filter(|(need, _)| *need <= Need::Serials);
+        // The margin keeps a filter at the edge of the budget from being dropped and loaded over and over.
+        let margin = budget / 32;
+        if of_serials.map(|(_, part)| part.run.summary.filter.bytes).sum::<u64>() + margin > budget {
+            needs = self.needs(true);
+        }
+        let (mut spare, mut wanted, mut unwanted) = (budget, Vec::new(), Vec::new());
+        for (need, Part { run, filter, .. }) in needs {
+            let (id, bytes, is_loaded) = (run.id(), run.summary.filter.bytes, filter.is_some());
+            if bytes + if is_loaded { 0 } else { margin } <= spare {
                 spare -= bytes;
-                wanted.extend((!is_loaded && !self.is_damaged(id)).then_some((need, id)));
+                wanted.extend((!is_loaded && !self.damaged.contains(&id)).then_some((need, id)));
             } else if is_loaded {
-                self.upkeep.litter.filters.extend(self.shelves.set_filter(id, None));
+                unwanted.push(id);
             }
         }
-        wanted
+        (wanted, unwanted)
     }
 }

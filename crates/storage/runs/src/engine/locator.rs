@@ -8,8 +8,9 @@
 
 use super::Engine;
 use super::plan::{self, FAN_IN_MAX, Merge};
+use super::planner::Planner;
 use super::shelves::Part;
-use crate::format::RunId;
+use crate::format::{Run, RunId};
 use crate::rows::Place;
 use std::collections::BTreeMap;
 use tallow_protocol::Slots;
@@ -17,22 +18,22 @@ use tallow_protocol::Slots;
 /// A run of the locator is rewritten once one row in this many is for an archived epoch.
 const STALE_DIVISOR: u64 = 4;
 
-impl Engine {
+impl Planner {
     /// What to do for the locator apart from merging its stacks, and how pressing that is, as the depth of a stack.
     ///
     /// `free` has the parts that may be merged now.
     pub(super) fn locator_merge(&self, free: &BTreeMap<Place, Vec<&Part>>) -> Option<(usize, Merge)> {
         let own = free.get(&Place::Locator).map_or(&[][..], Vec::as_slice);
-        if let Some(part) = own.iter().find(|part| self.is_stale_locator(part.run.id())) {
+        if let Some(part) = own.iter().find(|part| self.is_stale_locator(&part.run)) {
             let inputs = vec![(part.run.clone(), part.slots)];
             return Some((0, Merge { place: Place::Locator, slots: part.slots, inputs }));
         }
         // Each run that is located deepens the locator, which must not get ahead of its own merges.
-        if plan::depth(self.shelves.parts_in(Place::Locator).iter()) > self.config.depth {
+        if plan::depth(self.layout.parts_in(Place::Locator).iter()) > self.config.depth {
             return None;
         }
         let wanted = free.iter().filter(|(place, _)| self.flushed.stages.wants_locating(**place));
-        let parts = wanted.flat_map(|(_, parts)| parts).filter(|part| !self.shelves.is_located(part.run.id()));
+        let parts = wanted.flat_map(|(_, parts)| parts).filter(|part| !part.is_located);
         let runs: BTreeMap<_, _> = parts.clone().map(|part| (part.run.id(), &part.run)).collect();
         let mut runs = Vec::from_iter(runs.into_values());
         runs.sort_by(|a, b| b.density().total_cmp(&a.density()));
@@ -46,18 +47,21 @@ impl Engine {
             if !inputs.is_empty() && rows * Place::Locator.row_bytes() as u64 > self.config.run_bytes / 2 {
                 break;
             }
-            inputs.extend(self.shelves.parts_of(run.id()).map(|part| (run.clone(), part.slots)));
+            let own = self.layout.parts_in(run.summary.place).iter().filter(|part| part.run.id() == run.id());
+            inputs.extend(own.map(|part| (run.clone(), part.slots)));
         }
         let depth = plan::depth(parts.copied()).min(self.config.depth);
         Some((depth, Merge { place: Place::Locator, slots, inputs }))
     }
 
-    fn is_stale_locator(&self, id: RunId) -> bool {
-        let census = self.shelves.coverage().censuses.get(&id).into_iter().flatten();
+    fn is_stale_locator(&self, run: &Run) -> bool {
+        let census = run.census.iter();
         let archived = census.clone().filter(|(epoch, _)| self.flushed.stages.is_archived(**epoch));
         archived.map(|(_, rows)| rows).sum::<u64>() * STALE_DIVISOR > census.map(|(_, rows)| rows).sum()
     }
+}
 
+impl Engine {
     /// Gives up a run of the locator. It needs no peer: the runs that it may have covered are located again.
     pub(super) fn drop_damaged_locator(&mut self, id: RunId) {
         let Some((_, lost)) = self.shelves.extent_of(id).filter(|(_, lost)| !lost.is_empty()) else { return };

@@ -3,7 +3,7 @@
 //! Only the first needs the engine. The others work on a [`Layout`] of the same instant, on any thread.
 
 use super::Engine;
-use super::layout::Layout;
+use super::layout::{Layout, Serials};
 use super::report::Effort;
 use super::shelves::Part;
 use crate::Damage;
@@ -67,10 +67,10 @@ impl<'a> Sieve<'a> {
     fn gather(&mut self, Lookup { key, scope }: &Lookup, layout: &'a Layout) -> Option<u64> {
         let &Scope::Shelf(shelf) = scope else { return None };
         let (pattern, before) = (Pattern::of(&key.0), self.probes.len());
-        for part in layout.on_shelf(shelf, key.slot()) {
+        for part in layout.at(Place::Shelf(shelf), key.slot()) {
             self.probes.push((part.filter.as_ref()?.line(&pattern), pattern, self.verdicts.len()));
         }
-        (!layout.stages.is_archived(shelf.epoch)).then_some((self.probes.len() - before) as u64)
+        (!layout.stages().is_archived(shelf.epoch)).then_some((self.probes.len() - before) as u64)
     }
 }
 
@@ -105,8 +105,10 @@ impl Candidate {
         buffer: &mut Vec<u8>,
         rows: &mut Rows,
     ) -> Result<bool, Damage> {
-        let is_read = self.run.read_block(block, wait, buffer, rows)?;
-        if is_read && matches!(self.meaning, Meaning::Record(_)) && rows.find(key).is_none() {
+        let is_read = self.run.read_block(block, Some(prefix(key)), wait, buffer, rows)?;
+        let is_filtered = self.filter.is_some() && matches!(self.meaning, Meaning::Record(_));
+        if is_read && is_filtered && rows.find(key).is_none() {
+            self.run.decode(block, buffer, None, rows)?;
             self.run.check_against(self.filter.as_deref(), block, rows)?;
         }
         Ok(is_read)
@@ -208,36 +210,50 @@ impl ColdRead {
         let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None };
         let (slot, pattern) = (key.slot(), &Pattern::of(&key.0));
         match scope {
-            Scope::Shelf(shelf) if !layout.stages.is_archived(shelf.epoch) => {
-                layout.on_shelf(shelf, slot).for_each(|it| read.consider(it, pattern, Meaning::Record(shelf), effort));
+            Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
+                layout
+                    .at(Place::Shelf(shelf), slot)
+                    .for_each(|it| read.consider(it, pattern, Meaning::Record(shelf), effort));
             }
             Scope::Shelf(_) => {
                 read.otherwise = Answer::Archived;
-                layout.tombstones.at(slot).for_each(|part| read.consider(part, pattern, Meaning::Tombstone, effort));
+                read.consider_tombstones(layout, effort);
             }
             Scope::AllSerials => read.consider_serials(layout, pattern, effort),
             Scope::Kin(shelf) => {
                 let candidate =
                     |it: &Part| Candidate { run: it.run.clone(), filter: None, meaning: Meaning::Kin(shelf) };
-                read.candidates.extend(layout.on_shelf(shelf, slot).map(candidate));
+                read.candidates.extend(layout.at(Place::Shelf(shelf), slot).map(candidate));
             }
         }
         read
     }
 
+    fn consider_tombstones(&mut self, layout: &Layout, effort: &mut Effort) {
+        let slot = self.key.slot();
+        for part in layout.serials().tombstones.iter().flat_map(|stacks| stacks.at(slot)) {
+            // The filter of a shelf goes by whole keys. It may miss a tombstone that only another key has left.
+            self.consider(part, &Pattern::of_row(part.run.summary.place, &self.key.0), Meaning::Tombstone, effort);
+        }
+    }
+
     fn consider_serials(&mut self, layout: &Arc<Layout>, pattern: &Pattern, effort: &mut Effort) {
         let slot = self.key.slot();
         if self.otherwise == Answer::Absent {
-            layout.tombstones.at(slot).for_each(|part| self.consider(part, pattern, Meaning::Tombstone, effort));
+            self.consider_tombstones(layout, effort);
         }
-        for part in layout.unlocated.at(slot) {
-            if let Some(shelf) = part.shelf().filter(|shelf| self.could_prevail(shelf.epoch)) {
-                self.consider(part, pattern, Meaning::Record(shelf), effort);
+        let Serials { shelves, newest_located, .. } = layout.serials();
+        for (shelf, stacks) in shelves {
+            if self.could_prevail(shelf.epoch) {
+                let parts = stacks.at(slot).filter(|part| !part.is_located || newest_located.is_none());
+                parts.for_each(|part| self.consider(part, pattern, Meaning::Record(*shelf), effort));
             }
         }
-        if let Some(newest) = layout.newest_located.filter(|epoch| self.could_prevail(*epoch)) {
+        if let Some(newest) = newest_located.filter(|epoch| self.could_prevail(*epoch)) {
             let (before, pattern) = (self.candidates.len(), &Pattern::of_prefix(&self.key.0));
-            layout.locator.at(slot).for_each(|part| self.consider(part, pattern, Meaning::Lead(newest), effort));
+            layout
+                .at(Place::Locator, slot)
+                .for_each(|part| self.consider(part, pattern, Meaning::Lead(newest), effort));
             self.layout = (self.candidates.len() > before).then(|| layout.clone());
         }
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
@@ -260,6 +276,10 @@ impl ColdRead {
         let Reader { buffer, rows, account: Account { effort, damage }, .. } = reader;
         let key = self.key.0;
         while let Some(candidate) = self.candidates.pop() {
+            if !wait && !candidate.run.has_index() {
+                self.candidates.push(candidate);
+                return None;
+            }
             let Some(block) = candidate.run.block_with(prefix(&key)) else { continue };
             match candidate.read(block, &key, wait, buffer, rows) {
                 Ok(true) => {}
@@ -302,9 +322,9 @@ impl ColdRead {
 
     fn follow_lead(&mut self, epoch: EpochNumber, effort: &mut Effort) {
         let is_new = self.followed.replace(epoch) != Some(epoch) && self.could_prevail(epoch);
-        let Some(layout) = self.layout.clone().filter(|_| is_new) else { return };
+        let Some(layout) = self.layout.clone().filter(|it| is_new && !it.stages().is_archived(epoch)) else { return };
         let (shelf, pattern) = (Shelf { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
-        let parts = layout.on_shelf(shelf, self.key.slot());
+        let parts = layout.at(Place::Shelf(shelf), self.key.slot());
         parts.for_each(|part| self.consider(part, pattern, Meaning::Record(shelf), effort));
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }

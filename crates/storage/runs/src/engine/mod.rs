@@ -7,10 +7,12 @@ mod budget;
 #[cfg(test)]
 mod foreign_files;
 mod layout;
+mod listing;
 mod locator;
 mod lookup;
 mod open;
 mod plan;
+mod planner;
 mod pooling;
 mod removal;
 mod repair;
@@ -21,12 +23,13 @@ mod task;
 mod upkeep;
 
 pub use lookup::{ColdAnswer, ColdRead, Probe};
+pub use plan::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
 pub use report::Usage;
 pub use search::{Findings, Origin, Search};
 pub use task::{Done, Task};
 
 use crate::folder::Folder;
-use crate::format::Settled;
+use crate::format::{RunId, Settled};
 use crate::memtable::{Memtable, RECORD_BYTES};
 use crate::rows::Place;
 use crate::{Config, Damage, Snapshot};
@@ -55,6 +58,8 @@ pub struct Engine {
     flushed_number: u64,
     durable: u64,
     shelves: Shelves,
+    /// An older release wrote the runs below this one.
+    first_packed: RunId,
     /// No record was written after this.
     position: Position,
     /// In order. See [`Self::set_fences`].

@@ -14,28 +14,37 @@ use std::{io, panic, thread};
 use tallow_disk::Disk;
 use tallow_protocol::{Position, Positions};
 
+/// Indexes get this fraction of what is read at the start.
+const INDEXES_DIVISOR: u64 = 4;
+
 impl Engine {
     /// Opens the engine as of its last durable checkpoint, or a new one. This blocks.
     ///
-    /// It loads every index, and the filters of issuing epochs. Tasks load the other filters.
+    /// It loads indexes and the filters of issuing epochs, smallest runs first, up to [`Config::open_bytes`].
     pub fn open(disk: Arc<dyn Disk>, config: Config) -> Result<Self, Error> {
         if !config.is_valid() {
             return Err(Error::Config);
         }
-        let Manifest { settled, next_run, parts, coverage, withdrawn, written } = Manifest::open(&*disk)?;
+        let Manifest { settled, next_run, parts, coverage, withdrawn, written, first_packed } = Manifest::open(&*disk)?;
         // After a mere kill that manifest may not be durable yet, and the one before it needs the files deleted below.
         disk.sync_names()?;
         let mut summaries: Vec<_> = parts.iter().chain(&withdrawn).map(|(summary, _)| *summary).collect();
-        summaries.sort_by_key(|summary| summary.id);
+        summaries.sort_by_key(|summary| (summary.index.bytes, summary.id));
         summaries.dedup_by_key(|summary| summary.id);
-        let runs = map_on_threads(config.open_threads, &summaries, |summary| {
-            Ok((summary.id, Arc::new(Run::open(&*disk, *summary)?)))
+        let mut fits = within(config.open_bytes / INDEXES_DIVISOR);
+        let summaries: Vec<_> = summaries.into_iter().map(|summary| (summary, fits(summary.index.bytes))).collect();
+        let runs = map_on_threads(config.open_threads, &summaries, |&(summary, is_loaded)| {
+            let run = Run::open(&*disk, summary, coverage.censuses.get(&summary.id).cloned().unwrap_or_default())?;
+            if is_loaded {
+                run.load_index();
+            }
+            Ok((summary.id, Arc::new(run)))
         });
         let runs = runs.into_iter().collect::<io::Result<BTreeMap<_, _>>>()?;
-        let mut shelves = Shelves::new(coverage);
+        let mut shelves = Shelves::default();
         let part = |(Summary { id, .. }, slots)| {
             let written = written.get(&id).copied().unwrap_or(Positions::ALL);
-            Part { slots, filter: None, run: runs[&id].clone(), since: 0, written }
+            Part { slots, is_located: coverage.located.contains(&id), ..Part::whole(runs[&id].clone(), 0, written) }
         };
         parts.into_iter().for_each(|listed| shelves.add_part(part(listed)));
         withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
@@ -59,6 +68,7 @@ impl Engine {
             flushed_number: 0,
             durable: 0,
             shelves,
+            first_packed,
             position: Position::MAX,
             fences: Vec::new(),
             damage: Vec::new(),
@@ -75,14 +85,26 @@ impl Engine {
         Ok(engine)
     }
 
-    /// Without them every swap would read the disk, so the engine does not answer before it has them.
+    /// Without them every swap would read each run, so the engine does not answer before it has those of the small ones.
     fn load_issuing_filters(&mut self) {
-        let issuing = self.fit_filters().into_iter().take_while(|(need, _)| *need == Need::Issuing);
-        let runs: Vec<_> = issuing.filter_map(|(_, id)| self.shelves.extent_of(id)).collect();
+        let issuing = self.planner().fit_filters().0.into_iter().take_while(|(need, _)| *need == Need::Issuing);
+        let mut fits = within(self.config.open_bytes - self.config.open_bytes / INDEXES_DIVISOR);
+        let runs = issuing.filter_map(|(_, id)| self.shelves.extent_of(id));
+        let runs: Vec<_> =
+            runs.take_while(|(run, _)| fits(run.summary.filter.bytes + run.summary.index.bytes)).collect();
         let load = |(run, slots): &(Arc<Run>, Vec<_>)| (run.id(), run.load_filter(slots));
         for (id, filter) in map_on_threads(self.config.open_threads, &runs, load) {
             self.finish_filter(id, filter);
         }
+    }
+}
+
+/// Says of each size in turn whether it and those before it fit the budget.
+fn within(budget: u64) -> impl FnMut(u64) -> bool {
+    let mut sum = 0;
+    move |bytes| {
+        sum += bytes;
+        sum <= budget
     }
 }
 

@@ -2,17 +2,23 @@
 //!
 //! The runs that cover one slot form a stack, whose depth is what a look-up pays for. An open shelf merges runs of
 //! like size, which rewrites each record a few times and relies on filters. A closed shelf merges down to one run,
-//! so that it costs one read without them. Tombstones have no filters, and are kept to three.
+//! so that it costs one read without them. Tombstones and sales outgrow any memory, so nearly all of them are kept
+//! in one run, which costs one read, and only the small runs on top of it need filters.
 
 use super::shelves::Part;
 use crate::Config;
-use crate::format::{Run, Summary};
+use crate::format::{Run, RunId, Summary};
 use crate::rows::Place;
 use crate::slots::{Stretch, aligned_around};
 use std::sync::Arc;
 use tallow_protocol::{SlotSet, Slots};
 
 const TOMBSTONE_DEPTH: usize = 3;
+/// The runs on top of the largest are merged into it once they have this fraction of its rows. Each row is then written
+/// about that many times, and that fraction of them needs a filter.
+pub const TOMBSTONES_FILTERED_DIVISOR: f64 = 32.0;
+/// The same for sales, whose rows are wider.
+pub const SALES_FILTERED_DIVISOR: f64 = 8.0;
 /// The locator takes a small run at nearly every flush, so it cannot be kept as shallow as that.
 const LOCATOR_DEPTH: usize = 6;
 /// Bounds a merge's buffers, and its cost for each row.
@@ -78,7 +84,16 @@ impl<'a> Family<'a> {
         };
         let strays = stack.iter().filter(|part| part.run.summary.place != self.place).count();
         let forced = strays.max(if stack.len() > depth_max { stack.len() - depth_max + 1 } else { 0 });
-        if stack.iter().any(|part| is_second_copy(part, stack)) {
+        let (largest, others) = stack.split_last().expect("a stack has a run");
+        // Older releases and imports give tombstones no filter.
+        let forced = forced.max(others.iter().rposition(|part| !part.run.summary.has_filter()).map_or(0, |at| at + 1));
+        let divisor = match self.place {
+            Place::Tombstones => TOMBSTONES_FILTERED_DIVISOR,
+            place if place.is_sales() => SALES_FILTERED_DIVISOR,
+            _ => 0.0,
+        };
+        let is_top_heavy = others.iter().map(|part| part.run.density()).sum::<f64>() * divisor > largest.run.density();
+        if is_top_heavy || stack.iter().any(|part| is_second_copy(part, stack)) {
             return stack.len().min(FAN_IN_MAX);
         }
         // The ratio between neighbours at which a stack of the greatest depth would span these sizes.
@@ -160,6 +175,15 @@ impl<'a> Family<'a> {
         })
     }
 
+    /// Rewrites a part that an older release wrote.
+    pub fn migrate(&self, first_packed: RunId) -> Option<Merge> {
+        self.parts.iter().find(|part| part.run.id() < first_packed).map(|part| self.rewrite(part))
+    }
+
+    fn rewrite(&self, part: &Part) -> Merge {
+        Merge { place: self.place, slots: part.slots, inputs: vec![(part.run.clone(), part.slots)] }
+    }
+
     /// Rewrites a part of a run that is mostly dead, to get back its disk and its filter.
     fn reclaim(&self) -> Option<Merge> {
         let is_wasteful = |part: &&&Part| {
@@ -167,8 +191,7 @@ impl<'a> Family<'a> {
             let whole = part.run.summary.slots;
             part.slots != whole && same_run.map(|other| other.slots.count()).sum::<u32>() * 8 < whole.count() * 7
         };
-        let part = self.parts.iter().find(is_wasteful)?;
-        Some(Merge { place: self.place, slots: part.slots, inputs: vec![(part.run.clone(), part.slots)] })
+        self.parts.iter().find(is_wasteful).map(|part| self.rewrite(part))
     }
 }
 

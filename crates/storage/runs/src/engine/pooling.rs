@@ -59,7 +59,7 @@ impl Engine {
         let Imported { pooled, repairs, damage_met, .. } = import.into_imported();
         let since = self.last_checkpoint() + 1;
         for run in pooled {
-            self.shelves.add_part(Part { slots: run.summary.slots, filter: None, run, since, written: self.any_age() });
+            self.shelves.add_part(Part::whole(run, since, self.any_age()));
         }
         self.cut_out_with_checkpoint(repairs, since);
         damage_met.into_iter().for_each(|damage| self.report_damage(damage));

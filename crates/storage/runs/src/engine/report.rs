@@ -42,6 +42,7 @@ pub(super) struct Counters {
     pub effort: Effort,
     pub bytes_written: u64,
     pub damage: u64,
+    pub plans: u64,
 }
 
 /// The work that look-ups have done.
@@ -92,7 +93,7 @@ impl Engine {
 
     /// Adds the engine's counters and gauges.
     pub fn report(&self, metrics: &mut Metrics) {
-        let Counters { effort: Effort { lookups, runs, cached_reads, cold_reads }, bytes_written, damage } =
+        let Counters { effort: Effort { lookups, runs, cached_reads, cold_reads }, bytes_written, damage, plans } =
             self.counters;
         metrics.counter("runs_lookups", "Keys looked up.", lookups);
         metrics.counter("runs_considered", "Runs that look-ups had to rule out or read.", runs);
@@ -100,6 +101,7 @@ impl Engine {
             metrics.counter("runs_block_reads", "Blocks read by look-ups.", reads).label("source", source);
         }
         metrics.counter("runs_written_bytes", "Bytes written by flushes and merges.", bytes_written);
+        metrics.counter("runs_plans", "Times that merges and filters were planned.", plans);
         metrics.counter("runs_damage", "Stretches of files found damaged.", damage);
         metrics.gauge("runs_backlogged", "Whether flushes or merges hold up the log.", f64::from(self.is_backlogged()));
         let usage = self.usage();

@@ -5,7 +5,7 @@
 
 use super::layout::Layout;
 use crate::epochs::Stages;
-use crate::format::{Coverage, Filter, NewRun, Run, RunId};
+use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,9 +22,21 @@ pub(super) struct Part {
     pub since: u64,
     /// These entries wrote all of its records.
     pub written: Positions,
+    /// Whether the locator has a row for each live serial of the run.
+    pub is_located: bool,
 }
 
 impl Part {
+    /// All of a run, without its filter.
+    pub fn whole(run: Arc<Run>, since: u64, written: Positions) -> Self {
+        Self { slots: run.summary.slots, filter: None, run, since, written, is_located: false }
+    }
+
+    /// It does not touch the run, so that thousands of parts can be asked without a cache miss for each.
+    fn is_of(&self, run: &Arc<Run>) -> bool {
+        Arc::ptr_eq(&self.run, run)
+    }
+
     pub fn shelf(&self) -> Option<Shelf> {
         self.run.summary.place.shelf()
     }
@@ -39,39 +51,40 @@ pub(super) struct Owned {
 
 #[derive(Debug, Default)]
 pub(super) struct Shelves {
-    /// No list is empty.
-    places: BTreeMap<Place, Vec<Part>>,
+    layout: Arc<Layout>,
     /// Parts that answer for nothing, and are kept in case no import ever replaces them.
-    withdrawn: Vec<Part>,
+    withdrawn: Arc<Vec<Part>>,
     /// Holding every run here keeps a part from being the last holder, so removing one frees nothing large.
     owned: BTreeMap<RunId, Owned>,
-    coverage: Coverage,
-    /// Every change to the parts drops this, and the next look-up builds it again.
-    layout: Option<Arc<Layout>>,
+    /// The runs that have lost slots since the dead were last taken.
+    shrunk: BTreeSet<RunId>,
 }
 
 impl Shelves {
-    pub fn new(coverage: Coverage) -> Self {
-        Self { coverage, ..Self::default() }
-    }
-
     #[inline]
     pub fn layout(&mut self, stages: &Arc<Stages>) -> &Arc<Layout> {
-        let current = self.layout.take().filter(|layout| Arc::ptr_eq(&layout.stages, stages));
-        let layout = current.unwrap_or_else(|| Arc::new(Layout::new(self, stages.clone())));
-        self.layout.insert(layout)
+        if !Arc::ptr_eq(self.layout.stages(), stages) {
+            Arc::make_mut(&mut self.layout).set_stages(stages.clone());
+        }
+        &self.layout
     }
 
-    pub fn add(&mut self, NewRun { run, filter, census }: NewRun, since: u64, written: Positions) {
-        self.coverage.censuses.extend((!census.is_empty()).then_some((run.id(), census)));
-        let slots = run.summary.slots;
-        self.add_part(Part { slots, filter: filter.map(Arc::new), run: Arc::new(run), since, written });
+    fn edit<R>(&mut self, place: Place, change: impl FnOnce(&mut Vec<Part>) -> R) -> R {
+        Arc::make_mut(&mut self.layout).edit(place, change)
+    }
+
+    fn edit_run(&mut self, id: RunId, change: impl FnMut(&mut Part)) {
+        let Some(run) = self.run(id).map(|owned| owned.run.clone()) else { return };
+        self.edit(run.summary.place, |parts| parts.iter_mut().filter(|part| part.is_of(&run)).for_each(change));
+    }
+
+    pub fn add(&mut self, NewRun { run, filter }: NewRun, since: u64, written: Positions) {
+        self.add_part(Part { filter: filter.map(Arc::new), ..Part::whole(Arc::new(run), since, written) });
     }
 
     pub fn add_part(&mut self, part: Part) {
-        self.layout = None;
         self.owned.insert(part.run.id(), Owned { run: part.run.clone(), filter: part.filter.clone() });
-        self.places.entry(part.run.summary.place).or_default().push(part);
+        self.edit(part.run.summary.place, |parts| parts.push(part));
     }
 
     pub fn run(&self, id: RunId) -> Option<&Owned> {
@@ -82,21 +95,17 @@ impl Shelves {
         self.owned.values()
     }
 
-    pub fn places(&self) -> impl DoubleEndedIterator<Item = (Place, &[Part])> {
-        self.places.iter().map(|(place, parts)| (*place, parts.as_slice()))
-    }
-
     pub fn parts(&self) -> impl Iterator<Item = &Part> + Clone {
-        self.places.values().flatten()
+        self.layout.parts()
     }
 
     pub fn parts_in(&self, place: Place) -> &[Part] {
-        self.places.get(&place).map_or(&[], Vec::as_slice)
+        self.layout.parts_in(place)
     }
 
     pub fn parts_of(&self, id: RunId) -> impl Iterator<Item = &Part> {
-        let parts = self.run(id).map_or(&[][..], |owned| self.parts_in(owned.run.summary.place));
-        parts.iter().filter(move |part| part.run.id() == id)
+        let runs = self.run(id).into_iter().map(|owned| &owned.run);
+        runs.flat_map(|run| self.parts_in(run.summary.place).iter().filter(|part| part.is_of(run)))
     }
 
     /// A run, and all the slots in which it is live.
@@ -104,89 +113,94 @@ impl Shelves {
         Some((self.run(id)?.run.clone(), self.parts_of(id).map(|part| part.slots).collect()))
     }
 
-    /// Takes `slots` away from the parts that `select` picks.
-    pub fn cut(&mut self, slots: Slots, select: impl Fn(&Part) -> bool) {
-        self.layout = None;
-        self.places.retain(|_, parts| {
-            cut_out(parts, slots, &select);
-            !parts.is_empty()
-        });
+    /// Takes `slots` away from the parts that `select` picks in the places that are `wanted`, and returns what it took.
+    pub fn cut(&mut self, slots: Slots, wanted: impl Fn(Place) -> bool, select: impl Fn(&Part) -> bool) -> Vec<Part> {
+        let places: Vec<_> = self.layout.places().map(|(place, _)| place).filter(|place| wanted(*place)).collect();
+        places.into_iter().flat_map(|place| self.cut_in(place, slots, &select)).collect()
     }
 
     pub fn cut_run(&mut self, slots: Slots, id: RunId) {
-        self.cut(slots, |part| part.run.id() == id);
+        let Some(run) = self.run(id).map(|owned| owned.run.clone()) else { return };
+        self.cut_in(run.summary.place, slots, |part| part.is_of(&run));
     }
 
-    pub fn withdrawn(&self) -> &[Part] {
+    fn cut_in(&mut self, place: Place, slots: Slots, select: impl Fn(&Part) -> bool) -> Vec<Part> {
+        if !self.parts_in(place).iter().any(|part| select(part) && part.slots.overlap(slots).is_some()) {
+            return Vec::new();
+        }
+        let cut = self.edit(place, |parts| cut_out(parts, slots, select));
+        self.shrunk.extend(cut.iter().map(|part| part.run.id()));
+        cut
+    }
+
+    pub fn withdrawn(&self) -> &Arc<Vec<Part>> {
         &self.withdrawn
     }
 
     pub fn add_withdrawn(&mut self, part: Part) {
         self.owned.entry(part.run.id()).or_insert_with(|| Owned { run: part.run.clone(), filter: None });
-        self.withdrawn.push(Part { filter: None, ..part });
+        Arc::make_mut(&mut self.withdrawn).push(Part { filter: None, ..part });
     }
 
     /// Takes `slots` away from every part, and keeps all but the locator's as withdrawn.
     pub fn withdraw(&mut self, slots: Slots) {
-        self.layout = None;
-        let cut: Vec<_> = self.places.values_mut().flat_map(|parts| cut_out(parts, slots, |_| true)).collect();
-        self.places.retain(|_, parts| !parts.is_empty());
+        let cut = self.cut(slots, |_| true, |_| true);
         cut.into_iter().filter(|part| part.run.summary.place != Place::Locator).for_each(|it| self.add_withdrawn(it));
     }
 
     pub fn cut_withdrawn(&mut self, slots: Slots) {
-        cut_out(&mut self.withdrawn, slots, |_| true);
+        if self.withdrawn.iter().any(|part| part.slots.overlap(slots).is_some()) {
+            let cut = cut_out(Arc::make_mut(&mut self.withdrawn), slots, |_| true);
+            self.shrunk.extend(cut.iter().map(|part| part.run.id()));
+        }
     }
 
     /// Returns the filter that this replaces, for someone else to free.
     pub fn set_filter(&mut self, id: RunId, filter: Option<Arc<Filter>>) -> Option<Arc<Filter>> {
-        self.layout = None;
-        let Some(owned) = self.owned.get_mut(&id) else { return filter };
-        let parts = self.places.get_mut(&owned.run.summary.place).into_iter().flatten();
-        parts.filter(|part| part.run.id() == id).for_each(|part| part.filter.clone_from(&filter));
-        std::mem::replace(&mut owned.filter, filter)
+        if self.parts_of(id).next().is_none() {
+            return filter;
+        }
+        self.edit_run(id, |part| part.filter.clone_from(&filter));
+        std::mem::replace(&mut self.owned.get_mut(&id).expect("a live run is owned").filter, filter)
     }
 
     /// Takes note that no record was written after this position.
     pub fn bound_ages(&mut self, position: Position) {
-        for Part { written, .. } in self.places.values_mut().flatten() {
+        let bound = |Part { written, .. }: &mut Part| {
             *written = Positions { first: written.first.min(position), last: written.last.min(position) };
-        }
-    }
-
-    pub fn coverage(&self) -> &Coverage {
-        &self.coverage
+        };
+        let places: Vec<_> = self.layout.places().map(|(place, _)| place).collect();
+        places.into_iter().for_each(|place| self.edit(place, |parts| parts.iter_mut().for_each(bound)));
     }
 
     pub fn is_located(&self, id: RunId) -> bool {
-        self.coverage.located.contains(&id)
+        self.parts_of(id).next().is_some_and(|part| part.is_located)
     }
 
     pub fn set_located(&mut self, id: RunId, is_located: bool) {
-        self.layout = None;
-        _ = if is_located { self.coverage.located.insert(id) } else { self.coverage.located.remove(&id) };
+        self.edit_run(id, |part| part.is_located = is_located);
     }
 
-    /// Gives up the runs that are neither live nor withdrawn anywhere.
-    pub fn take_dead(&mut self) -> Vec<Owned> {
-        let live: BTreeSet<_> = self.parts().map(|part| part.run.id()).collect();
-        self.coverage.located.retain(|id| live.contains(id));
-        self.coverage.censuses.retain(|id, _| live.contains(id));
-        let withdrawn: BTreeSet<_> = self.withdrawn.iter().map(|part| part.run.id()).collect();
-        let dead = self.owned.extract_if(.., |id, _| !live.contains(id) && !withdrawn.contains(id));
-        dead.map(|(_, owned)| owned).collect()
-    }
-
-    /// Takes the filters of the runs that are live nowhere, for someone else to free.
-    pub fn take_idle_filters(&mut self) -> Vec<Arc<Filter>> {
-        let live: BTreeSet<_> = self.parts().map(|part| part.run.id()).collect();
-        self.owned.iter_mut().filter(|(id, _)| !live.contains(id)).filter_map(|(_, it)| it.filter.take()).collect()
+    /// Gives up the runs that are neither live nor withdrawn anywhere, and the filters of all that are not live.
+    pub fn take_dead(&mut self) -> (Vec<Owned>, Vec<Arc<Filter>>) {
+        let shrunk = std::mem::take(&mut self.shrunk);
+        let runs = shrunk.iter().filter_map(|id| self.run(*id)).map(|owned| &owned.run);
+        let places: BTreeSet<_> = runs.clone().map(|run| run.summary.place).collect();
+        let mut rest: BTreeMap<_, _> = runs.map(|run| (Arc::as_ptr(run), run.id())).collect();
+        let mut without = |parts: &mut dyn Iterator<Item = &Part>| {
+            parts.for_each(|part| _ = rest.remove(&Arc::as_ptr(&part.run)));
+            BTreeSet::from_iter(rest.values().copied())
+        };
+        let idle = without(&mut places.into_iter().flat_map(|place| self.parts_in(place)));
+        let dead = without(&mut self.withdrawn.iter());
+        let filters = idle.iter().filter_map(|id| self.owned.get_mut(id)?.filter.take()).collect();
+        (dead.iter().filter_map(|id| self.owned.remove(id)).collect(), filters)
     }
 }
 
 /// Takes `slots` away from the parts that `select` picks, and returns what it took.
 fn cut_out(parts: &mut Vec<Part>, slots: Slots, select: impl Fn(&Part) -> bool) -> Vec<Part> {
-    let cut: Vec<_> = parts.extract_if(.., |part| part.slots.overlap(slots).is_some() && select(part)).collect();
+    let cut: Vec<_> = parts.extract_if(.., |part| select(part) && part.slots.overlap(slots).is_some()).collect();
     parts.extend(cut.iter().flat_map(|part| part.slots.minus(slots).map(|slots| Part { slots, ..part.clone() })));
     cut.into_iter().filter_map(|part| Some(Part { slots: part.slots.overlap(slots)?, ..part })).collect()
 }

@@ -1,11 +1,13 @@
 //! The work that may block. A task owns all that it needs, and touches nothing of the engine's.
 
+use super::listing::Listing;
 use super::plan::Merge;
+use super::planner::{Plan, Planner};
 use super::shelves::Owned;
 use crate::epochs::Stages;
 use crate::error::changed_in_memory;
 use crate::folder::Folder;
-use crate::format::{Filter, Manifest, NewRun, Run, RunId, RunWriter, Settled};
+use crate::format::{Filter, NewRun, Run, RunId, RunWriter, Settled};
 use crate::memtable::{self, Memtable, Segment};
 use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
@@ -36,12 +38,10 @@ pub(super) enum Work {
         merge: Merge,
         is_urgent: bool,
         stages: Arc<Stages>,
+        filter_bits: Option<u64>,
     },
-    /// Saves a manifest that includes this checkpoint.
-    Save {
-        checkpoint: u64,
-        manifest: Manifest,
-    },
+    Plan(Box<Planner>),
+    Save(Listing),
     LoadFilter {
         run: Arc<Run>,
         slots: Vec<Slots>,
@@ -78,6 +78,7 @@ pub(super) enum Outcome {
         runs: Vec<(NewRun, bool)>,
     },
     Merged(Merge, Result<Option<NewRun>, Damage>),
+    Planned(Plan),
     Saved {
         checkpoint: u64,
     },
@@ -95,8 +96,8 @@ impl Job for Task {
         match self.work {
             Work::Merge { is_urgent: false, .. } => Pool::Background,
             Work::Scrub(_) => Pool::Transfer,
-            Work::Merge { is_urgent: true, .. } => Pool::Disk,
-            Work::Flush { .. } | Work::Save { .. } | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
+            Work::Merge { is_urgent: true, .. } | Work::Plan(_) => Pool::Disk,
+            Work::Flush { .. } | Work::Save(_) | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
         }
     }
 
@@ -107,9 +108,12 @@ impl Job for Task {
             Work::Flush { checkpoint, settled, segments, sum } => {
                 scribe.flush(&settled, &segments, sum).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
-            Work::Merge { merge, stages, .. } => scribe.merge(&merge, &stages).map(|run| Outcome::Merged(merge, run)),
-            Work::Save { checkpoint, manifest } => {
-                manifest.write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
+            Work::Merge { merge, stages, filter_bits, .. } => {
+                scribe.merge(&merge, filter_bits, &stages).map(|run| Outcome::Merged(merge, run))
+            }
+            Work::Plan(planner) => Ok(Outcome::Planned(planner.plan())),
+            Work::Save(listing @ Listing { checkpoint, .. }) => {
+                listing.into_manifest().write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
             }
             Work::LoadFilter { run, slots } => Ok(Outcome::FilterLoaded(run.id(), run.load_filter(&slots))),
             Work::Scrub(stretches) => Ok(scrub(&stretches, config.scrub_bytes)),
@@ -148,7 +152,8 @@ impl Scribe<'_> {
             for &slots in held.stretches() {
                 let count = sources.iter().map(|rows| rows.count_between(slots.prefixes())).sum();
                 let sources = sources.iter().map(|rows| Source::of_rows(rows, slots.prefixes()));
-                let run = self.write(place, slots, count, sources, stages)?.expect("rows in memory are never damaged");
+                let filter = stages.filter_bits(place).map(|bits| Filter::bytes_for(count, bits));
+                let run = self.write(place, slots, filter, sources, stages)?.expect("rows in memory are never damaged");
                 runs.extend(run.map(|run| (run, stages.wants_locating(place))));
             }
             io::Result::Ok(())
@@ -170,13 +175,14 @@ impl Scribe<'_> {
     fn merge(
         &self,
         Merge { place, slots, inputs }: &Merge,
+        filter_bits: Option<u64>,
         stages: &Stages,
     ) -> io::Result<Result<Option<NewRun>, Damage>> {
         let rows = inputs.iter().map(|(run, slots)| run.rows_in(slots.prefixes())).sum();
         self.write(
             *place,
             *slots,
-            rows,
+            filter_bits.map(|bits| Filter::bytes_for(rows, bits)),
             inputs.iter().map(|(run, slots)| Source::of_run(run, slots.prefixes())),
             stages,
         )
@@ -187,7 +193,7 @@ impl Scribe<'_> {
         &self,
         place: Place,
         slots: Slots,
-        rows_expected: u64,
+        filter_bytes: Option<u64>,
         sources: impl IntoIterator<Item = Source<'s>>,
         stages: &Stages,
     ) -> io::Result<Result<Option<NewRun>, Damage>> {
@@ -195,7 +201,7 @@ impl Scribe<'_> {
             Ok(scan) if !scan.is_empty() => scan,
             other => return Ok(other.map(|_| None)),
         };
-        let mut writer = RunWriter::create(self.folder, self.config, place, rows_expected)?;
+        let mut writer = RunWriter::with_filter(self.folder, self.config, place, filter_bytes)?;
         if self.checks_blocks {
             writer.check_blocks();
         }

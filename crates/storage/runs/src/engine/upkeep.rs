@@ -1,23 +1,20 @@
 //! Hands out tasks and takes in their results.
 
-use super::plan::{self, Family, Merge};
+use super::listing::Listing;
+use super::plan::Merge;
+use super::planner::{MergeClass, Plan, Planner};
 use super::shelves::{Owned, Part};
 use super::task::{Done, Litter, Outcome, Task, Work};
 use super::{Engine, Pending};
-use crate::format::{Filter, Manifest, NewRun, RunId};
+use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Error};
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 use tallow_protocol::{Positions, SlotSet, Slots};
 
-/// With two, small merges go on while a large one runs.
-pub(super) const MERGES_MAX: usize = 2;
-/// Those run at low priority, and starve on a busy machine. Once stacks are too deep, one more runs at the priority of
-/// payments, which will soon be waiting for it.
-pub(super) const URGENT_MERGES_MAX: usize = 1;
 const FILTER_LOADS_MAX: usize = 4;
 /// How many small parts one step of the scrub takes. Each costs a few reads, however little it holds.
 const SCRUB_PARTS_MAX: u64 = 64;
@@ -34,6 +31,7 @@ pub(super) struct Upkeep {
     /// After a failed write, what is on the disk is unknown, so nothing more is written or deleted.
     has_failed: bool,
     is_flushing: bool,
+    is_planning: bool,
     is_sweeping: bool,
     is_scrubbing: bool,
     pub is_unsaved: bool,
@@ -43,6 +41,8 @@ pub(super) struct Upkeep {
     unlisted: Vec<Owned>,
     merges: Vec<Merging>,
     loading: Vec<RunId>,
+    /// From the last plan, neediest last.
+    to_load: Vec<RunId>,
     planned: Vec<Work>,
     /// The run being scrubbed, and its last prefix that is done with.
     scrubbed: Option<(RunId, u64)>,
@@ -53,9 +53,7 @@ pub(super) struct Upkeep {
 /// A merge that is under way.
 #[derive(Debug)]
 struct Merging {
-    /// Whether payments depend on it.
-    is_open: bool,
-    is_urgent: bool,
+    class: MergeClass,
     inputs: Vec<RunId>,
     /// The entries that wrote their records.
     written: Positions,
@@ -73,16 +71,15 @@ impl Upkeep {
 impl Engine {
     /// Something to run elsewhere. Call it until it has nothing more, at least once after every change.
     ///
-    /// Fewer than a dozen tasks are ever out at once.
+    /// At most a dozen tasks are ever out at once.
     pub fn next_task(&mut self) -> Option<Task> {
         if self.upkeep.has_failed {
             return None;
         }
-        if std::mem::take(&mut self.upkeep.is_stale) {
-            self.plan();
-        }
         let work = (self.next_flush().or_else(|| self.next_save()))
             .or_else(|| self.upkeep.planned.pop())
+            .or_else(|| self.next_plan())
+            .or_else(|| self.next_filter())
             .or_else(|| self.next_scrub())
             .or_else(|| self.next_sweep())?;
         Some(Task { folder: self.folder.clone(), config: self.config, work })
@@ -93,6 +90,7 @@ impl Engine {
         match done.0.inspect_err(|_| self.upkeep.has_failed = true)? {
             Outcome::Flushed { checkpoint, runs } => self.finish_flush(checkpoint, runs),
             Outcome::Merged(merge, result) => self.finish_merge(&merge, result),
+            Outcome::Planned(plan) => self.follow(plan),
             Outcome::Saved { checkpoint } => {
                 self.durable = checkpoint;
                 self.upkeep.unlisted.extend(self.upkeep.saving.take().into_iter().flatten());
@@ -109,7 +107,8 @@ impl Engine {
 
     pub(super) fn finish_filter(&mut self, id: RunId, result: Result<Filter, Damage>) {
         self.upkeep.loading.retain(|loading| *loading != id);
-        self.upkeep.is_stale = true;
+        // A plan that was made meanwhile did not know that it would take memory.
+        self.upkeep.is_stale |= self.upkeep.to_load.is_empty();
         match result {
             Ok(filter) => self.upkeep.litter.filters.extend(self.shelves.set_filter(id, Some(filter.into()))),
             Err(damage) => self.report_damage(damage),
@@ -134,6 +133,7 @@ impl Engine {
                 }
                 let id = new.as_ref().map(|new| new.run.id());
                 self.add_runs(new.map(|new| (new, is_located)), merging.written);
+                self.cut_unkept();
                 if let Some(id) = id {
                     merging.emptied.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, id));
                 }
@@ -163,41 +163,46 @@ impl Engine {
             self.shelves.cut_run(repair.slots, repair.run);
         }
         self.add_runs(runs, written.unwrap_or(Positions::ALL));
+        self.cut_unkept();
         self.finish_removals();
     }
 
-    /// Adds runs, each with whether the locator covers it, and then takes away whatever the last flushed checkpoint says is no longer kept.
+    /// Adds runs, each with whether the locator covers it.
     pub(super) fn add_runs(&mut self, runs: impl IntoIterator<Item = (NewRun, bool)>, written: Positions) {
         for (new, is_located) in runs {
-            self.shelves.set_located(new.run.id(), is_located);
+            let id = new.run.id();
             self.counters.bytes_written += new.run.disk_bytes();
             self.shelves.add(new, 0, written);
+            self.shelves.set_located(id, is_located);
         }
+        (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
+    }
+
+    /// Takes away whatever the last flushed checkpoint says is no longer kept.
+    fn cut_unkept(&mut self) {
         let is_flushed = |part: &Part| part.since <= self.flushed_number;
-        let unheld = SlotSet::from(Slots::ALL).without(&self.flushed.held);
-        for slots in unheld.stretches() {
-            self.shelves.cut(*slots, is_flushed);
+        for slots in SlotSet::from(Slots::ALL).without(&self.flushed.held).stretches() {
+            self.shelves.cut(*slots, |_| true, is_flushed);
             self.shelves.cut_withdrawn(*slots);
         }
-        let is_deleted = |part: &Part| self.flushed.stages.destiny(part.run.summary.place).is_none();
-        self.shelves.cut(Slots::ALL, |part| is_flushed(part) && is_deleted(part));
-        (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
+        self.shelves.cut(Slots::ALL, |place| self.flushed.stages.destiny(place).is_none(), is_flushed);
     }
 
     fn next_save(&mut self) -> Option<Work> {
         if self.upkeep.saving.is_some() || !std::mem::take(&mut self.upkeep.is_unsaved) {
             return None;
         }
-        self.upkeep.litter.filters.extend(self.shelves.take_idle_filters());
-        self.upkeep.saving = Some(self.shelves.take_dead());
-        let flushed = self.shelves.parts().filter(|part| part.since <= self.flushed_number);
-        let written = flushed.clone().map(|part| (part.run.id(), part.written)).collect();
-        let list = |part: &Part| (part.run.summary, part.slots);
-        let withdrawn = self.shelves.withdrawn().iter().filter(|part| part.since <= self.flushed_number);
-        let (parts, withdrawn) = (flushed.map(list).collect(), withdrawn.map(list).collect());
-        let (next_run, coverage) = (self.folder.next_run(), self.shelves.coverage().clone());
-        let manifest = Manifest { settled: self.flushed.clone(), next_run, parts, coverage, withdrawn, written };
-        Some(Work::Save { checkpoint: self.flushed_number, manifest })
+        let (dead, idle_filters) = self.shelves.take_dead();
+        self.upkeep.litter.filters.extend(idle_filters);
+        self.upkeep.saving = Some(dead);
+        Some(Work::Save(Listing {
+            checkpoint: self.flushed_number,
+            settled: self.flushed.clone(),
+            layout: self.shelves.layout(&self.current.stages).clone(),
+            withdrawn: self.shelves.withdrawn().clone(),
+            next_run: self.folder.next_run(),
+            first_packed: self.first_packed,
+        }))
     }
 
     fn next_sweep(&mut self) -> Option<Work> {
@@ -239,61 +244,70 @@ impl Engine {
         self.upkeep.is_scrubbing.then_some(Work::Scrub(stretches))
     }
 
-    fn plan(&mut self) {
+    /// One plan is made at a time, so no merge begins between its start and its end.
+    fn next_plan(&mut self) -> Option<Work> {
+        if self.upkeep.is_planning || !std::mem::take(&mut self.upkeep.is_stale) {
+            return None;
+        }
+        self.upkeep.is_planning = true;
         self.forget_dead_damage();
-        for (_, id) in self.fit_filters() {
-            if self.upkeep.loading.len() < FILTER_LOADS_MAX && !self.upkeep.loading.contains(&id) {
-                let Some((run, slots)) = self.shelves.extent_of(id) else { continue };
-                self.upkeep.planned.push(Work::LoadFilter { run, slots });
+        Some(Work::Plan(self.planner().into()))
+    }
+
+    pub(super) fn planner(&mut self) -> Planner {
+        Planner {
+            config: self.config,
+            layout: self.shelves.layout(&self.current.stages).clone(),
+            withdrawn: self.shelves.withdrawn().clone(),
+            flushed: self.flushed.clone(),
+            flushed_number: self.flushed_number,
+            fences: self.fences.clone(),
+            damaged: self.known_damage().map(|damage| damage.run).collect(),
+            first_packed: self.first_packed,
+            imports: Arc::strong_count(&self.importing) - 1,
+            merges: self.upkeep.merges.iter().map(|merging| merging.class).collect(),
+            merging: self.upkeep.merges.iter().flat_map(|merging| &merging.inputs).copied().collect(),
+        }
+    }
+
+    fn follow(&mut self, Plan { depth, merges, to_load, to_drop }: Plan) {
+        (self.upkeep.is_planning, self.upkeep.depth, self.upkeep.to_load) = (false, depth, to_load);
+        self.counters.plans += 1;
+        self.upkeep.litter.filters.extend(to_drop.into_iter().filter_map(|id| self.shelves.set_filter(id, None)));
+        for (merge, class) in merges {
+            self.upkeep.is_stale |= self.begin_merge(merge, class).is_none();
+        }
+    }
+
+    /// Does nothing if some input has lost any of its slots, been found damaged or been archived since the merge was planned.
+    fn begin_merge(&mut self, merge: Merge, class: MergeClass) -> Option<()> {
+        let stages = self.flushed.stages.clone();
+        let part_of = |(run, slots): &(Arc<Run>, Slots)| {
+            let is_whole = |part: &&Part| part.slots.overlap(*slots) == Some(*slots);
+            self.shelves.parts_of(run.id()).find(is_whole).filter(|_| !self.is_damaged(run.id()))
+        };
+        let parts: Vec<_> = merge.inputs.iter().map(part_of).collect::<Option<_>>()?;
+        stages.destiny(merge.place).filter(|place| *place == merge.place)?;
+        let written = parts.iter().map(|part| part.written).reduce(Positions::join).expect("a merge has an input");
+        let inputs: Vec<_> = parts.iter().map(|part| part.run.id()).collect();
+        // The largest run of tombstones would never get the memory for a filter.
+        let is_input = |part: &Part| part.slots.overlap(merge.slots).is_none() || inputs.contains(&part.run.id());
+        let is_largest = merge.place == Place::Tombstones && self.shelves.parts_in(merge.place).iter().all(is_input);
+        let filter_bits = stages.filter_bits(merge.place).filter(|_| !is_largest);
+        self.upkeep.merges.push(Merging { class, inputs, written, emptied: SlotSet::default() });
+        self.upkeep.planned.push(Work::Merge { merge, is_urgent: class.is_urgent, stages, filter_bits });
+        Some(())
+    }
+
+    fn next_filter(&mut self) -> Option<Work> {
+        while self.upkeep.loading.len() < FILTER_LOADS_MAX {
+            let id = self.upkeep.to_load.pop()?;
+            if !self.upkeep.loading.contains(&id) && self.shelves.run(id).is_some_and(|owned| owned.filter.is_none()) {
+                let (run, slots) = self.shelves.extent_of(id)?;
                 self.upkeep.loading.push(id);
+                return Some(Work::LoadFilter { run, slots });
             }
         }
-        let open = self.shelves.places().filter(|(place, _)| self.flushed.stages.is_open(*place));
-        let groups = open.flat_map(|(_, parts)| self.between_fences(parts.iter().filter(|it| self.is_mergeable(it))));
-        let depths = groups.map(|(parts, _)| plan::depth(parts.into_iter()));
-        self.upkeep.depth = depths.max().unwrap_or(0);
-        // A stack passes its usual depth by one in the ordinary course of things.
-        let is_behind = self.upkeep.depth > self.config.depth + 1;
-        for (is_urgent, count_max) in [(true, if is_behind { URGENT_MERGES_MAX } else { 0 }), (false, MERGES_MAX)] {
-            while self.upkeep.merges.iter().filter(|merging| merging.is_urgent == is_urgent).count() < count_max
-                && let Some(merge) = self.best_merge(is_urgent)
-            {
-                let inputs = merge.inputs.iter().map(|(run, _)| run.id()).collect();
-                let stages = self.flushed.stages.clone();
-                let is_open = stages.is_open(merge.place) && merge.inputs[0].0.summary.place == merge.place;
-                let parts = merge.inputs.iter().flat_map(|(run, _)| self.shelves.parts_of(run.id()));
-                let written = parts.map(|part| part.written).reduce(Positions::join).expect("a merge has an input");
-                self.upkeep.merges.push(Merging { is_open, is_urgent, inputs, written, emptied: SlotSet::default() });
-                self.upkeep.planned.push(Work::Merge { merge, is_urgent, stages });
-            }
-        }
-    }
-
-    fn is_mergeable(&self, part: &Part) -> bool {
-        part.since <= self.flushed_number && !self.is_damaged(part.run.id())
-    }
-
-    /// Merges follow the stages of the last flushed checkpoint, so that no manifest is ahead of its own note.
-    fn best_merge(&self, is_urgent: bool) -> Option<Merge> {
-        let (stages, merges) = (&self.flushed.stages, &self.upkeep.merges);
-        let is_free =
-            |part: &&Part| self.is_mergeable(part) && !merges.iter().any(|it| it.inputs.contains(&part.run.id()));
-        let mut families = BTreeMap::<Place, Vec<&Part>>::new();
-        for (place, parts) in self.shelves.places() {
-            if let Some(place) = stages.destiny(place) {
-                families.entry(place).or_default().extend(parts.iter().filter(is_free));
-            }
-        }
-        // Only one merge at a time is for a closed place, which leaves the other to the shelves that swaps need.
-        let only_open = is_urgent || merges.iter().any(|merging| !merging.is_open);
-        let for_locator = if only_open { None } else { self.locator_merge(&families) };
-        let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
-        let due = due.flat_map(|(place, parts)| self.between_fences(parts).map(move |group| (place, group)));
-        let due = due.filter_map(|(place, (parts, config))| {
-            let (family, all) = (Family::new(place, stages.is_open(place), parts), self.shelves.parts_in(place));
-            let join = || family.join_slivers(all, &self.flushed.held, &self.config).filter(|_| !is_urgent);
-            family.best_merge(&config).or_else(|| join().map(|merge| (0, merge)))
-        });
-        for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
+        None
     }
 }

@@ -1,18 +1,20 @@
 //! A block: some rows under one checksum, padded to whole pages. It takes one page unless witnesses stretch it.
 
-use super::{RunId, tombstones};
+use super::packed::{self, Extent};
+use super::{RunId, old_block};
+use crate::error::changed_in_memory;
 use crate::rows::{Place, Row, Rows};
-use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 
 const CHECKSUM_BYTES: usize = 4;
-/// The checksum and the number of rows.
+/// The checksum, three bytes for the number of rows, and one for their coding.
 const HEAD_BYTES: usize = CHECKSUM_BYTES + 4;
-/// The number of witnesses.
-const WITNESSES_BYTES: usize = 4;
-/// A witness's row and length.
-const WITNESS_BYTES: usize = 8;
-/// Blocks with few rows would bloat the index, so witnesses may stretch a block to this many pages.
+const OLD_CODING: u8 = 0;
+const PACKED: u8 = 1;
+/// Long witnesses would leave much of a page empty, so they may stretch a block to this many pages.
 const STRETCH_PAGES: usize = 4;
+/// They do unless the padding is under this fraction of the block.
+const PADDING_DIVISOR: usize = 32;
 
 /// Where a block belongs. The checksum covers it, so that a misplaced block counts as damage.
 #[derive(Clone, Copy, Debug)]
@@ -36,81 +38,69 @@ impl Address {
 pub struct BlockBuilder {
     pub(super) rows: Rows,
     page_bytes: usize,
-    count: usize,
-    last_prefix: u64,
-    witness_bytes: usize,
+    extent: Extent,
     /// The size of the pages begun so far.
     room: usize,
 }
 
 impl BlockBuilder {
     pub fn new(place: Place, page_bytes: u32) -> Self {
-        Self {
-            rows: Rows::new(place),
-            page_bytes: page_bytes as usize,
-            count: 0,
-            last_prefix: 0,
-            witness_bytes: 0,
-            room: 0,
-        }
+        Self { rows: Rows::new(place), page_bytes: page_bytes as usize, extent: Extent::default(), room: 0 }
     }
 
     /// Adds the row, unless it belongs in the next block. Rows with one prefix stay together, so that the index
     /// names a single block for any key.
     #[inline]
     pub fn try_push(&mut self, row: Row) -> bool {
-        let witness_bytes = self.witness_bytes + row.witness.map_or(0, |witness| WITNESS_BYTES + witness.len());
-        let size = HEAD_BYTES
-            + match self.rows.place {
-                Place::Shelf(_) => self.rows.bytes.len() + row.bytes.len() + WITNESSES_BYTES + witness_bytes,
-                _ if self.count == 0 => tombstones::encoded_bytes(1, row.bytes, row.bytes),
-                _ => tombstones::encoded_bytes(self.count + 1, &self.rows.bytes, row.bytes),
-            };
+        let extent = self.extent.with(self.rows.place, row);
+        let size = HEAD_BYTES + extent.bytes(self.rows.place);
         if size > self.room {
-            let is_sparse = witness_bytes > self.rows.bytes.len() && self.room < STRETCH_PAGES * self.page_bytes;
-            if self.count > 0 && row.prefix() != self.last_prefix && !is_sparse {
-                return false;
+            if self.extent.count > 0 && row.prefix() != self.extent.last_prefix {
+                let is_sparse = extent.witness_bytes > 0 && (self.room - self.bytes()) * PADDING_DIVISOR > self.room;
+                if !is_sparse || self.room >= STRETCH_PAGES * self.page_bytes {
+                    return false;
+                }
             }
             self.room = size.next_multiple_of(self.page_bytes);
         }
         self.rows.push(row);
-        (self.count, self.last_prefix, self.witness_bytes) = (self.count + 1, row.prefix(), witness_bytes);
+        self.extent = extent;
         true
     }
 
+    fn bytes(&self) -> usize {
+        HEAD_BYTES + self.extent.bytes(self.rows.place)
+    }
+
     /// Appends the block to `out` and starts another. Returns its first prefix, unless it had no rows.
-    pub fn finish(&mut self, address: Address, out: &mut Vec<u8>) -> Option<u64> {
-        let first = self.rows.iter().next()?.prefix();
+    pub fn finish(&mut self, address: Address, out: &mut Vec<u8>) -> io::Result<Option<u64>> {
+        let Some(first) = self.rows.iter().next().map(Row::prefix) else { return Ok(None) };
         let start = out.len();
-        out.extend([0; CHECKSUM_BYTES]);
-        out.extend((self.count as u32).to_le_bytes());
-        if self.rows.place.shelf().is_none() {
-            tombstones::encode(&self.rows.bytes, out);
-        } else {
-            out.extend_from_slice(&self.rows.bytes);
-            self.rows.witnesses.serialize(out).expect("a vector takes any bytes");
-        }
-        out.resize(start + (out.len() - start).next_multiple_of(self.page_bytes), 0);
+        out.resize(start + self.bytes().next_multiple_of(self.page_bytes), 0);
         let (checksum, body) = out[start..].split_at_mut(CHECKSUM_BYTES);
+        let [low, middle, high, 0, ..] = self.extent.count.to_le_bytes() else { panic!("a block has under 2^24 rows") };
+        let (head, rest) = body.split_first_chunk_mut().expect("the size counts the head");
+        *head = [low, middle, high, PACKED];
+        packed::encode(&self.rows, &self.extent, rest).ok_or_else(changed_in_memory)?;
         checksum.copy_from_slice(&address.checksum(body));
         self.rows.clear();
-        (self.count, self.witness_bytes, self.room) = (0, 0, 0);
-        Some(first)
+        (self.extent, self.room) = Default::default();
+        Ok(Some(first))
     }
 }
 
-/// Replaces `rows` with those of the block, unless it is damaged.
-pub fn decode(address: Address, block: &[u8], rows: &mut Rows) -> Option<()> {
-    let (checksum, mut body) = block.split_first_chunk()?;
+/// Replaces `rows` with those of the block, unless it is damaged. With `only`, it may leave out those of other prefixes.
+pub fn decode(address: Address, block: &[u8], only: Option<u64>, rows: &mut Rows) -> Option<()> {
+    let (checksum, body) = block.split_first_chunk()?;
     if *checksum != address.checksum(body) {
         return None;
     }
     rows.clear();
-    let count = u32::deserialize(&mut body).ok()? as usize;
-    if rows.place.shelf().is_none() {
-        return tombstones::decode(body, count, &mut rows.bytes);
+    let (&[low, middle, high, coding], body) = body.split_first_chunk()?;
+    let count = u32::from_le_bytes([low, middle, high, 0]) as usize;
+    match coding {
+        PACKED => packed::decode(body, count, only, rows),
+        OLD_CODING => old_block::decode(body, count, rows),
+        _ => None,
     }
-    rows.bytes.extend_from_slice(body.split_off(..count * rows.place.row_bytes())?);
-    rows.witnesses = BorshDeserialize::deserialize(&mut body).ok()?;
-    Some(())
 }

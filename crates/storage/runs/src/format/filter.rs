@@ -1,4 +1,4 @@
-//! A blocked Bloom filter: a probe touches one cache line, and about 1 absent key in 1,100 passes.
+//! A blocked Bloom filter: a probe touches one cache line, and few absent keys pass.
 //!
 //! Keys are keyed hashes that no client can aim, so their own bits serve as the hash.
 
@@ -6,7 +6,6 @@ use crate::rows::{Place, Rows, prefix};
 use memmap2::MmapMut;
 use twox_hash::XxHash3_128;
 
-const BITS_PER_KEY: u64 = 16;
 const LINE_BYTES: usize = 64;
 /// Ten times what a run of the usual size needs. But no run is cut within a slot, and the whole deposit feed is in one.
 const BYTES_MAX: u64 = (1 << 29) - LINE_BYTES as u64;
@@ -25,10 +24,10 @@ pub(crate) struct Pattern {
 impl Pattern {
     #[inline]
     pub fn of_row(place: Place, row: &[u8]) -> Self {
-        if place == Place::Locator { Self::of_prefix(row) } else { Self::of(row) }
+        if place.shelf().is_none() { Self::of_prefix(row) } else { Self::of(row) }
     }
 
-    /// The locator keeps only a prefix of each key, which has too few bits to use as they are.
+    /// The locator and tombstones keep only a prefix of each key, which has too few bits to use as they are.
     #[inline]
     pub fn of_prefix(key: &[u8]) -> Self {
         let hash = XxHash3_128::oneshot(&key[..size_of::<u64>()]);
@@ -86,9 +85,14 @@ pub(crate) enum Filter {
 }
 
 impl Filter {
+    /// Bits for each key with which about 1 absent key in 1,100 passes: for stacks of many runs, that payments search.
+    pub const FINE: u64 = 16;
+    /// With these about 1 in 90 does.
+    pub const COARSE: u64 = 10;
+
     /// The size of a filter for this many keys. Past the largest size it only passes more of them.
-    pub fn bytes_for(keys: u64) -> u64 {
-        (keys.max(1).saturating_mul(BITS_PER_KEY) / 8).next_multiple_of(LINE_BYTES as u64).min(BYTES_MAX)
+    pub fn bytes_for(keys: u64, bits_per_key: u64) -> u64 {
+        (keys.max(1).saturating_mul(bits_per_key) / 8).next_multiple_of(LINE_BYTES as u64).min(BYTES_MAX)
     }
 
     /// Whether a filter can have this size.
@@ -171,13 +175,15 @@ mod tests {
     /// A manifest that lists a filter of any other size is damaged, on every replica at once.
     #[test]
     fn a_run_of_any_length_gets_a_filter_that_its_manifest_may_list() {
-        assert!([0, 1, 1 << 28, 1 << 40].into_iter().all(|keys| Filter::is_size(Filter::bytes_for(keys))));
+        assert!(
+            [0, 1, 1 << 28, 1 << 40].into_iter().all(|keys| Filter::is_size(Filter::bytes_for(keys, Filter::FINE)))
+        );
     }
 
     /// fork-known-4
     #[test]
     fn no_single_changed_bit_hides_a_key() {
-        let mut filter = Filter::empty(Filter::bytes_for(200));
+        let mut filter = Filter::empty(Filter::bytes_for(200, Filter::FINE));
         (0..200).for_each(|n| filter.insert(&Pattern::of(&key(n).0)));
         let mut filter = filter.seal();
         for bit in 0..filter.bytes() as usize * 8 {
@@ -189,7 +195,7 @@ mod tests {
 
     #[test]
     fn it_passes_every_key_and_few_others() {
-        let mut filter = Filter::empty(Filter::bytes_for(200_000));
+        let mut filter = Filter::empty(Filter::bytes_for(200_000, Filter::FINE));
         (0..200_000).for_each(|n| filter.insert(&Pattern::of(&key(n).0)));
         let filter = filter.seal();
         let passes = |keys: Range<u64>| keys.filter(|n| filter.may_hold(&Pattern::of(&key(*n).0))).count();

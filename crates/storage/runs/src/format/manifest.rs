@@ -55,6 +55,8 @@ pub(crate) struct Manifest {
     pub withdrawn: Vec<(Summary, Slots)>,
     /// The entries that wrote the records of each live run. Those of a run that is left out are of any age.
     pub written: BTreeMap<RunId, Positions>,
+    /// Runs below this one have the larger blocks of an older release, and are due to be rewritten.
+    pub first_packed: RunId,
 }
 
 impl Manifest {
@@ -97,7 +99,8 @@ impl Manifest {
         let mut copies = halves.filter_map(<[u8]>::split_last_chunk);
         let sound = copies.find(|(body, checksum)| crc32fast::hash(body).to_le_bytes() == **checksum);
         let mut body = sound.ok_or(Error::DamagedManifest)?.0;
-        let from_v1 = |(settled, next_run, parts)| Self { settled, next_run, parts, ..Self::default() };
+        let from_v1 =
+            |(settled, next_run, parts)| Self { settled, next_run, parts, first_packed: next_run, ..Self::default() };
         let from_v2 = |(v1, coverage)| Self { coverage, ..from_v1(v1) };
         let from_v3 = |(v2, withdrawn)| Self { withdrawn, ..from_v2(v2) };
         let manifest = match BorshDeserialize::deserialize(&mut body) {

@@ -3,8 +3,9 @@
 mod block;
 mod filter;
 mod manifest;
+mod old_block;
+mod packed;
 mod run;
-mod tombstones;
 mod writer;
 
 pub(crate) use filter::{Filter, Line, Pattern};

@@ -1,7 +1,7 @@
 //! A run: an immutable file of blocks, then their index, then a filter.
 
-use super::Filter;
 use super::block::{self, Address};
+use super::{Census, Filter};
 use crate::rows::{Place, Rows};
 use crate::slots::{Stretch, slot_of};
 use crate::{Config, Damage};
@@ -76,20 +76,24 @@ pub(crate) struct Summary {
     pub rows: u64,
     pub page_bytes: u32,
     pub index: Section,
-    /// Empty for tombstones.
+    /// Empty if it has none.
     pub filter: Section,
 }
 
 impl Summary {
     /// Whether a writer could have made it. Its sizes are trusted from then on.
     pub fn is_well_formed(&self) -> bool {
-        let Self { place, slots, rows, page_bytes, index, filter, .. } = *self;
+        let Self { slots, rows, page_bytes, index, filter, .. } = *self;
         let sizes = [index.offset, index.bytes, filter.offset, filter.bytes];
         sizes.iter().all(|size| *size < FILE_BYTES_MAX)
             && Config::PAGE_BYTES.contains(&page_bytes)
             && slots.count() > 0
             && (1..=index.offset).contains(&rows)
-            && (place == Place::Tombstones || Filter::is_size(filter.bytes))
+            && (!self.has_filter() || Filter::is_size(filter.bytes))
+    }
+
+    pub fn has_filter(&self) -> bool {
+        self.filter.bytes > 0
     }
 }
 
@@ -98,17 +102,29 @@ impl Summary {
 pub(super) struct Index {
     /// The prefix of each block's first row.
     pub firsts: Vec<u64>,
-    /// The page after each block.
+    /// The page after each block. It is empty if each takes one page.
     pub ends: Vec<u32>,
 }
 
 impl Index {
+    pub fn compact(&mut self) {
+        if self.ends.last().is_some_and(|end| *end as usize == self.ends.len()) {
+            self.ends.clear();
+        }
+        self.firsts.shrink_to_fit();
+        self.ends.shrink_to_fit();
+    }
+
+    /// The page at which a block starts.
+    fn page(&self, block: usize) -> u32 {
+        if self.ends.is_empty() || block == 0 { block as u32 } else { self.ends[block - 1] }
+    }
+
     /// Whether its blocks are in order, and fill the run.
     fn fits(&self, summary: &Summary) -> bool {
-        let end = self.ends.last().map(|page| u64::from(*page) * u64::from(summary.page_bytes));
         let (first, last) = summary.slots.prefixes();
-        self.firsts.len() == self.ends.len()
-            && end == Some(summary.index.offset)
+        (self.ends.is_empty() || self.firsts.len() == self.ends.len())
+            && u64::from(self.page(self.firsts.len())) * u64::from(summary.page_bytes) == summary.index.offset
             && [0].iter().chain(&self.ends).is_sorted_by(|a, b| a < b)
             && self.firsts.is_sorted_by(|a, b| a < b)
             && self.firsts.iter().all(|prefix| (first..=last).contains(prefix))
@@ -118,44 +134,77 @@ impl Index {
 #[derive(Debug)]
 pub(crate) struct Run {
     pub summary: Summary,
-    /// Missing if the file is, or if its index is damaged.
-    file: Option<Arc<dyn File>>,
-    index: Index,
+    /// Empty unless it is the locator's.
+    pub census: Census,
+    handle: Option<Arc<dyn File>>,
+    contents: OnceLock<Contents>,
     /// Whether the file is the one that the manifest describes, once its contents have been compared with that.
     is_genuine: OnceLock<bool>,
 }
 
+/// What a run has once its index has been read. One that has lost it, or its file, is one damaged block over all its slots.
+#[derive(Debug)]
+struct Contents {
+    is_lost: bool,
+    index: Index,
+}
+
 impl Run {
-    pub(super) fn new(summary: Summary, file: Arc<dyn File>, mut index: Index) -> Self {
-        index.firsts.shrink_to_fit();
-        index.ends.shrink_to_fit();
-        Self { summary, file: Some(file), index, is_genuine: OnceLock::new() }
+    pub(super) fn new(summary: Summary, census: Census, file: Arc<dyn File>, index: Index) -> Self {
+        let contents = Contents { is_lost: false, index }.into();
+        Self { summary, census, handle: Some(file), contents, is_genuine: OnceLock::new() }
     }
 
-    /// Loads the index. A run that has lost it, or its file, opens as one damaged block that covers all its slots.
-    pub fn open(disk: &dyn Disk, summary: Summary) -> io::Result<Self> {
-        let file = match disk.open(&summary.id.file_name()) {
+    /// Opens the file. Whatever first needs the index reads it, and so blocks.
+    pub fn open(disk: &dyn Disk, summary: Summary, census: Census) -> io::Result<Self> {
+        let handle = match disk.open(&summary.id.file_name()) {
             Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => None,
             file => Some(file?),
         };
-        let with_index = |file: Arc<dyn File>| {
-            let index: Index = borsh::from_slice(&summary.index.read(&*file)?).ok()?;
-            index.fits(&summary).then(|| Self::new(summary, file, index))
+        let index_end = summary.index.offset + summary.index.bytes;
+        let handle = handle.filter(|file| file.size().is_ok_and(|size| index_end <= size));
+        let run = Self { summary, census, handle, contents: OnceLock::new(), is_genuine: OnceLock::new() };
+        if run.handle.is_none() {
+            run.load_index();
+        }
+        Ok(run)
+    }
+
+    pub fn has_index(&self) -> bool {
+        self.contents.get().is_some()
+    }
+
+    pub fn load_index(&self) {
+        self.contents();
+    }
+
+    #[inline]
+    fn contents(&self) -> &Contents {
+        let read = || {
+            let mut index: Index = borsh::from_slice(&self.summary.index.read(&**self.handle.as_ref()?)?).ok()?;
+            index.fits(&self.summary).then(|| index.compact())?;
+            Some(Contents { is_lost: false, index })
         };
-        let lost = || {
-            let index = Index { firsts: vec![summary.slots.prefixes().0], ends: vec![1] };
-            Self { summary, file: None, index, is_genuine: false.into() }
-        };
-        Ok(file.and_then(with_index).unwrap_or_else(lost))
+        let index = || Index { firsts: vec![self.summary.slots.prefixes().0], ends: Vec::new() };
+        self.contents.get_or_init(|| read().unwrap_or_else(|| Contents { is_lost: true, index: index() }))
+    }
+
+    #[inline]
+    fn index(&self) -> &Index {
+        &self.contents().index
+    }
+
+    fn file(&self) -> Option<&Arc<dyn File>> {
+        self.handle.as_ref().filter(|_| !self.contents().is_lost)
     }
 
     pub fn id(&self) -> RunId {
         self.summary.id
     }
 
-    /// The damage, if the run could not be opened.
+    /// The damage, if its file or its index is known to be lost.
     pub fn loss(&self) -> Option<Damage> {
-        self.file.is_none().then(|| self.damage(0))
+        self.contents.get().is_some_and(|it| it.is_lost).then(|| self.damage(0))
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -169,15 +218,20 @@ impl Run {
 
     /// About how many rows the blocks with these prefixes hold.
     pub fn rows_in(&self, prefixes: (u64, u64)) -> u64 {
-        (self.summary.rows * self.blocks_with(prefixes).len() as u64).div_ceil(self.index.firsts.len() as u64)
+        (self.summary.rows * self.blocks_with(prefixes).len() as u64).div_ceil(self.index().firsts.len() as u64)
     }
 
-    /// About how many bytes its rows in `slots` would add to another run.
+    /// About how many bytes its rows in `slots` would add to another run. It never blocks.
     ///
     /// The blocks at either end are not counted whole. If they were, a narrow part would weigh as much as a block, and
     /// merges of such parts would be made narrower still.
     pub fn bytes_in(&self, slots: Slots) -> u64 {
         let by_share = self.density() * f64::from(slots.count()) * self.summary.place.row_bytes() as f64;
+        if !self.has_index() {
+            let inner_bytes = self.summary.index.offset.saturating_sub(2 * u64::from(self.summary.page_bytes));
+            return (inner_bytes * u64::from(slots.count()) / u64::from(self.summary.slots.count()))
+                .max(by_share as u64);
+        }
         // The share misses witnesses, and rows that are spread unevenly.
         let Range { start, end } = self.blocks_with(slots.prefixes());
         let inner_blocks = if start + 2 < end { self.offset(end - 1) - self.offset(start + 1) } else { 0 };
@@ -186,7 +240,7 @@ impl Run {
 
     /// The only block that could hold a key with this prefix.
     pub fn block_with(&self, prefix: u64) -> Option<usize> {
-        self.index.firsts.partition_point(|first| *first <= prefix).checked_sub(1)
+        self.index().firsts.partition_point(|first| *first <= prefix).checked_sub(1)
     }
 
     fn blocks_with(&self, (first, last): (u64, u64)) -> Range<usize> {
@@ -194,7 +248,7 @@ impl Run {
     }
 
     fn page(&self, block: usize) -> u32 {
-        block.checked_sub(1).map_or(0, |before| self.index.ends[before])
+        self.index().page(block)
     }
 
     fn offset(&self, block: usize) -> u64 {
@@ -207,8 +261,8 @@ impl Run {
 
     /// Covers every slot whose keys would lead to the block, so that once they are cut out nothing reads it.
     fn damage(&self, block: usize) -> Damage {
-        let last = self.index.firsts.get(block + 1).map_or(self.summary.slots.last, |next| slot_of(next - 1));
-        Damage { run: self.id(), slots: Slots { first: slot_of(self.index.firsts[block]), last } }
+        let last = self.index().firsts.get(block + 1).map_or(self.summary.slots.last, |next| slot_of(next - 1));
+        Damage { run: self.id(), slots: Slots { first: slot_of(self.index().firsts[block]), last } }
     }
 
     fn total_damage(&self) -> Damage {
@@ -225,7 +279,7 @@ impl Run {
         if !self.is_judged() {
             self.is_genuine.get_or_init(|| self.matches_summary());
         }
-        if self.is_genuine.get() == Some(&false) { Err(self.total_damage()) } else { Ok(()) }
+        if self.is_genuine.get() == Some(&false) || self.contents().is_lost { Err(self.total_damage()) } else { Ok(()) }
     }
 
     fn matches_summary(&self) -> bool {
@@ -234,7 +288,7 @@ impl Run {
 
     /// The filter depends on every key, so a file in which it has the manifest's checksum is the manifest's.
     fn read_filter(&self) -> Option<Filter> {
-        let file = self.file.as_ref().filter(|_| self.summary.place != Place::Tombstones)?;
+        let file = self.file().filter(|_| self.summary.has_filter())?;
         let mut filter = Filter::empty(self.summary.filter.bytes);
         self.summary.filter.read_into(&**file, filter.as_bytes_mut()).then_some(filter)
     }
@@ -242,7 +296,7 @@ impl Run {
     /// Whether the blocks have the manifest's count of rows, and the keys from which its filter was made.
     fn blocks_match_summary(&self) -> bool {
         let Summary { place, slots, filter: section, .. } = self.summary;
-        let mut filter = (place != Place::Tombstones).then(|| Filter::empty(section.bytes));
+        let mut filter = self.summary.has_filter().then(|| Filter::empty(section.bytes));
         let (mut blocks, mut rows, mut count) = (self.blocks(slots.prefixes()), Rows::new(place), 0);
         loop {
             match blocks.read_next_unvouched(&mut rows) {
@@ -256,35 +310,47 @@ impl Run {
         count == self.summary.rows && filter.is_none_or(|it| crc32fast::hash(it.as_bytes()) == section.checksum)
     }
 
-    fn decode(&self, block: usize, bytes: &[u8], rows: &mut Rows) -> Result<(), Damage> {
+    /// Replaces `rows` with those of a block that has been read.
+    pub fn decode(&self, block: usize, bytes: &[u8], only: Option<u64>, rows: &mut Rows) -> Result<(), Damage> {
         rows.place = self.summary.place;
-        block::decode(Address { run: self.id(), page: self.page(block) }, bytes, rows).ok_or_else(|| self.damage(block))
+        block::decode(Address { run: self.id(), page: self.page(block) }, bytes, only, rows)
+            .ok_or_else(|| self.damage(block))
     }
 
     /// Reads a block into `rows`, by way of `buffer`. Unless it may `wait`, returns `false` for one that is not cached.
-    pub fn read_block(&self, block: usize, wait: bool, buffer: &mut Vec<u8>, rows: &mut Rows) -> Result<bool, Damage> {
+    ///
+    /// With `only`, it may leave out the rows of other prefixes.
+    pub fn read_block(
+        &self,
+        block: usize,
+        only: Option<u64>,
+        wait: bool,
+        buffer: &mut Vec<u8>,
+        rows: &mut Rows,
+    ) -> Result<bool, Damage> {
         if !wait && !self.is_judged() {
             return Ok(false);
         }
         self.vouch()?;
-        self.read_block_unvouched(block, wait, buffer, rows)
+        self.read_block_unvouched(block, only, wait, buffer, rows)
     }
 
     fn read_block_unvouched(
         &self,
         block: usize,
+        only: Option<u64>,
         wait: bool,
         buffer: &mut Vec<u8>,
         rows: &mut Rows,
     ) -> Result<bool, Damage> {
-        let file = self.file.as_ref().ok_or_else(|| self.damage(block))?;
+        let file = self.file().ok_or_else(|| self.damage(block))?;
         buffer.resize(self.size(block..block + 1), 0);
         if wait {
             file.read_at(buffer, self.offset(block)).map_err(|_| self.damage(block))?;
         } else if !file.read_cached_at(buffer, self.offset(block)).unwrap_or(false) {
             return Ok(false);
         }
-        self.decode(block, buffer, rows).map(|()| true)
+        self.decode(block, buffer, only, rows).map(|()| true)
     }
 
     /// The filter and the blocks are two copies of the keys. If it rejects a row of a block, one of them changed while no
@@ -303,7 +369,7 @@ impl Run {
         let Range { start, end } = self.blocks_with(prefixes);
         let stop = end.min(start + bytes.div_ceil(self.summary.page_bytes.into()).max(1) as usize);
         // It is the disk that is being checked, not the cache.
-        self.file.iter().for_each(|file| file.evict(self.offset(start)..self.offset(stop)));
+        self.file().iter().for_each(|file| file.evict(self.offset(start)..self.offset(stop)));
         let mut blocks = Blocks { unread: start..stop, ..self.blocks(prefixes) };
         let mut rows = Rows::new(self.summary.place);
         for block in start..stop {
@@ -311,10 +377,10 @@ impl Run {
             self.check_against(filter, block, &rows)?;
         }
         if stop < end {
-            return Ok(Some(self.index.firsts[stop]));
+            return Ok(Some(self.index().firsts[stop]));
         }
         // Damage to the index would otherwise lie hidden until the next start.
-        let is_sound = self.file.as_ref().is_some_and(|file| self.summary.index.read(&**file).is_some());
+        let is_sound = self.file().is_some_and(|file| self.summary.index.read(&**file).is_some());
         // So would a file that was overwritten since it was vouched for.
         let is_sound = is_sound && (self.id() >= RunId::UNIQUE_MIN || self.matches_summary());
         is_sound.then_some(None).ok_or_else(|| self.total_damage())
@@ -368,15 +434,15 @@ impl Blocks<'_> {
             let end = self.unread.clone().find(|end| run.size(block..*end) >= wanted).unwrap_or(self.unread.end);
             self.buffer.resize(run.size(block..end), 0);
             self.used = 0;
-            if run.file.as_ref().is_none_or(|file| file.read_at(&mut self.buffer, run.offset(block)).is_err()) {
+            if run.file().is_none_or(|file| file.read_at(&mut self.buffer, run.offset(block)).is_err()) {
                 // Find out whether this very block is the unreadable one.
-                let result = run.read_block_unvouched(block, true, &mut self.buffer, rows);
+                let result = run.read_block_unvouched(block, None, true, &mut self.buffer, rows);
                 self.buffer.clear();
                 return result;
             }
         }
         let bytes = &self.buffer[self.used..][..run.size(block..block + 1)];
         self.used += bytes.len();
-        run.decode(block, bytes, rows).map(|()| true)
+        run.decode(block, bytes, None, rows).map(|()| true)
     }
 }

@@ -2,12 +2,11 @@
 
 use super::block::{self, Address, BlockBuilder};
 use super::run::{Index, Section, Summary};
-use super::tombstones;
 use super::{Census, Filter, Pattern, Run, RunId};
 use crate::Config;
 use crate::error::changed_in_memory;
 use crate::folder::Folder;
-use crate::rows::{Place, Row, Rows};
+use crate::rows::{Place, Row, Rows, rank};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::File;
@@ -21,7 +20,6 @@ const PATTERNS_MAX: usize = 64;
 pub(crate) struct NewRun {
     pub run: Run,
     pub filter: Option<Filter>,
-    pub census: Census,
 }
 
 #[derive(Debug)]
@@ -45,6 +43,12 @@ pub(crate) struct RunWriter {
 impl RunWriter {
     /// Starts a run of about `rows_expected` rows. More than that only make its filter pass more keys.
     pub fn create(folder: &Folder, config: &Config, place: Place, rows_expected: u64) -> io::Result<Self> {
+        let filter_bytes = (place != Place::Tombstones).then(|| Filter::bytes_for(rows_expected, Filter::FINE));
+        Self::with_filter(folder, config, place, filter_bytes)
+    }
+
+    /// Starts a run with a filter of this size, or with none.
+    pub fn with_filter(folder: &Folder, config: &Config, place: Place, bytes: Option<u64>) -> io::Result<Self> {
         let (id, file) = folder.create_run()?;
         Ok(Self {
             id,
@@ -55,7 +59,7 @@ impl RunWriter {
             block: BlockBuilder::new(place, config.page_bytes),
             check: None,
             index: Index::default(),
-            filter: (place != Place::Tombstones).then(|| Filter::empty(Filter::bytes_for(rows_expected))),
+            filter: bytes.map(Filter::empty),
             patterns: Vec::with_capacity(PATTERNS_MAX),
             census: Census::new(),
             output: Output { file, written: 0, pending: Vec::new(), sync_bytes: config.sync_bytes },
@@ -79,7 +83,7 @@ impl RunWriter {
     #[inline]
     pub fn push(&mut self, row: Row) -> io::Result<()> {
         // A run that was out of order would call its own keys absent.
-        let rank = tombstones::value(row.bytes);
+        let rank = rank(row.bytes);
         if rank < std::mem::replace(&mut self.rank, rank) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the rows of a new run are out of order"));
         }
@@ -114,10 +118,10 @@ impl RunWriter {
 
     fn end_block(&mut self) -> io::Result<()> {
         let (address, start) = (Address { run: self.id, page: self.page()? }, self.output.pending.len());
-        if let Some(first) = self.block.finish(address, &mut self.output.pending) {
+        if let Some(first) = self.block.finish(address, &mut self.output.pending)? {
             // The block's own checksum takes over only once it is known to cover the right bytes.
             if let Some((sum, rows)) = &mut self.check
-                && block::decode(address, &self.output.pending[start..], rows).map(|()| rows.sum())
+                && block::decode(address, &self.output.pending[start..], None, rows).map(|()| rows.sum())
                     != Some(std::mem::take(sum))
             {
                 return Err(changed_in_memory());
@@ -133,13 +137,14 @@ impl RunWriter {
         assert!(self.rows > 0, "a run has a row");
         self.end_block()?;
         self.fill_filter();
+        self.index.compact();
         let index = self.output.section(&borsh::to_vec(&self.index)?)?;
         let filter = self.output.section(self.filter.as_ref().map_or(&[], Filter::as_bytes))?;
         self.output.sync()?;
         let Self { id, place, rows, page_bytes, .. } = self;
         let summary = Summary { id, place, slots, rows, page_bytes, index, filter };
         let filter = self.filter.map(Filter::seal);
-        Ok(NewRun { run: Run::new(summary, self.output.file, self.index), filter, census: self.census })
+        Ok(NewRun { run: Run::new(summary, self.census, self.output.file, self.index), filter })
     }
 }
 

@@ -62,7 +62,7 @@ impl Rig {
     pub fn step(&mut self) -> Result<bool, Error> {
         self.waiting.extend(std::iter::from_fn(|| self.engine.next_task()));
         let count = self.waiting.len() + self.done.len();
-        assert!(count < 12, "the tasks are bounded");
+        assert!(count <= 12, "the tasks are bounded");
         if count == 0 {
             return Ok(false);
         }

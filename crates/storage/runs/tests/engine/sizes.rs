@@ -158,6 +158,8 @@ fn merges_leave_no_slivers_whatever_the_page_size() {
                 assert!(files <= 3 * full_files + 20, "{files} files for {n} rows, with pages of {page_bytes}");
             }
         }
+        // A plan takes two steps, and touches no file.
+        let steps = steps - 2 * rig.metric("runs_plans") as u64;
         assert!(steps <= 20 * flushes, "{steps} steps, with pages of {page_bytes}");
         rig.check(Slots::ALL);
     }

@@ -1,0 +1,268 @@
+//! The body of a block: its rows, without the bits that their order implies.
+//!
+//! Sorted random keys share their leading bits with their neighbours. So each row's [prefix](crate::rows::prefix) is kept in
+//! Elias-Fano coding, as its distance from the first: the low bits as they are, and the rest in unary, which comes to about two
+//! bits. Among `n` rows spread over all keys, a prefix takes about `66 - log2(n)` bits. A row's *number*, which is its kind and
+//! denomination or the locator's epoch, takes only as many bits as tell it from the block's first.
+
+use crate::rows::{Place, Row, Rows, TOMBSTONE_BYTES};
+use borsh::BorshDeserialize;
+use std::ops::Range;
+use tallow_protocol::Key;
+
+const PREFIX_BYTES: usize = size_of::<u64>();
+const WORD_BYTES: usize = size_of::<u128>();
+/// The first row's prefix and number, and the three [`Widths`].
+const HEAD_BYTES: usize = PREFIX_BYTES + size_of::<u32>() + 3;
+
+/// Which bytes of a row are its number.
+fn number_at(place: Place) -> Range<usize> {
+    match place {
+        Place::Shelf(_) => Key::BYTES..Key::BYTES + 1,
+        Place::Tombstones => TOMBSTONE_BYTES..TOMBSTONE_BYTES,
+        Place::Locator => PREFIX_BYTES..TOMBSTONE_BYTES,
+    }
+}
+
+#[inline]
+fn number(place: Place, row: Row) -> u32 {
+    match place {
+        Place::Shelf(_) => row.bytes[Key::BYTES].into(),
+        Place::Tombstones => 0,
+        Place::Locator => row.located_epoch(),
+    }
+}
+
+/// How many bytes of a row are kept as they are.
+fn rest_bytes(place: Place) -> usize {
+    place.row_bytes() - PREFIX_BYTES - number_at(place).len()
+}
+
+/// Zero for a row without a witness, and otherwise one more than its length.
+#[inline]
+fn witness_code(row: Row) -> u32 {
+    row.witness.map_or(0, |witness| witness.len() as u32 + 1)
+}
+
+/// The bits that each row has in the table of fields.
+#[derive(Clone, Copy)]
+struct Widths {
+    low: u8,
+    number: u8,
+    witness: u8,
+}
+
+impl Widths {
+    /// A field must fit one word wherever in a byte it starts, so a witness is shorter than 16 MiB.
+    fn fit(self) -> bool {
+        self.low < 64 && self.number <= 32 && self.witness <= 24
+    }
+
+    fn total(self) -> usize {
+        usize::from(self.low) + usize::from(self.number) + usize::from(self.witness)
+    }
+}
+
+/// All that decides the size of some rows' encoding, so that a writer knows when a page is full without encoding them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Extent {
+    pub count: usize,
+    pub last_prefix: u64,
+    pub witness_bytes: usize,
+    first: (u64, u32),
+    /// The bits in which any number differs from the first, and those that any witness code has.
+    numbers: u32,
+    witness_codes: u32,
+}
+
+impl Extent {
+    /// The same with one more row, whose key is no lower.
+    #[inline]
+    pub fn with(self, place: Place, row: Row) -> Self {
+        let (prefix, number) = (row.prefix(), number(place, row));
+        let first = if self.count == 0 { (prefix, number) } else { self.first };
+        Self {
+            count: self.count + 1,
+            last_prefix: prefix,
+            witness_bytes: self.witness_bytes + row.witness.map_or(0, <[u8]>::len),
+            first,
+            numbers: self.numbers | (number ^ first.1),
+            witness_codes: self.witness_codes | witness_code(row),
+        }
+    }
+
+    #[inline]
+    fn widths(&self) -> Widths {
+        let width = |bits: u32| (u32::BITS - bits.leading_zeros()) as u8;
+        let low = (self.last_prefix - self.first.0).max(1).ilog2().saturating_sub(self.count.ilog2()) as u8;
+        Widths { low, number: width(self.numbers), witness: width(self.witness_codes) }
+    }
+
+    /// The size of the fields and the unary parts together.
+    #[inline]
+    fn bit_string_bytes(&self) -> usize {
+        let widths = self.widths();
+        (self.count * (widths.total() + 1) + ((self.last_prefix - self.first.0) >> widths.low) as usize).div_ceil(8)
+    }
+
+    /// The size of the encoding of one row or more.
+    #[inline]
+    pub fn bytes(&self, place: Place) -> usize {
+        HEAD_BYTES + self.count * rest_bytes(place) + self.bit_string_bytes() + self.witness_bytes
+    }
+}
+
+/// Fills `body`, which is zero and at least as long as their `extent` says, with the rows. Fails if one lies outside that.
+pub(super) fn encode(rows: &Rows, extent: &Extent, body: &mut [u8]) -> Option<()> {
+    let (widths, (first, first_number), number_at) = (extent.widths(), extent.first, number_at(rows.place));
+    assert!(widths.fit(), "no message can carry so long a witness");
+    let (head, body) = body.split_at_mut(HEAD_BYTES);
+    let fields: [&[u8]; 3] =
+        [&first.to_le_bytes(), &first_number.to_le_bytes(), &[widths.low, widths.number, widths.witness]];
+    head.copy_from_slice(&fields.concat());
+    let (mut rests, body) = body.split_at_mut(extent.count * rest_bytes(rows.place));
+    let (bits, mut witnesses) = body.split_at_mut(extent.bit_string_bytes());
+    // The bits that do not fill a byte yet, how many they are, and that byte's place.
+    let (mut pending, mut pending_bits, mut at) = (0u128, 0, 0);
+    for row in rows.iter() {
+        for piece in [&row.bytes[PREFIX_BYTES..number_at.start], &row.bytes[number_at.end..]] {
+            rests.split_off_mut(..piece.len()).expect("the extent counted the row").copy_from_slice(piece);
+        }
+        if let Some(witness) = row.witness {
+            let from = witnesses.len() - witness.len();
+            witnesses.split_off_mut(from..).expect("the extent counted the witness").copy_from_slice(witness);
+        }
+        let difference = number(rows.place, row) ^ first_number;
+        ((first..=extent.last_prefix).contains(&row.prefix()) && difference & !extent.numbers == 0).then_some(())?;
+        let above = u128::from(witness_code(row)) << widths.number | u128::from(difference);
+        pending |= (above << widths.low | u128::from((row.prefix() - first) & mask(widths.low))) << pending_bits;
+        match bits[at..].first_chunk_mut() {
+            Some(word) => *word = pending.to_le_bytes(),
+            None => bits[at..].iter_mut().zip(pending.to_le_bytes()).for_each(|(byte, value)| *byte = value),
+        }
+        let whole = (pending_bits + widths.total()) / 8;
+        (pending, pending_bits, at) = (pending >> (8 * whole), (pending_bits + widths.total()) % 8, at + whole);
+    }
+    for (index, row) in rows.iter().enumerate() {
+        let at = extent.count * widths.total() + ((row.prefix() - first) >> widths.low) as usize + index;
+        bits[at / 8] |= 1 << (at % 8);
+    }
+    Some(())
+}
+
+/// Adds to the empty `rows` the `count` that `body` encodes, or `only` those with one prefix, unless it is malformed.
+pub(super) fn decode(mut body: &[u8], count: usize, only: Option<u64>, rows: &mut Rows) -> Option<()> {
+    let (first, first_number, [low, number, witness]) = <(u64, u32, [u8; 3])>::deserialize(&mut body).ok()?;
+    let widths = Some(Widths { low, number, witness }).filter(|widths| widths.fit())?;
+    let (number_at, rest_bytes) = (number_at(rows.place), rest_bytes(rows.place));
+    let (rests, bits) = body.split_at_checked(count * rest_bytes)?;
+    let only_high = only.map(|prefix| prefix.saturating_sub(first) >> low);
+    let (mut ones, mut witnesses) = (ones(bits, count * widths.total()), bits);
+    for index in 0..count {
+        let high = (ones.next()? - index) as u64;
+        match only_high {
+            Some(wanted) if high > wanted => break,
+            Some(wanted) if high < wanted && witness == 0 => continue,
+            _ => {}
+        }
+        let field = word_at(bits, index * widths.total());
+        let prefix = first.checked_add(high.checked_mul(1 << low)? | field as u64 & mask(low))?;
+        let witness = match ((field >> (low + number)) as u64 & mask(witness)).checked_sub(1) {
+            Some(bytes) => Some(witnesses.split_off(witnesses.len().checked_sub(bytes as usize)?..)?),
+            None => None,
+        };
+        if only.is_none_or(|wanted| wanted == prefix) {
+            let (before, after) = rests[index * rest_bytes..][..rest_bytes].split_at(number_at.start - PREFIX_BYTES);
+            let own_number = (((field >> low) as u64 & mask(number)) as u32 ^ first_number).to_be_bytes();
+            rows.attach(witness);
+            rows.bytes.extend_from_slice(&prefix.to_be_bytes());
+            for piece in [before, &own_number[own_number.len() - number_at.len()..], after] {
+                rows.bytes.extend_from_slice(piece);
+            }
+        }
+    }
+    Some(())
+}
+
+fn mask(bits: u8) -> u64 {
+    (1 << bits) - 1
+}
+
+/// How far past bit `from` each later bit is that is set.
+pub(super) fn ones(bytes: &[u8], from: usize) -> impl Iterator<Item = usize> {
+    let (mut word, mut read) = (0u64, 0);
+    std::iter::from_fn(move || {
+        while word == 0 {
+            word = (from + read < 8 * bytes.len()).then(|| word_at(bytes, from + read) as u64)?;
+            read += 64;
+        }
+        let at = read - 64 + word.trailing_zeros() as usize;
+        word &= word - 1;
+        Some(at)
+    })
+}
+
+/// At least 121 bits from bit `at` on, padded with zeros.
+#[inline]
+pub(super) fn word_at(bytes: &[u8], at: usize) -> u128 {
+    let rest = &bytes[at / 8..];
+    let word = rest.first_chunk().copied().unwrap_or_else(|| {
+        let mut word = [0; WORD_BYTES];
+        word[..rest.len()].copy_from_slice(rest);
+        word
+    });
+    u128::from_le_bytes(word) >> (at % 8)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::collection::vec;
+    use proptest::prelude::*;
+    use tallow_protocol::{Shelf, Table};
+
+    fn places() -> impl Strategy<Value = Place> {
+        let [serials, outputs] = [Table::Serials, Table::Outputs].map(|table| Place::Shelf(Shelf { epoch: 1, table }));
+        proptest::sample::select(vec![serials, outputs, Place::Tombstones, Place::Locator])
+    }
+
+    proptest! {
+        #[test]
+        fn rows_survive_at_any_spacing(
+            place in places(), seed: u64, count in 1..90usize, shift in 0..64u32, witnessed in 0..3u8, padding in 0..20usize,
+        ) {
+            let mut random = fastrand::Rng::with_seed(seed);
+            let base = random.u64(..) & !(u64::MAX >> shift);
+            let mut prefixes: Vec<_> = (0..count).map(|_| base | random.u64(..) >> shift).collect();
+            prefixes.sort_unstable();
+            let (mut rows, mut extent) = (Rows::new(place), Extent::default());
+            for prefix in &prefixes {
+                let (mut bytes, mut witness) = (vec![0; place.row_bytes()], vec![0; random.usize(..300)]);
+                random.fill(&mut bytes);
+                random.fill(&mut witness);
+                bytes[..PREFIX_BYTES].copy_from_slice(&prefix.to_be_bytes());
+                let row = Row { bytes: &bytes, witness: (random.u8(..2) < witnessed).then_some(&witness) };
+                rows.push(row);
+                extent = extent.with(place, row);
+            }
+            let mut body = vec![0; extent.bytes(place) + padding];
+            encode(&rows, &extent, &mut body);
+            let near = prefixes[random.usize(..count)];
+            for only in [None, Some(near), Some(near ^ 1), Some(0), Some(u64::MAX)] {
+                let (mut decoded, mut expected) = (Rows::new(place), Rows::new(place));
+                rows.iter().filter(|row| only.is_none_or(|it| it == row.prefix())).for_each(|row| expected.push(row));
+                prop_assert_eq!(decode(&body, count, only, &mut decoded), Some(()));
+                prop_assert_eq!(decoded, expected);
+            }
+        }
+
+        #[test]
+        fn any_bytes_decode_to_the_count_or_not_at_all(
+            place in places(), mut bytes in vec(any::<u8>(), 0..400), count in 0..8usize,
+        ) {
+            bytes.iter_mut().take(HEAD_BYTES).skip(HEAD_BYTES - 3).zip([66, 34, 9]).for_each(|(it, end)| *it %= end);
+            let mut rows = Rows::new(place);
+            prop_assert!(decode(&bytes, count, None, &mut rows).is_none() || rows.len() == count);
+        }
+    }
+}
