@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 use tallow_disk::{Disk, SimDisk};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{Epoch, EpochState, Job, Kind, Record, Slots, fixture};
+use tallow_protocol::{EpochState, Job, Kind, Record, Slots, fixture};
 use tallow_runs::{Config, Engine, Probe};
 
 /// A store with records in an open epoch and tombstones from an archived one.
@@ -11,8 +11,7 @@ pub static STORE: LazyLock<SimDisk> = LazyLock::new(|| {
     let disk = SimDisk::new(0);
     let mut engine = Engine::open(disk.mount(), Config::tiny()).expect("the disk is empty");
     records().for_each(|record| engine.insert(record));
-    let epoch = fixture::view(1).epochs[0];
-    engine.set_epochs(&[Epoch { number: 1, state: EpochState::Archived, ..epoch }]);
+    engine.set_stages([(1, EpochState::Archived)]);
     engine.checkpoint(Vec::new());
     work(&mut engine);
     disk

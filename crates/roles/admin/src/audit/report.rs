@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
 use tallow_protocol::{Command, NUMBERED, Raise};
-use tallow_protocol::{EpochNumber, EpochState, Ledger, Position, Range, Timestamp, Totals};
+use tallow_protocol::{EpochNumber, Ledger, Position, Range, Timestamp, Totals};
 use tallow_protocol::{is_keyless, is_money};
 
 /// What an audit shows.
@@ -164,7 +164,7 @@ impl AuditReport {
         let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch) || is_foreign(epoch)).collect();
         for number in keyless.into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
-            let recount = recounted.as_mut().filter(|_| epoch.is_none_or(|epoch| epoch.state != EpochState::Archived));
+            let recount = recounted.as_mut().filter(|_| !ledger.view.is_archived(number));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
             if is_money(number) {
                 all += books;
@@ -194,12 +194,10 @@ impl AuditReport {
 
 /// How the records differ from the books, in each epoch that can be recounted.
 fn raise(ledger: &Ledger, recounted: &BTreeMap<EpochNumber, Totals>) -> Raise {
-    let is_archived =
-        |epoch: &EpochNumber| ledger.view.epoch(*epoch).is_some_and(|it| it.state == EpochState::Archived);
     let excess = |of: &BTreeMap<EpochNumber, Totals>, over: &BTreeMap<EpochNumber, Totals>| {
         let each =
             of.iter().map(|(epoch, totals)| (*epoch, totals.since(over.get(epoch).unwrap_or(&Totals::default()))));
-        each.filter(|(epoch, excess)| !is_archived(epoch) && *excess != Totals::default()).collect()
+        each.filter(|(epoch, excess)| !ledger.view.is_archived(*epoch) && *excess != Totals::default()).collect()
     };
     let (by, unrecorded) = (excess(recounted, &ledger.totals), excess(&ledger.totals, recounted));
     Raise { generation: ledger.view.generation, by, unrecorded }

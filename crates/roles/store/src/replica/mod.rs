@@ -341,7 +341,7 @@ impl Replica {
         self.leaving = self.note.held.without(&given);
         self.forget_missed(&self.behind().without(&given));
         self.follow_bookmarks();
-        self.engine.set_epochs(&self.note.ledger.view.epochs);
+        self.engine.set_stages(self.note.ledger.view.stages());
         self.retain();
         self.derive();
     }

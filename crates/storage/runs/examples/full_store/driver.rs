@@ -7,9 +7,8 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tallow_cashu::Hex;
 use tallow_protocol::message::read::{Answer, Lookup, Read};
-use tallow_protocol::{Epoch, EpochState, Job, Pool, Slots};
+use tallow_protocol::{EpochState, Job, Pool, Slots};
 use tallow_runs::{ColdAnswer, Done, Engine, Findings, Probe};
 
 const TURN_PAYMENTS: usize = 128;
@@ -113,8 +112,7 @@ impl Driver {
     }
 
     pub fn advance(&mut self, number: u32, state: EpochState) {
-        let epoch = Epoch { number, seed: Hex([0; 16]), starts_at: 0, ends_at: 0, expires_at: 0, state, frozen: false };
-        self.engine.set_epochs(&[epoch]);
+        self.engine.set_stages([(number, state)]);
     }
 
     pub fn await_reads(&mut self) -> anyhow::Result<()> {

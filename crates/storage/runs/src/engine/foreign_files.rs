@@ -8,7 +8,7 @@ use crate::rows::Place;
 use std::sync::Arc;
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Epoch, EpochState, Job, Kind, Record, fixture};
+use tallow_protocol::{EpochState, Job, Kind, Record, fixture};
 
 const STATES: [EpochState; 3] = [EpochState::Issuing, EpochState::Expired, EpochState::Archived];
 
@@ -37,7 +37,7 @@ fn replica(records: &[Record], state: EpochState, jump: Option<u32>) -> (SimDisk
         engine.folder = Arc::new(Folder::new(disk.mount(), RunId(0)));
     }
     records.iter().for_each(|record| engine.insert(record.clone()));
-    engine.set_epochs(&[Epoch { state, ..fixture::view(1).epochs[0] }]);
+    engine.set_stages([(1, state)]);
     engine.checkpoint(Vec::new());
     settle(&mut engine);
     let part = engine.shelves.parts().find(|part| part.run.summary.place != Place::Locator).unwrap();

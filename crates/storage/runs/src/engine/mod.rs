@@ -37,7 +37,7 @@ use budget::MEMTABLES;
 use report::Counters;
 use shelves::Shelves;
 use std::sync::Arc;
-use tallow_protocol::{Epoch, EpochNumber, Kind, Position, Positions, Record, Records, SlotSet, Slots};
+use tallow_protocol::{EpochNumber, EpochState, Kind, Position, Positions, Record, Records, SlotSet, Slots};
 
 /// Each waiting checkpoint has a memtable that every look-up must search.
 const PENDING_MAX: usize = 4;
@@ -127,10 +127,10 @@ impl Engine {
     }
 
     /// Takes in the stage of each epoch. Archiving shows in answers at once, and on disk after the next checkpoint.
-    pub fn set_epochs(&mut self, epochs: &[Epoch]) {
-        for epoch in epochs {
-            if epoch.state > self.current.stages.of(epoch.number) {
-                Arc::make_mut(&mut self.current.stages).advance(epoch.number, epoch.state);
+    pub fn set_stages(&mut self, stages: impl IntoIterator<Item = (EpochNumber, EpochState)>) {
+        for (epoch, state) in stages {
+            if state > self.current.stages.of(epoch) {
+                Arc::make_mut(&mut self.current.stages).advance(epoch, state);
                 self.upkeep.is_stale = true;
             }
         }

@@ -1,9 +1,8 @@
 //! What an engine should answer, written the obvious way.
 
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::Hex;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Epoch, EpochNumber, EpochState, Key, Kind, Record, Shelf, Slots, Table, Totals, fixture};
+use tallow_protocol::{EpochNumber, EpochState, Key, Kind, Record, Shelf, Slots, Table, Totals, fixture};
 
 #[derive(Clone, Debug, Default)]
 pub struct Model {
@@ -77,8 +76,4 @@ pub fn record(epoch: EpochNumber, table: Table, n: u64) -> Record {
         write.witness = Some((0..size).map(|_| random.u8(..)).collect());
     }
     fixture::claim([write]).into_records().next().unwrap()
-}
-
-pub fn epoch(number: EpochNumber, state: EpochState) -> Epoch {
-    Epoch { number, seed: Hex([0; 16]), starts_at: 0, ends_at: 0, expires_at: 0, state, frozen: false }
 }

@@ -18,13 +18,19 @@ fn contents() -> Model {
     Model { records, stages: [(1, EpochState::Archived), (2, EpochState::Expired)].into() }
 }
 
-#[test]
-fn format_1_opens() {
-    let disk = SimDisk::new(1);
+/// The folder, and the names of its files.
+fn format_1(seed: u64) -> (SimDisk, Vec<String>) {
+    let disk = SimDisk::new(seed);
     for file in fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-1")).unwrap().map(Result::unwrap) {
         disk.mount().replace(file.file_name().to_str().unwrap(), &fs::read(file.path()).unwrap()).unwrap();
     }
-    let mut rig = Rig::on(disk, 1, Config::default(), contents());
+    let files = disk.mount().list().unwrap();
+    (disk, files)
+}
+
+#[test]
+fn format_1_opens() {
+    let mut rig = Rig::on(format_1(1).0, 1, Config::default(), contents());
     // The second time it has a locator, and a manifest of the present version.
     for has_locator in [false, true] {
         assert_eq!(rig.engine.usage().locator_disk > 0, has_locator);
@@ -33,5 +39,28 @@ fn format_1_opens() {
         rig.settle();
         rig.disk.crash();
         rig.reopen().unwrap();
+    }
+}
+
+#[test]
+fn old_runs_are_rewritten_beside_new_records_wherever_the_power_fails() {
+    for steps in 0..150 {
+        let (disk, old_files) = format_1(steps);
+        let mut rig = Rig::on(disk, steps, Config::tiny(), contents());
+        let before = rig.model.clone();
+        (200..230).for_each(|n| rig.insert(model::record(3, Table::Serials, n)));
+        rig.engine.checkpoint(b"new".to_vec());
+        (0..steps).for_each(|_| _ = rig.step().unwrap());
+        rig.check(Slots::ALL);
+        rig.disk.crash();
+        rig.reopen().unwrap();
+        if rig.engine.note() != Some(b"new") {
+            rig.model = before;
+        }
+        rig.check(Slots::ALL);
+        rig.settle();
+        rig.check(Slots::ALL);
+        let files = rig.disk.mount().list().unwrap();
+        assert!(files.iter().all(|name| name == "manifest" || !old_files.contains(name)), "{files:?}");
     }
 }

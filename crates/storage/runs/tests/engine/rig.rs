@@ -55,7 +55,7 @@ impl Rig {
 
     pub fn advance(&mut self, epoch: EpochNumber, state: EpochState) {
         self.model.stages.insert(epoch, state);
-        self.engine.set_epochs(&[model::epoch(epoch, state)]);
+        self.engine.set_stages([(epoch, state)]);
     }
 
     /// Runs or hands back one task, and says whether there was one.

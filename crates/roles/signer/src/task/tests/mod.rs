@@ -131,6 +131,10 @@ impl Rig {
             let kin = self.records.iter().filter(|record| record.key.is_kin_from(&lookup.key));
             return kin.min_by_key(|record| record.key).map_or(Answer::Absent, |it| Answer::Found(it.clone().into()));
         }
+        if matches!(lookup.scope, Scope::Shelf(it) if tallow_protocol::is_sales(it.epoch) && self.view.is_archived(it.epoch))
+        {
+            return Answer::Archived;
+        }
         let in_scope =
             |record: &Record| lookup.scope == Scope::AllSerials || lookup.scope == Scope::Shelf(record.shelf());
         let found = self.records.iter().find(|record| record.key == lookup.key && in_scope(record));

@@ -107,3 +107,14 @@ fn unused_needs_the_leader_and_a_store_that_has_caught_up() {
     let again = rig.give(&mut task, rig.read(&read, &[0]));
     assert_eq!(states(rig.finish(&mut task, again)), [Used]);
 }
+
+#[test]
+fn a_name_that_was_deleted_under_wrong_clocks_is_not_used_again() {
+    let mut rig = Rig::new();
+    let sales = [sale(1, Some(5)), sale(2, None)];
+    assert!(matches!(rig.run(swap(&rig, "a", sales[0])), Outcome::Swapped(_)));
+    rig.view.epochs.last_mut().unwrap().starts_at += 3 * YEAR;
+    assert_eq!(states(rig.run(query(&sales))), [TooOld, Unused]);
+    assert!(matches!(rig.run(swap(&rig, "b", sales[0])), Outcome::Unknown(_)));
+    assert!(matches!(rig.run(swap(&rig, "b", sales[1])), Outcome::Swapped(_)));
+}
