@@ -10,7 +10,7 @@ With 100,000 payments an epoch, all in the page cache, an unspent coin cost:
 | µs, with filters | 0.2 | 1.1 | 12 | 71 |
 | Blocks read, without | 19 | 91 | 379 | 1,530 |
 
-The times are CPU time on a very busy machine. [The sizing page](../docs/sizing.md#status-by-serial-alone) has the method and today's figures.
+The times are CPU time on a very busy machine. [Another entry](stores-measured-in-0.4.md#status-by-serial-alone) has the method and the figures afterwards.
 
 ## The options
 
