@@ -7,6 +7,7 @@ use std::ops::Range;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
+use tallow_cashu::Hex;
 use tallow_protocol::message::read::{Answer, Lookup, Read};
 use tallow_protocol::{EpochState, Job, Pool, Slots};
 use tallow_runs::{ColdAnswer, Done, Engine, Findings, Probe};
