@@ -32,6 +32,8 @@ pub(super) struct Load {
     pub in_flight: usize,
     /// Status queries a second.
     pub polls: u64,
+    /// A client gives a request up after 2 to 10 s, and this much more.
+    pub more_patience: Duration,
 }
 
 pub(super) struct Clients {
@@ -81,6 +83,11 @@ impl Clients {
         moved.into_iter().for_each(|(_, (_, payment))| self.send(payment, world));
     }
 
+    /// Sends a gateway so many times as much as each of the others.
+    pub fn favour(&mut self, gateway: NodeId, times: usize) {
+        self.gateways.extend(std::iter::repeat_n(gateway, times - 1));
+    }
+
     /// Uses every gateway again.
     pub fn readmit(&mut self, world: &World) {
         self.gateways = world.gateways();
@@ -105,7 +112,7 @@ impl Clients {
             return world.wake_after(millis(100), TICK);
         };
         world.wake_after(millis(1), TICK);
-        let Load { steady, burst, in_flight, polls } = self.load;
+        let Load { steady, burst, in_flight, polls, .. } = self.load;
         let [steady, burst, polls] = [steady, burst, polls].map(|rate| (rate + world.random.u64(..1000)) / 1000);
         let single = burst + in_flight.saturating_sub(self.open.len()) as u64;
         for is_steady in (0..steady + single).map(|index| index < steady) {
@@ -120,6 +127,7 @@ impl Clients {
 
     fn send(&mut self, payment: Payment, world: &mut World) {
         let (gateway, patience) = (world.random.pick(&self.gateways), millis(world.random.u64(2000..10_000)));
+        let patience = patience + self.load.more_patience;
         self.open.insert(world.call(gateway, payment.call.clone(), patience), (gateway, payment));
     }
 

@@ -64,6 +64,12 @@ pub enum Trial {
     /// The leader's zone fails while the sequencers have little time to spare. The same holds for it (load-6).
     #[value(skip)]
     FailedZoneNearPeak,
+    /// Most of what the signers can do is offered, and most of that at one gateway. Only its test runs it.
+    #[value(skip)]
+    UnequalGateways,
+    /// Twice what the signers can do is offered, and syncs take up to a second. Only its test runs it.
+    #[value(skip)]
+    OverloadOnLongSyncs,
 }
 
 impl Trial {
@@ -96,6 +102,8 @@ impl Trial {
             }
             FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
             FailedZoneNearPeak => failure::near_peak(bench),
+            UnequalGateways => overload::unequal_gateways(bench),
+            OverloadOnLongSyncs => overload::on_long_syncs(bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
             RollingRestart => lead::roll(bench),

@@ -56,6 +56,42 @@ pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
     Ok(())
 }
 
+/// The busiest gateway needs other signers than its own, and that must cost its payments little.
+pub(super) fn unequal_gateways(bench: &mut Bench) -> Result<(), Violation> {
+    for signer in bench.world.ids(|member| member.role == Role::Signer) {
+        bench.world.node(signer).speed.cpu = 8;
+    }
+    let best = find_best(bench)?;
+    bench.clients.load = Load { steady: best * 3 / 4, ..Load::default() };
+    let time = |bench: &mut Bench| {
+        bench.pass(millis(500))?;
+        let (span, end) = (bench.pass(millis(2000))?, bench.pass(millis(200))?.end);
+        Ok([50, 99].map(|percent| bench.clients.wait(percent, &span, end)))
+    };
+    let even = time(bench)?;
+    let busiest = bench.any(Role::Gateway);
+    bench.clients.favour(busiest, bench.world.random.usize(2..=4));
+    let unequal = time(bench)?;
+    bench.note(format_args!("best {best}/s; median and p99 {even:.0?} if even, and {unequal:.0?} if not"));
+    require!(unequal[1] <= P99_MAX, Slow, "p99 was {:.0?}", unequal[1]);
+    Ok(())
+}
+
+pub(super) fn on_long_syncs(bench: &mut Bench) -> Result<(), Violation> {
+    starve(Trial::StarvedSigners, bench);
+    let (best, sync) = (find_best(bench)?, millis(1000));
+    for sequencer in bench.world.ids(|member| member.role == Role::Sequencer) {
+        bench.world.node(sequencer).speed.sync_delay = sync;
+    }
+    bench.clients.load = Load { burst: 2 * best, more_patience: 8 * sync, ..Load::default() };
+    bench.pass(5 * sync)?;
+    let overload = bench.pass(20 * sync)?;
+    let share = 100 * bench.clients.sustained_rate(&overload) / best;
+    bench.note(format_args!("best {best}/s, of which {share}% with syncs of {sync:?}"));
+    require!(share >= SHARE_PERCENT_MIN, Slow, "it cleared {share}% of its best");
+    Ok(())
+}
+
 /// Each factor leaves room for about 1,000 payments a second.
 fn starve(trial: Trial, bench: &mut Bench) {
     for node in bench.world.nodes.values_mut() {
