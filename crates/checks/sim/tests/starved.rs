@@ -24,3 +24,19 @@ fn near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most() {
     let miss = first_miss(Trial::FailedZoneNearPeak);
     assert!(miss.is_none(), "the loss of the leader's zone held a payment: {miss:?}");
 }
+
+/// A gateway used to fill its own signer before it used another, and p99 was then over 100 ms.
+#[test]
+fn payments_at_a_busy_gateway_wait_no_longer_than_50_ms_while_other_signers_have_time() {
+    for seed in 0..2 {
+        let report = Trial::UnequalGateways.run(seed);
+        assert!(report.violation.is_none(), "seed {seed}: {:?}", report.figures);
+    }
+}
+
+/// The part of sync-2 that the simulator can show.
+#[test]
+fn overloaded_signers_keep_busy_through_syncs_of_a_second() {
+    let report = Trial::OverloadOnLongSyncs.run(0);
+    assert!(report.violation.is_none(), "{:?}", report.figures);
+}

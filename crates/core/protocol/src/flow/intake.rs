@@ -72,6 +72,24 @@ pub struct Rooms {
     pub work: [u32; LANES],
     /// How long an operation takes even with no other, for the sake of syncs and distance.
     pub floor: Micros,
+    /// The payments that wait for its threads, from all gateways.
+    pub backlog: Backlog,
+}
+
+/// A queue of work.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Backlog {
+    /// How much is in it.
+    pub work: u32,
+    /// How much has lately come out of it in a second, or zero if that is not known.
+    pub rate: u32,
+}
+
+impl Backlog {
+    /// How long work that joins it now will wait.
+    pub fn wait(self) -> Duration {
+        Duration::from_secs(self.work.into()).checked_div(self.rate).unwrap_or_default()
+    }
 }
 
 /// The work that a signer holds.
@@ -156,7 +174,10 @@ impl Intake {
         let spares = Lane::ALL.map(|lane| self.spare(lane, now));
         let sender = self.senders.entry(to).or_default();
         sender.told = Lane::ALL.map(|lane| sender.room(lane, &self.lanes[lane as usize], spares[lane as usize]));
-        Rooms { work: sender.told, floor: self.floor.into() }
+        let (held, [_, spare]) = (self.lanes[Lane::Payment as usize].threads.held(), spares[Lane::Payment as usize]);
+        let backlog =
+            Backlog { work: held as u32, rate: ((held as f64 + spare) / THREADS_HORIZON.as_secs_f64()) as u32 };
+        Rooms { work: sender.told, floor: self.floor.into(), backlog }
     }
 
     /// The gateways that could send over twice as much as they know. While commits are slow no outcome would tell them.

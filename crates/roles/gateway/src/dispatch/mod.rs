@@ -494,6 +494,9 @@ impl Dispatcher {
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
         signer.windows[flight.lane as usize].outstanding += flight.size.work;
+        if flight.lane == Lane::Payment {
+            signer.backlog.work = signer.backlog.work.saturating_add(flight.size.work);
+        }
         signer.post(id, flight, cx);
         flight.size.work
     }

@@ -3,7 +3,7 @@
 use super::flight::Flight;
 use super::window::Window;
 use std::time::Duration;
-use tallow_protocol::flow::{Charge, Lane, Rooms};
+use tallow_protocol::flow::{Backlog, Charge, Lane, Rooms};
 use tallow_protocol::message::operation::{Moment, Pong, RequestId, Requests};
 use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits};
 
@@ -65,6 +65,8 @@ pub(super) struct Signer {
     pub(super) windows: [Window; Lane::ALL.len()],
     /// See [`Rooms::floor`].
     floor: Duration,
+    /// See [`Rooms::backlog`]. What we have sent since we heard of it is added, or all gateways would overrun the shortest.
+    pub(super) backlog: Backlog,
     /// The shortest round trip of a ping.
     round_trip_least: Option<Duration>,
     pub(super) outbox: Requests,
@@ -97,6 +99,7 @@ impl Signer {
             must_hand_over: false,
             windows: Default::default(),
             floor: Duration::ZERO,
+            backlog: Backlog::default(),
             round_trip_least: None,
             outbox: Requests::default(),
             outbox_bytes: 0,
@@ -155,12 +158,17 @@ impl Signer {
 
     pub(super) fn handle_rooms(&mut self, rooms: &Rooms) {
         self.windows.iter_mut().zip(rooms.work).for_each(|(window, room)| window.room = room);
-        self.floor = rooms.floor.into();
+        (self.floor, self.backlog) = (rooms.floor.into(), rooms.backlog);
     }
 
     /// How long an operation takes there and back, even with no other.
     pub(super) fn floor(&self) -> Duration {
         self.floor + self.round_trip_least.unwrap_or_default()
+    }
+
+    /// The part of a payment's time that depends on the signer: the way there and back, and two waits for its threads.
+    pub(super) fn delay(&self) -> Duration {
+        2 * self.backlog.wait() + self.round_trip_least.unwrap_or_default()
     }
 
     /// The longest that its pongs have lately taken.

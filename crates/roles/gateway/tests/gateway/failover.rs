@@ -135,10 +135,14 @@ fn only_a_backlog_goes_to_farther_signers() {
     let mut rig = Rig::new();
     rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 4);
     rig.run(500);
-    (0..3000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
-    rig.run(20);
+    // Half of what the nearest can do.
+    for n in 3000..4000 {
+        rig.start("/v1/swap", payment(n));
+        rig.run(1);
+    }
     assert_eq!(rig.signers.each_ref().map(|signer| signer.started.is_empty()), [false, true, true]);
-    rig.run(280);
+    (0..3000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
+    rig.run(1);
     assert!(rig.signers.iter().all(|signer| !signer.started.is_empty()));
 }
 
