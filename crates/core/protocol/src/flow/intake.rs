@@ -20,8 +20,6 @@ const TRUST_A_SECOND: f64 = 128.0;
 const QUEUED_LEAST_SHARE: f64 = 0.25;
 /// A full bank answers in large batches, and the room would swing with them unless it went by the mean of this long.
 const QUEUED_SPAN: Duration = Duration::from_secs(1);
-/// One full status query. With witnesses its answer is a megabyte, and payments' answers wait behind that on the link.
-const STATUS_ON_ITS_WAY_MAX: f64 = 250.0;
 
 /// A kind of traffic with a queue of its own at gateways, and room of its own at signers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -218,7 +216,7 @@ impl Sender {
         let alike = 1.0 / f64::from(stages.senders + u32::from(self.sweeps_left[lane as usize] == 0));
         let by_holding = if stages.whole.held() == 0 { alike } else { held / stages.whole.held() as f64 };
         let share = spare * if spare > 0.0 { (by_holding + alike) / 2.0 } else { by_holding };
-        (held + if lane == Lane::Status { share.min(STATUS_ON_ITS_WAY_MAX) } else { share }).ceil() as u32
+        (held + share).ceil() as u32
     }
 }
 

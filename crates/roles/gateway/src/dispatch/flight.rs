@@ -57,7 +57,7 @@ impl Flight {
         if let Stage::Sent { .. } = std::mem::replace(&mut self.stage, stage)
             && let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id))
         {
-            signer.windows[self.lane as usize].outstanding -= self.size.work;
+            signer.windows[self.lane as usize].release(self.size.work);
         }
     }
 }

@@ -438,7 +438,7 @@ impl Dispatcher {
             let mut batch_work = 0;
             while batch_work < BATCH_WORK
                 && self.may_start(lane)
-                && self.signers[index].windows[lane as usize].has_room()
+                && self.signers[index].windows[lane as usize].has_room(lane)
             {
                 let Some(id) = self.queues[lane as usize].pop() else { break };
                 if !self.demote(id, screen, cx.now) {
@@ -493,7 +493,7 @@ impl Dispatcher {
         flight.stage = Stage::Sent { at: cx.now, repeated_at: None };
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
-        signer.windows[flight.lane as usize].outstanding += flight.size.work;
+        signer.windows[flight.lane as usize].take(flight.size.work);
         if flight.lane == Lane::Payment {
             signer.backlog.work = signer.backlog.work.saturating_add(flight.size.work);
         }

@@ -303,3 +303,20 @@ fn a_signer_is_given_one_full_status_query_at_a_time_however_fast_it_is() {
     }
     assert!(given(&rig).iter().all(|&queries| queries >= 50), "{:?}", given(&rig));
 }
+
+/// status-1. A query takes a signer a few steps, so it offers room while it still holds one.
+#[test]
+fn a_signer_has_one_full_status_query_at_a_time_and_any_number_of_small_ones() {
+    let most_at_once = |coins: usize, per_step: usize| {
+        let (mut rig, mut most) = (Rig::new(), 0);
+        let body = json!({ "Ys": vec![point(0); coins] }).to_string();
+        for _ in 0..60 {
+            (0..per_step).for_each(|_| _ = rig.post_from(0, "/v1/checkstate", body.clone()));
+            rig.run(1);
+            most = rig.signers.iter().map(|signer| signer.queue.len()).fold(most, usize::max);
+        }
+        most
+    };
+    assert_eq!(most_at_once(1000, 2), 1);
+    assert!(most_at_once(1, 1000) > 500);
+}
