@@ -2,9 +2,11 @@
 
 use crate::Tls;
 use crate::health::{Strain, Validity};
+use crate::nap::Naps;
 use crate::tasks::{TaskId, Tasks};
 use crate::worker::Worker;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, SocketMessage, Ticket};
 use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob, Stoppage, Timestamp};
@@ -15,6 +17,7 @@ pub(crate) struct Front {
     waiting: Map<Ticket, TaskId>,
     pub(crate) sockets: Map<SocketId, Outgoing>,
     tasks: Rc<Tasks>,
+    naps: Arc<Naps>,
     /// The worker closes its connections before it passes the order to stop on to the gateway.
     stop: Rc<Notify>,
     stopping: bool,
@@ -37,12 +40,13 @@ pub(crate) struct Stats {
 }
 
 impl Front {
-    pub(crate) fn new(gateway: Gateway, tasks: Rc<Tasks>, tls: Option<Tls>, stop: Rc<Notify>) -> Self {
+    pub(crate) fn new(gateway: Gateway, tasks: Rc<Tasks>, tls: Option<Tls>, stop: Rc<Notify>, naps: Arc<Naps>) -> Self {
         Self {
             gateway,
             waiting: Map::default(),
             sockets: Map::default(),
             tasks,
+            naps,
             tls,
             strain: Strain::new(Instant::now()),
             stop,
@@ -127,6 +131,7 @@ impl Machine for Front {
             self.sockets.get(&socket).inspect(|(_, task)| self.tasks.close(*task));
             self.stats.evicted += 1;
         }
+        self.naps.note_requests(self.waiting.len());
         due
     }
 

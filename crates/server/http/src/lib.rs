@@ -22,6 +22,7 @@ mod http2;
 mod limits;
 mod lines;
 mod meter;
+mod nap;
 mod reply;
 mod server;
 mod socket;

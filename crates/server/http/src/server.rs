@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc;
 use std::thread;
 use tallow_protocol::Halt;
-use tallow_runtime::{Settings, block_on, listen};
+use tallow_runtime::{Settings, listen};
 
 /// Where and how clients are served.
 #[derive(Clone, Debug)]
@@ -37,7 +37,7 @@ pub fn serve(config: Config, settings: Settings) -> io::Result<Halt> {
     for index in 0..workers {
         let (door, intake) = accept::door();
         let (config, settings, ended) = (Config { limits, ..config.clone() }, settings.clone(), ended.clone());
-        let run = move || _ = ended.send(block_on(worker::run(intake, config, settings)));
+        let run = move || _ = ended.send(worker::run(intake, config, settings));
         thread::Builder::new().name(format!("http-{index}")).spawn(run)?;
         doors.push(door);
     }

@@ -4,16 +4,18 @@ use crate::accept::{INTAKE_MAX, Intake};
 use crate::account::Kind;
 use crate::callers::Callers;
 use crate::front::Front;
+use crate::nap::Naps;
 use crate::reply::Date;
 use crate::tasks::{Lender, Tasks};
 use crate::{Config, Limits, connection, eviction};
 use std::cell::Cell;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Credits, Gateway};
 use tallow_protocol::{Event, Halt, Machine};
-use tallow_runtime::{Driver, Handle, Settings, new_context};
+use tallow_runtime::{Driver, Handle, Settings, block_on_with, new_context};
 use tokio::sync::Notify;
 use tokio::task::spawn_local;
 use tokio::time::MissedTickBehavior;
@@ -43,12 +45,18 @@ impl Lender for Worker {
 }
 
 /// Serves until it is stopped through `settings.remote`.
-pub(crate) async fn run(intake: Intake, config: Config, settings: Settings) -> Halt {
+pub(crate) fn run(intake: Intake, config: Config, settings: Settings) -> std::io::Result<Halt> {
+    let naps = Arc::new(Naps::new(Instant::now()));
+    let work = work(intake, config, settings, naps.clone());
+    block_on_with(move || std::thread::sleep(naps.next(Instant::now())), work)
+}
+
+async fn work(intake: Intake, config: Config, settings: Settings, naps: Arc<Naps>) -> Halt {
     let Config { tls, limits, trusted_proxies, is_demo, .. } = config;
     let (mut cx, stop, tasks) = (new_context(), Rc::new(Notify::new()), Rc::new(Tasks::new(limits)));
     let gateway =
         Gateway::new(settings.credentials.identity().id, &settings.members, cx.random.u64(..)).with_demo(is_demo);
-    let driver = Driver::new(Front::new(gateway, tasks.clone(), tls.clone(), stop.clone()), cx, settings);
+    let driver = Driver::new(Front::new(gateway, tasks.clone(), tls.clone(), stop.clone(), naps), cx, settings);
     let worker = Rc::new(Worker {
         front: driver.handle(),
         tasks,

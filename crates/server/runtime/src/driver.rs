@@ -34,7 +34,16 @@ pub struct Settings {
 
 /// Runs `future` on this thread, where it may use [`tokio::task::spawn_local`]. Tasks that it leaves are dropped.
 pub fn block_on<T: 'static>(future: impl Future<Output = T> + 'static) -> std::io::Result<T> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build_local(Default::default())?;
+    block_on_with(|| {}, future)
+}
+
+/// As [`block_on`], and calls `when_idle` each time that the thread is about to wait for its sockets and timers.
+pub fn block_on_with<T: 'static>(
+    when_idle: impl Fn() + Send + Sync + 'static,
+    future: impl Future<Output = T> + 'static,
+) -> std::io::Result<T> {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    let runtime = builder.on_thread_park(when_idle).enable_all().build_local(Default::default())?;
     // Waking a task is a push on a queue, while waking the future given to `block_on` is a system call.
     let result = runtime.block_on(runtime.spawn_local(future));
     // A blocking task may be hanging.

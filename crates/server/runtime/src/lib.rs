@@ -32,7 +32,7 @@ pub mod web;
 pub use certificate::{Authority, Identity, KeyedCertificate, list_authorities, parse_authorities};
 pub use clocks::BOOT_ID;
 pub use credentials::{Credentials, CredentialsError};
-pub use driver::{Driver, Handle, Settings, block_on, new_context};
+pub use driver::{Driver, Handle, Settings, block_on, block_on_with, new_context};
 pub use gather::Gather;
 pub use pace::Pace;
 pub use prometheus::Exposition;
