@@ -8,7 +8,7 @@ use super::Follower;
 use super::backlog::{Backlog, Part, Turn};
 use super::commits::Commits;
 use super::rounds::{Query, Rounds};
-use super::stores::Stores;
+use super::stores::{Store, Stores};
 use crate::task::{Progress, Reading};
 use crate::tracer::Tracer;
 use crate::{Context, TaskId};
@@ -198,6 +198,14 @@ impl Reads {
     fn hedge(&mut self, now: Duration) {
         let mut sent = std::mem::take(&mut self.sent);
         for overdue in sent.values_mut().rev().filter(|sent| sent.hedge_at.is_some_and(|at| now >= at)) {
+            // A sudden load makes all replicas late together, and copies would then double their work.
+            let mut lines = self.backlog.lines.iter().filter(|line| line.replicas.contains(&overdue.store));
+            let are_all_late = lines.any(|line| !self.stores.stall(&line.replicas, now).is_zero());
+            let is_usual = |store: &mut Store| store.is_usual(overdue.class, now - overdue.at, now);
+            if are_all_late || self.stores.get(overdue.store).is_some_and(is_usual) {
+                overdue.hedge_at = Some(now + RECHECK);
+                continue;
+            }
             overdue.hedge_at = None;
             self.counts.hedges += 1;
             self.queue_again(&overdue.parts, now);
