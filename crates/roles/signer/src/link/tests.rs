@@ -129,6 +129,21 @@ fn stores_that_are_too_slow_get_no_more_than_their_windows_and_little_work_twice
     assert!(rig.reads.delay(Class::Payment, rig.cx.now) > Duration::from_secs(1), "the gateways are told to hold back");
 }
 
+/// load-2.
+#[test]
+fn a_sudden_load_that_makes_every_replica_late_is_not_copied() {
+    let mut rig = Rig::new(|_| 1000);
+    rig.run(100, 400);
+    rig.run(2000, 0);
+    assert!(rig.take_received().iter().all(|count| *count > 10_000), "each store has a wide window");
+    rig.stores.values_mut().for_each(|store| store.speed = |_| 30);
+    let before = rig.began.len();
+    rig.run(300, 20);
+    rig.run(2000, 0);
+    let (sent, useful) = (rig.take_received().iter().sum::<usize>(), 10 * (rig.began.len() - before));
+    assert_eq!(sent, useful);
+}
+
 #[test]
 fn a_store_that_freezes_costs_one_short_wait_and_is_used_again_once_it_is_well() {
     let mut rig = Rig::new(|_| 1000);
