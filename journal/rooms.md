@@ -56,6 +56,9 @@ about **70%** of that.
 
 We have not found where that goes, nor timed the two changes apart. In one profile at 10,000 a second the new functions had under 1% of the samples.
 
+Later runs on such machines did not show the rise again, but they also had [our own HTTP server](own-http.md). One build's median moved between 6.9 and 9.1 ms from run to run, and was longest in the runs with the fewest wake-ups for each payment, so
+three runs cannot show 1 ms. What does repeat is that the signers' main threads take 1 to 5 µs more for a payment than 0.4.0's 40.
+
 ## What went wrong on the way
 
 Each row is the first run after the change, with the rows above it.

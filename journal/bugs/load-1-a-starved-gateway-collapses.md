@@ -63,3 +63,21 @@ Not tried: lowering a connection's limit on streams while the thread is behind, 
 them at the measured rate. The front line is in order of arrival, so all 4,000 do. The lost rate needs real sockets, and only the benchmark shows it.
 
 We weighed one request for each connection in turn, and did not build it. It would pass that test, but the benchmark's steady load fills a connection as the burst does, so it would wait as long. It would also bring back the second cause.
+
+## With our own connections
+
+The benchmark had given no result on rooms, because it guessed how long its generators need to prepare. It now waits for them. The bug was as before: 48 and 66% of the best, and a p99 of 7 s.
+
+Responses now go before any reading. Each row is one run on a busy machine, but for the last two runs, on a quiet one without IFMA.
+
+| While the front is 250 ms behind | % of the best at 3 times | At 10 times | The steady load's p99 |
+|---|---|---|---|
+| Those that are late move to a line with a fifth of the time | 71 | 61 | 10 s, and then it fails |
+| The oldest connection goes first | 63 | 51 | 10 s, and then it fails |
+| **The same, by the second in which they were opened** | 76, 77, 68 | 88, 73, 67 | 0.7 to 1.6 s, with no failure |
+
+Counting each line's time showed why the first two lost. The steady load is half of the best, but takes nearly all of the thread: it brings one request to a step, on cold connections, and the best is measured with sixteen. Served strictly by age,
+its own youngest connections got nothing. So we doubt that any order gives both 90% and a short wait here, and the belief that hyper was in the way was wrong.
+
+**Still open.** The rate, and a p99 that stays near 1 s, against 0.3 before, while the crowd's backlog lasts. A client that connects with or after a crowd from its own network waits for all of it, and now longer, since older ones go first. The marked test shows that
+wait, and `a_starved_thread_keeps_serving_a_client_that_was_there_before_a_crowd` the part that is mended.

@@ -58,3 +58,9 @@ sequencers are four times as slow again. That missed in 12 seeds of 18 before th
 has overtaken for lost, so a slow leader was sent many claims twice. The test is `a_barrier_is_answered_after_the_claims_that_came_before_it_in_the_same_turn`.
 
 The marked test still fails. At 250 payments a second, polls, probes, pings and hellos are a quarter to a third of a sequencer's bytes, and they grow when it is late.
+
+**Starved stores missed in the simulator** with 89%, in `tallow-sim 267 --load` at a23dc10a, and in seed 1 on the way to 28fb6ab3. We traced the second. Stores made 3.6 µs of look-ups for each payment, against 2.6 at their best. Most of the copies came in the burst's first
+half second: every replica was late at once, and 8,800 look-ups were queued again for 4,600 that were asked. A read is now not copied while all replicas are silent for longer than usual, nor while its store is answering at the pace that it lately has. That seed then cleared 96%.
+The cost is that a copy can come 10 ms later, or at twice the store's latest wait. The test is `a_sudden_load_that_makes_every_replica_late_is_not_copied`.
+
+Before that change, one run of `bench/starve.py --part store` on rooms cleared 100% at three times and 85% at ten, with a pause of 0.1 s, and recovered in 1 s. For sequencers and stores' disks that machine, without IFMA, was again too slow to give a verdict.

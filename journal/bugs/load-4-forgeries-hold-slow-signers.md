@@ -65,3 +65,5 @@ tune the two. It would also hold the tills behind a flood's address to the flood
 
 **Test.** `forgeries_keep_to_their_share_while_payments_wait_at_a_signer`, in `crates/roles/gateway/tests/gateway/suspects.rs`, is expected to fail. It shows the signers' half of the cause. The delay itself depends on the
 kernel's scheduler, which the simulator does not model.
+
+**On rooms** it is the same. In one run each, payments' p99 was 4.3 s beside forgeries, 1.6 beside replays and 1.9 beside status queries, and 76 ms alone.

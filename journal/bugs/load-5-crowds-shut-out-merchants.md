@@ -49,3 +49,6 @@ and prices them at the measured 230 µs. A newcomer from another network is its 
 
 **No order at the door can mend that.** Taking the newest and the oldest in turn would pass the test, whose newcomer comes last, and hold one that came in the middle for twice as long. Nothing tells the 9,000 apart before
 they are read, so whichever is served last waits 2 s, and may be the honest one. Only a cheaper first step or a refusal can help. We built neither.
+
+**With [our own connections](../own-http.md)** a long head is parsed once, and each pipelined request takes a step of its own. In one run of each flood, on six cores without IFMA, large swaps' p99 was 138 ms beside `unfinished-messages`, against 893 before,
+and 78 beside `pipelining`, against 38. Every flood of connections met its targets with both builds. We did not measure the 230 µs again, so the marked test stands.

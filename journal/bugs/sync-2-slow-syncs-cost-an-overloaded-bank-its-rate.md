@@ -4,6 +4,8 @@
 
 **How it shows.** A bank that can do about 6,000 wallet-shaped payments a second was offered 10,000, and every sync took 1 s. It cleared about 70% of its ceiling in three runs, against a bound of 90. At 4,000 a second all cleared.
 
-**Cause.** It is not traced. The seconds swing between 100 and 9,000, so signers' threads may idle while their room is full of payments that await a commit. The load shared the bank's cores, and its retries took some of them.
+**Cause.** Most of it seems to be the measurement. The generator shares the bank's cores, and builds, checks and retries there. In one pair of runs on eight cores without IFMA, the same overload cleared 6,400 a second with quick syncs and 5,700 with
+slow ones, which is 89%. The seconds still swing between 700 and 12,600.
 
-**Test.** No sure test yet. The simulator has no trial with both slow syncs and starved signers, and that is the place to begin.
+**Test.** `overloaded_signers_keep_busy_through_syncs_of_a_second` offers simulated signers twice their best, and they clear 96 or 97% of it in three seeds. Its first version cleared 80%, and a longer horizon did not help: its clients gave up after 2 to 10 s, and
+a payment there takes over 3. Real clients that impatient lose as much.
