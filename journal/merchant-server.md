@@ -39,6 +39,21 @@ Behind a proxy every payer has one address, so limits go by order. A forged toke
 2. A full port first closed the oldest connection that had shown no link. Any customer has a link, and could fill the port with trusted connections, after which honest newcomers displaced each other before they
    had spoken. It now closes one of whichever kind is more numerous. This was found by reading.
 
+## The trial
+
+    cargo test --profile fast -p tallow --test merchant -- --ignored --nocapture 100_000
+
+It has 100 shops and 1,000 payers. Three messages in ten to and from the bank are lost, late or repeated. Tokens are replayed, raced by rivals and taken back by their payers. The server is killed 24 times,
+and starts from a backup after six of them. Every order, feed and balance is then held to what the payers were told and to the bank, which must pay out all of it. It has no seed.
+
+| Run | Outcome |
+|---|---|
+| 1, 2 | Payers starved in the slow lane |
+| 3 | Paid orders were called `open` after a restore |
+| 4, at 8360bef7 | Passed, with 136 faults in the bank and 85,501 orders paid |
+
+A version of 1,000 sales runs with the other tests. It showed neither fault.
+
 ## Not done
 
 - Forgeries still reach the bank, 160 a second at most from suspects, as many from the teller, and one more for each order that a stranger can make. Its gateways count them against the server's address,
