@@ -103,6 +103,11 @@ impl OrderRef {
         let (state, received) = match ending {
             None => (State::Open, 0),
             Some(Ending::Cleared { amount, .. }) => (State::Paid, amount),
+            Some(Ending::Refused(tallow_wallet::Reason::OtherTerms)) => {
+                return Err(
+                    Code::OtherTerms.because("this order was paid at another price before the server was restored")
+                );
+            }
             Some(Ending::Refused(_)) => (State::Expired, 0),
             Some(_) => return Err(Code::Untraced.because("the bank no longer knows whether this order was paid")),
         };

@@ -131,6 +131,20 @@ fn a_mistaken_command_says_why_and_changes_nothing() {
     market.add_shop("abroad", elsewhere.url(), &[]).sell("1", 5, &elsewhere.issue(5));
 }
 
+/// sale-10
+#[test]
+fn a_restored_server_refuses_a_paid_order_at_another_price() {
+    let market = Market::start(&[]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.merchant(&["backup", "backup"]);
+    market.serve();
+    till.sell("1", 13, &market.issue(13));
+    market.restore("backup");
+    until("the refusal", || till.send(&till.agent, "PUT", "orders/1", r#"{"amount": 5000}"#).unwrap().status == 409);
+    until("the sale", || till.order("1", 13)["received"] == 13);
+    assert_eq!(summary(&till), ["paid 1"]);
+}
+
 #[test]
 fn a_restored_server_that_cannot_ask_the_bank_does_not_call_a_paid_order_unpaid() {
     let market = Market::start(&[]);

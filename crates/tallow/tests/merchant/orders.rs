@@ -90,6 +90,24 @@ fn a_wallet_pays_the_request_or_the_invoice_with_the_fee_and_a_stranger_can_chec
 }
 
 #[test]
+fn a_wallet_pays_a_request_once_and_takes_back_a_token_that_is_refused() {
+    let (market, till) = Market::with_shop(&[]);
+    let order = till.order("1", 21);
+    let request = text(&order["request"]);
+    for (wallet, status, settled, left) in
+        [("-walice", 0, "went to the payee", "79 sat"), ("-wbob", 3, "back: 21", "100 sat")]
+    {
+        market.run(&["wallet", wallet, "init", "--url", market.url()]);
+        market.run(&["wallet", wallet, "receive", &market.issue(100).to_string()]);
+        for _ in 0..2 {
+            assert_eq!(market.tallow(&["wallet", wallet, "pay", request]).status.code(), Some(status));
+        }
+        assert_eq!(market.run(&["wallet", wallet, "balance"]), left);
+        assert!(market.run(&["wallet", wallet, "settle", request]).contains(settled));
+    }
+}
+
+#[test]
 fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let market = Market::start(&[]);
     let (till, is_away) = shop_with_outage(&market);

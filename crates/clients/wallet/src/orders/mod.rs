@@ -49,7 +49,7 @@ pub use database::{FILE, Snapshot};
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
 pub use import::{Import, ImportedKeyset};
-pub use offers::Terms;
+pub use offers::{Terms, payment_id};
 pub use online::Online;
 pub use order::{
     BadOrderId, Ending, Key, Note, Obstacle, Offer, Order, OrderId, Payment, Payout, Reason, Receive, Sale,

@@ -3,7 +3,7 @@
 //! | The wallet knows | Its swap has | So it is refused after |
 //! |---|---|---|
 //! | The invoice | `exact`, `whole` | A token for the sale, or one of this amount with its memo |
-//! | The order's id, and no price | `whole`, `unpriced` | A token for the sale, or any with its memo |
+//! | The order's id, and no price | `whole`, `unpriced`, and `exact` if there is room | A token for the sale, or any with its memo |
 //! | Only the token's memo | `exact`, and `unpriced` if that is unused | A token for the sale, or one of this amount with its memo |
 //!
 //! A token of another amount with the sale's memo thus never stops the true one, once the wallet is shown the price.
@@ -11,11 +11,12 @@
 use super::question::{Heard, Pause, Step};
 use super::{Receive, Shop};
 use crate::Id;
+use tallow_cashu::limits::SALE_NAMES_MAX;
 use tallow_cashu::{Sale, SaleId, SaleState};
 
 pub struct Names {
     /// A token of this amount has been taken.
-    exact: SaleId,
+    pub exact: SaleId,
     /// The sale is paid.
     whole: SaleId,
     /// A token has been taken by a wallet that did not know the price.
@@ -50,6 +51,9 @@ impl Shop<'_> {
                 None => names.extend([exact, unpriced]),
             }
         }
+        // It lets a copy that is shown the invoice tell that this was its price.
+        let exact = receive.order.or(receive.invoice).map(|id| self.sale_names(id, receive.price()).exact);
+        names.extend(exact.filter(|exact| !names.contains(exact) && names.len() < SALE_NAMES_MAX));
         Ok(Some(names))
     }
 

@@ -53,7 +53,7 @@ impl Shop<'_> {
     /// Offers a sale, and returns its invoice. Once its time is up, [upkeep](Self::upkeep) ends it.
     pub fn sell(&mut self, name: &OrderId, terms: Terms) -> Result<Invoice, Error> {
         let (Terms { amount, memo, lock_seconds, lifetime }, id) = (terms, self.id_of(name));
-        let offer = match self.sale(Some(id))?.and_then(|(_, sale)| sale.offer) {
+        let offer = match self.sale_at(id, amount)?.and_then(|sale| sale.offer) {
             Some(offer) if offer.lifetime != lifetime => return Err(Error::Conflict),
             Some(offer) => offer,
             None => self.now().map(|now| Offer { lifetime, expires_at: lifetime.map(|it| it.saturating_add(now)) })?,
@@ -95,11 +95,7 @@ impl Shop<'_> {
     /// The invoice by which it would [pay](Self::pay) a request. The same request gives the same payment.
     /// `urls` are those by which the caller knows the bank.
     pub fn invoice_for(&mut self, request: &PaymentRequest, urls: &[String]) -> Result<Invoice, Error> {
-        // Both encodings of a request give this, and so does a payee that has written it again after a restore.
-        let terms = (&request.id, request.amount, &request.description, request.post().map(|post| &post.target));
-        let outputs = Hex(Sha256::digest(crate::to_json(&(terms, request.lock.as_ref().map(|it| &it.data)))).into());
-        let nonce: Id = id_of(&[b"request"]);
-        let earlier = self.order(Key::Out(Invoice::id_for(&outputs, &nonce.0)))?;
+        let ((outputs, nonce), earlier) = (identity(request), self.order(Key::Out(payment_id(request)))?);
         let has_started = |order: &&super::Order| !matches!(order.ending, Some(super::Ending::NotStarted(_)));
         if let Some(invoice) = earlier.as_ref().filter(has_started).and_then(|order| order.invoice()) {
             return Ok(invoice.clone());
@@ -169,6 +165,21 @@ impl Shop<'_> {
         self.memory.offer_sweep = (!sweep.asked.is_empty()).then_some(sweep);
         Ok(())
     }
+}
+
+/// The id of the payment that pays a request.
+pub fn payment_id(request: &PaymentRequest) -> Id {
+    let (outputs, nonce) = identity(request);
+    Invoice::id_for(&outputs, &nonce.0)
+}
+
+/// Both encodings of a request give the same, and so does a payee that has written it again after a restore.
+fn identity(request: &PaymentRequest) -> (Hex<32>, Id) {
+    let terms = (&request.id, request.amount, &request.description, request.post().map(|post| &post.target));
+    (
+        Hex(Sha256::digest(crate::to_json(&(terms, request.lock.as_ref().map(|it| &it.data)))).into()),
+        id_of(&[b"request"]),
+    )
 }
 
 fn key_and_locktime(lock: &RequestedLock) -> Option<(Point, u64)> {

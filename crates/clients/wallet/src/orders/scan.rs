@@ -234,7 +234,7 @@ impl Shop<'_> {
         counters.filter(is_wanted).take(ARRAY_ITEMS_MAX >> self.memory.halvings).collect()
     }
 
-    /// A slow bank may never answer the largest restore in time, so silence halves the size and an answer doubles it.
+    /// A slow bank may never answer the largest restore in time, so repeated silence halves the size and an answer doubles it.
     pub(super) fn ask_less(&mut self, asked: usize) {
         self.memory.halvings = (0..HALVINGS_MAX).find(|it| ARRAY_ITEMS_MAX >> it < asked).unwrap_or(HALVINGS_MAX);
     }
@@ -246,6 +246,10 @@ impl Shop<'_> {
         let (is_scanning, has_floors) = (self.scan_gap().is_some(), self.memory.stored.leaks != Leaks::None);
         let floor = if has_floors && first >= HIGH_START { HIGH_START } else { 0 };
         self.memory.halvings = self.memory.halvings.saturating_sub(1);
+        let walks = self.memory.exchanges.iter_mut().filter(|(subject, _)| matches!(subject, Subject::Walk(_)));
+        let resting = walks.map(|(_, exchange)| exchange).find(|it| it.asked.is_none() && it.failures > 1);
+        // A bank that answers so many outputs may have room for one more walk.
+        resting.filter(|_| outputs.len() > 100).into_iter().for_each(|exchange| exchange.failures = 0);
         let entry = self.memory.stored.keysets.entry(id);
         if let Some(walk) = entry.walks.iter_mut().find(|walk| walk.floor == floor) {
             walk.signed_end = found.last().map_or(0, |(place, _)| counter(*place) + 1).max(walk.signed_end);

@@ -6,9 +6,9 @@
 use super::counters::HIGH_START;
 use super::events::Sums;
 use super::purse::fewest_coins;
-use super::question::Step;
+use super::question::{Heard, Step};
 use super::shop::{Exchange, Job};
-use super::{Ending, Error, EventKind, Key, Offer, Order, OrderId, Reason, Sale, Shop, Task};
+use super::{Ending, Error, EventKind, Key, Offer, Order, OrderId, Reason, Receive, Sale, Shop, Task};
 use crate::{Id, Invoice, LOCK_SECONDS_MAX, Output};
 use tallow_cashu::{Hex, SaleState};
 
@@ -17,6 +17,9 @@ const SEARCHED_MAX: u64 = 20_000;
 const SEARCHED_TOGETHER: usize = 2000;
 /// For so long after its expiry the bank is sure to remember a name.
 const REMEMBERED_SECONDS: u64 = 365 * 24 * 3600;
+
+/// A copy of the wallet was paid for the sale, at a price that this one does not know. The right one opens it again.
+pub const PAID_OTHERWISE: Ending = Ending::Refused(Reason::OtherTerms);
 
 pub fn check_amount(amount: u64) -> Result<(), Error> {
     (1..1 << 63).contains(&amount).then_some(()).ok_or(Error::Amount)
@@ -69,7 +72,7 @@ impl Shop<'_> {
         let outputs = self.seed().digest_of_no_outputs(nonce);
         let id = Invoice::id_for(&outputs, &nonce.0);
         self.check_side(name, Key::In(id))?;
-        let invoice = match self.sale(Some(id))?.and_then(|(_, sale)| sale.invoice) {
+        let invoice = match self.sale_at(id, amount)?.and_then(|sale| sale.invoice) {
             Some(it)
                 if (it.amount, &it.memo, it.lock.as_ref().map(|it| it.seconds)) == (amount, &memo, lock_seconds) =>
             {
@@ -92,14 +95,28 @@ impl Shop<'_> {
         self.file_sale(id, name, self.memory.facts.time, sale).map(|()| invoice)
     }
 
+    /// The sale whose terms an order of this price must repeat. One that was paid at another price binds it to none.
+    pub(super) fn sale_at(&mut self, id: Id, price: u64) -> Result<Option<Sale>, Error> {
+        match self.sale(Some(id))? {
+            Some((order, sale)) if order.ending == Some(PAID_OTHERWISE) => {
+                sale.invoice.is_none_or(|it| it.amount != price).then_some(None).ok_or(Error::Conflict)
+            }
+            known => Ok(known.map(|(_, sale)| sale)),
+        }
+    }
+
     /// Makes a sale, or adds a name or an invoice to one that has none.
     pub(super) fn file_sale(&mut self, id: Id, name: Option<&OrderId>, time: u64, sale: Sale) -> Result<(), Error> {
         let mut order = self.order(Key::In(id))?.unwrap_or(Order::new(None, time, Task::Sale(Sale::default())));
         let Task::Sale(known) = &mut order.task else { return Err(Error::Conflict) };
+        let is_reopened = order.ending.take_if(|it| *it == PAID_OTHERWISE && sale.invoice.is_some()).is_some();
+        if is_reopened {
+            *known = Sale::default();
+        }
         if let (None, Some(invoice)) = (&known.invoice, &sale.invoice) {
             let is_other = |(_, order): (Key, &Order)| matches!(&order.task, Task::Receive(it) if it.order == Some(id) && it.amount != invoice.amount);
             let is_paid_otherwise =
-                matches!(order.ending, Some(Ending::Cleared { amount, .. }) if ![0, invoice.amount].contains(&amount));
+                matches!(order.ending, Some(Ending::Cleared { amount, .. }) if amount != invoice.amount);
             if is_paid_otherwise || self.working().any(is_other) {
                 return Err(Error::Conflict);
             }
@@ -108,7 +125,8 @@ impl Shop<'_> {
         known.offer = known.offer.or(sale.offer);
         self.memory.wake_after(known.expires_at());
         order.name = order.name.or(name.cloned());
-        self.file(Key::In(id), order)
+        self.file(Key::In(id), order)?;
+        if is_reopened { self.check(Key::In(id)) } else { Ok(()) }
     }
 
     pub(super) fn sale(&mut self, id: Option<Id>) -> Result<Option<(Order, Sale)>, Error> {
@@ -169,23 +187,39 @@ impl Shop<'_> {
             }
             SaleState::Used => {}
         }
-        self.suspect();
-        self.record(key, &job.order, EventKind::Paid, Sums::by_copy(amount))?;
-        Ok(Some(Ending::Cleared { amount, by_copy: true }))
+        self.paid_to_copy(key.id(), &job.order, amount, &exchange.heard).map(Some)
     }
 
-    /// Ends a sale as paid, if the shop has it and it is open. Returns it then.
+    /// How a sale ends that the bank has called paid. Only the name that has the amount shows what it was paid with.
+    pub(super) fn paid_to_copy(&mut self, id: Id, sale: &Order, amount: u64, heard: &Heard) -> Step<Ending> {
+        let is_exact = amount > 0 && heard.is_used(&[self.sale_names(id, amount).exact])?;
+        self.suspect();
+        if !is_exact {
+            return Ok(PAID_OTHERWISE);
+        }
+        self.record(Key::In(id), sale, EventKind::Paid, Sums::by_copy(amount))?;
+        Ok(Ending::Cleared { amount, by_copy: true })
+    }
+
+    /// Ends a sale as paid by this token, unless another has. Returns it then, with what the history has of it so far.
     pub(super) fn close_sale(
         &mut self,
         id: Id,
-        amount: u64,
+        receive: &Receive,
         by_copy: bool,
-        paid_by: Option<Key>,
-    ) -> Result<Option<Order>, Error> {
-        let Some((mut order, sale)) = self.sale(Some(id))?.filter(|(order, _)| order.ending.is_none()) else {
-            return Ok(None);
+    ) -> Result<Option<(Order, u64)>, Error> {
+        let Some((mut order, sale)) = self.sale(Some(id))? else { return Ok(None) };
+        let told = match order.ending {
+            None | Some(Ending::Refused(Reason::OtherTerms)) => 0,
+            Some(Ending::Cleared { amount, by_copy: true })
+                if by_copy && sale.paid_by.is_none() && amount == receive.price() =>
+            {
+                amount
+            }
+            Some(_) => return Ok(None),
         };
-        (order.task, order.ending) = (Task::Sale(Sale { paid_by, ..sale }), Some(Ending::Cleared { amount, by_copy }));
-        self.file(Key::In(id), order.clone()).map(|()| Some(order))
+        order.task = Task::Sale(Sale { paid_by: Some(receive.key()), ..sale });
+        order.ending = Some(Ending::Cleared { amount: receive.amount, by_copy });
+        self.file(Key::In(id), order.clone()).map(|()| Some((order, told)))
     }
 }

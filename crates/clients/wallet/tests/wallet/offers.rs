@@ -176,3 +176,37 @@ fn only_a_refused_token_is_forgotten() {
         );
     }
 }
+
+/// sale-10, sale-11
+#[test]
+fn a_copy_calls_an_order_paid_only_at_the_price_that_was_paid_and_counts_that_once() {
+    for (has_offer, paid) in [(true, 21), (true, 25), (false, 21)] {
+        let (mut bank, mut lost, _) = world(0);
+        let (disk, token) = (lost.copy_of_disk(), bank.issue(paid));
+        has_offer.then(|| sell(&mut lost, 10, None).unwrap());
+        receive(&mut bank, &mut lost, &token).unwrap();
+        for (mut copy, is_offered_a_token) in successors(&mut bank, &disk, 1).into_iter().zip([false, true, false]) {
+            let dear =
+                |shop: &mut tallow_wallet::Shop| shop.sell(&name("a"), Terms { amount: 500, ..Terms::default() });
+            let key = Key::In(copy.wallet.shop(dear).unwrap().id());
+            if is_offered_a_token {
+                let other = bank.issue(500);
+                assert_eq!(receive(&mut bank, &mut copy, &other).unwrap(), Ending::Refused(Reason::SalePaid));
+            }
+            let mut check =
+                |copy: &mut User| closed(copy.order(&mut bank, |shop| shop.check(key).map(|()| key)).unwrap());
+            assert_eq!(check(&mut copy), Ending::Refused(Reason::OtherTerms));
+            assert!(matches!(copy.wallet.shop(dear), Err(Error::Conflict)));
+            assert!(matches!(
+                copy.wallet.shop(|shop| shop.refund(&name("a"), &name("x"), 1)),
+                Err(Error::Refund { .. })
+            ));
+            sell(&mut copy, 10, None).unwrap();
+            assert_eq!(check(&mut copy), Ending::Cleared { amount: 21, by_copy: true });
+            receive(&mut bank, &mut copy, &token).unwrap();
+            let events = copy.wallet.shop(|shop| shop.events(None, 99)).unwrap();
+            assert_eq!(events.iter().filter(|it| it.name.is_some()).map(|it| it.amount).sum::<u128>(), paid.into());
+            assert!(matches!(refund(&mut bank, &mut copy, "x", 500), Err(Error::Refund { left }) if left == paid));
+        }
+    }
+}
