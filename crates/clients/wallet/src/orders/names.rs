@@ -69,7 +69,7 @@ impl Shop<'_> {
     pub(super) fn state_at_bank(&self, names: &[SaleId], expiry: Option<u64>, heard: &Heard) -> Step<SaleState> {
         let states = heard.sales(names.iter().map(|&name| Sale { name, expiry }))?;
         let state = if states.contains(&SaleState::Used) { SaleState::Used } else { states[0] };
-        let is_rival = |sale: Sale| names.contains(&sale.name);
+        let is_rival = |sale: Sale| names.contains(&sale.name) && (state == SaleState::Used || sale.expiry != expiry);
         let mut own = self.working().filter_map(|(_, order)| order.swap.as_ref()?.sale.as_ref());
         if state != SaleState::Unused && own.any(|own| own.iter().any(is_rival)) { Err(Pause::Wait) } else { Ok(state) }
     }
