@@ -44,6 +44,7 @@ mod rotations;
 mod status;
 mod store_backups;
 mod taken_ports;
+mod traffic;
 mod treasury;
 mod treasury_commands;
 mod treasury_losses;

@@ -131,6 +131,7 @@ impl Crowd {
             }
             return Ok(());
         };
+        let response = response.map(wire::unbatched);
         let answer = response.as_ref().map(|response| wire::answer(&open.question, response)).transpose()?.flatten();
         let Some(answer) = answer else {
             tracing::debug!("call {} has no answer: {response:?}", id.0);

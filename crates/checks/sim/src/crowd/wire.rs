@@ -49,7 +49,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     }
     sent.clone_from(&outputs);
     match spend.form.clone() {
-        Form::Swap => Call::post("/v1/swap", &SwapRequest { inputs, outputs, sale: spend.sale.map(Into::into) }),
+        Form::Swap => swap_call(&SwapRequest { inputs, outputs, sale: spend.sale.map(Into::into) }),
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Reject { order, .. } => Call::post("/v1/treasury/reject", &order),
@@ -59,6 +59,25 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
             Call::post("/v1/melt/treasury", &MeltRequest { quote, inputs, outputs: Some(blanks.collect()) })
         }
     }
+}
+
+/// A quarter of the swaps go in a batch, behind a copy of themselves and a malformed neighbour.
+fn swap_call(swap: &SwapRequest) -> Call {
+    if swap.outputs.first().is_some_and(|output| output.b.0[32] < 64) {
+        return Call::post("/v1/swaps", &serde_json::json!({ "swaps": [swap, {}, swap] }));
+    }
+    Call::post("/v1/swap", swap)
+}
+
+/// The last result of a response to a batch. Any other response stays as it is.
+pub(super) fn unbatched(response: Response) -> Response {
+    if !response.body.starts_with(br#"{"results":"#) {
+        return response;
+    }
+    let batch: serde_json::Value = serde_json::from_slice(&response.body).expect("a batch's response is JSON");
+    let last = &batch["results"][2];
+    let status = u16::deserialize(&last["status"]).expect("each swap of a batch has a result");
+    Response { status, body: last["body"].to_string().into(), ..response }
 }
 
 #[derive(Deserialize)]
