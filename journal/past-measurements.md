@@ -142,3 +142,36 @@ Ordinary payments on kept TLS connections wait about as long as in 0.2.0. The tw
 | 100 | 2 | 3 | 1.9 (1.8 to 2.0) | 2.1 (2.0 to 2.1) | 3.5 (2.8 to 3.9) | 3.9 (3.1 to 4.9) |
 | 20,000 | 1.1 | 3 | 3.4 (3.4 to 3.7) | 3.5 (3.5 to 3.5) | 8.6 (8.4 to 10.4) | 9.7 (9.5 to 10.7) |
 | 20,000 | 2 | 17 | 4.1 (3.3 to 5.3) | 4.1 (3.2 to 5.3) | **19** (8 to 104) | 14 (7 to 59) |
+
+## Where the time went in 0.1.0
+
+Microseconds of CPU for a payment, in the kernel too, summed over each role's three processes. Xeon, on 24 cores. A floor
+is that part measured by itself.
+
+| Role | One-coin, at 282,400 | Floor | Wallet, at 80,000 | Floor | What is above the floor |
+|---|--:|--:|--:|--:|---|
+| Cryptography | 31.8 | [25](batch-signer.md) | 168.6 | 125 | Batches below 64, record keys, and probably hyperthreads |
+| Gateways | 24.0 | [10](http-cost.md) | 39.4 | 14.5 | Thousands of connections in place of 256, and waking the clients. Half is the kernel's. |
+| Signers, the rest | 6.4 | not measured | 18.5 | | Four turns for each payment: allocation, messages and waking threads |
+| Stores | 5.4 | not measured | 28.8 | | Each record is inserted three times, then sorted and written |
+| Sequencers | 3.2 | not measured | 10.8 | | Syncs and messages, shared by hundreds of payments |
+| **Total** | **70.8** | | **266.1** | | |
+
+Both totals come to 20 or 21 of the 24 cores, and that is what stops the bank: no single thread is full, and the gateways' are
+busy three quarters of the time. At lower rates batches are smaller and a payment costs more, about 285 µs at 50,000 one-coin
+payments a second. Size a bank by its ceiling, not by its CPU use when lightly loaded.
+
+## Many nodes on one machine
+
+A bank of 117 nodes, written by `bench/plan.py` with every host as `127.0.0.1`, was ready in 6 s on a busy 32-core Xeon. Each of a
+zone's 12 stores had 8.3% of the keys, and each sequencer fed its own zone's stores, with each record once. It cleared 20,000
+payments a second for 6 s (median 3.7 ms, p99 279 ms), and passed its audit in 0.5 s.
+
+| Each, at rest after the load | Nodes | CPU, ms a second | Memory, MiB | Sockets |
+|---|--:|--:|--:|--:|
+| Sequencer | 3 | 28–35 | 42–79 | 122–124 |
+| Store | 36 | 6–8 | 40–46 | 39–52 |
+| Signer | 39 | 4–5 | 29–36 | 64–84 |
+| Gateway, with one thread | 39 | 3–4 | 27–41 | 48–49 |
+
+Every gateway thread connects to every signer, so those connections grow as the square of the bank's size.

@@ -1,0 +1,44 @@
+# Batches, status queries and real traffic
+
+We had tuned plain swaps, and real payments are locked, name a sale, and bring status queries. `tallow load` now makes those, and `bench/capacity.py` times any build with them.
+[Locks](locks-in-batches.md) have their own entry, and [the manual](../docs/performance.md#against-release-040) has the table.
+
+## A batch is many requests
+
+`POST /v1/swaps` splits its body, and hands each swap to the code of a single one. So admission, credit, the replay screen, cancelling and failover are written once, and signers know nothing of batches.
+The swaps still travel together, since a gateway sends all of one turn in one message.
+
+One-coin payments on 8 cores without AVX-512, in one run of 4 s each:
+
+| | Thousands a second | Gateways, µs | Signers' own threads | Cryptography | All |
+|---|--:|--:|--:|--:|--:|
+| Single, HTTP/1.1 | 73 | 28.3 | 6.4 | 53.1 | 98.5 |
+| Batches of 64, JSON | 105 | 6.7 | 5.7 | 49.8 | 70.8 |
+| Batches of 64, binary | 115 | 4.5 | 5.3 | 48.5 | 65.6 |
+| The same, if the allocator never gives memory back | 117 | 4.7 | 5.4 | 48.4 | 65.8 |
+
+## Not built: whole batches and blocks
+
+Prototypes that sent a batch to its signer as one operation, and took swaps through the signer in blocks, gained 1.22 and 1.16 on one-coin batches in JSON with IFMA, and blocks nothing on five coins.
+The first skipped the replay screen and could not be cancelled, and the second repeated the rules of a spend. A profile of binary batches with IFMA, on a busy machine and without link-time optimisation, shows what is left for them:
+
+| Share of the bank's time | |
+|---|--:|
+| Cryptography | 39% |
+| Stores, sequencers and their disks | 31% |
+| The signers' own threads, of which about a fifth is sockets | 17% |
+| Gateways, of which about a third is the maps and queues that a whole batch would skip | 13% |
+
+Nothing in the last two rows is over 1.5%. So we estimate that whole batches would save 4% and blocks 6%, on that shape alone, and less without IFMA. That is an estimate, and neither was built.
+
+## Status queries
+
+- **A serial that has a record is a point.** Its key is a hash of its bytes, so only serials without a record need the square root that shows them to be on the curve. For queries about 100 mostly spent coins, the
+  computing threads went from 209 µs to 23. Unspent coins gain nothing.
+- **Hex needs no escapes.** States and signatures are written by hand, and a test holds them to the JSON library's bytes. With the new HTTP server, that took the gateways from 129 µs to 85.
+
+A query about five coins costs the gateway 26 µs of 61, mostly for HTTP. An unspent coin is still read twice on a busy bank, before and after the leader confirms a position.
+
+## What is left
+
+Without IFMA, cryptography is three quarters of a batched or five-coin payment, and signing with its audit is most of that. Nothing outside it can double those rates.
