@@ -21,6 +21,7 @@ So the crate did not shrink: without tests it went from 3,180 lines to 3,480, wi
 | h1spec | 27 of 33 | The same. Five want a 200 for `/`, and one a 400 for a request with no `Host`, which 0.4.0 served. |
 | 20,000 seeded streams, sound or plainly wrong, cut anywhere | | The same requests as hyper finds |
 | 20,000 with two damaged bytes | | None that hyper does not find |
+| libFuzzer, 3.9 million inputs in two minutes | | No panic, and no difference by where the bytes are cut |
 
 Ours is stricter about trailers. It closes the connection after a preflight that has a body, and answers HTTP/1.0 with `HTTP/1.1`.
 
