@@ -37,7 +37,7 @@ to the leader while another is refused, and then commit. Keysets do not have thi
   refuses only once it has read the inputs as absent at a position where log time was past the expiry.
 
 Log time can go back, after wrong clocks or a restore. A name is then good again, and a late copy of a refused swap could clear. Judging by the
-highest time ever reached would instead refuse every sale for as long as the clocks had been ahead. The manual states the limit.
+highest time ever reached would instead refuse every sale for as long as the clocks had been ahead. We first left that as a limit. Such a swap [now gets a 503](bugs/expiry-1-a-late-swap-clears-when-time-goes-back.md).
 
 ## What a look-up says past the expiry
 

@@ -1,8 +1,8 @@
-//! Messages between nodes and entries of the log. What decodes must survive encoding.
+//! Messages between nodes, entries of the log and stored witnesses. What decodes must survive encoding.
 #![no_main]
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_protocol::{Entry, Message};
+use tallow_protocol::{Entry, Message, witness};
 
 fn round_trip<T: BorshSerialize + BorshDeserialize + PartialEq>(mut bytes: &[u8]) {
     if let Ok(value) = T::deserialize(&mut bytes) {
@@ -13,4 +13,7 @@ fn round_trip<T: BorshSerialize + BorshDeserialize + PartialEq>(mut bytes: &[u8]
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     round_trip::<Message>(bytes);
     round_trip::<Entry>(bytes);
+    if let Some(text) = witness::unpack(bytes) {
+        assert_eq!(witness::unpack(&witness::pack(&text)), Some(text));
+    }
 });

@@ -1,4 +1,4 @@
-# expiry-1: a swap that was refused as late clears when log time goes back (open)
+# expiry-1: a swap that was refused as late clears when log time goes back
 
 **Found by** the market, once its orders had expiries: seeds 20, 67 and 78 of a build that no commit replays. In each, wrong clocks took log time back.
 
@@ -9,7 +9,10 @@ which a scan finds. The payer's `settle` proves that.
 
 **Fixed in the wallet.** An offer no longer expires while a swap for it is unanswered, and no new swap is sent once the shop's time is past the expiry.
 
-**It is open** for a copy of a request that is still on its way after its refusal. The bank would have to judge by the furthest time that it has measured, which the ledger does not keep.
-Until then the market gives no expiries in seeds whose time server lies.
+**Fixed in the bank,** for a copy of a request that is still on its way after its refusal. Before log time goes back, the leader logs how far it had got, and no leader appends a claim whose deadline is before that.
+Such a swap gets a 503, and 90003 again when time returns. It is not refused, since the later time may have been the wrong one. For that case `confirm-time` lowers the note, and a time that was never measured is not noted.
+The note is an entry of a new kind, because old logs have rewinds whose effect must not change.
 
-**Test.** Expected to fail: `an_offer_stays_unpayable_when_the_banks_time_goes_back`. It runs against the wallet tests' model of the bank, which must follow any fix.
+**Cost.** While wrong clocks hold time back, an order that expires before the time once reached cannot be paid. An operator who confirms the earlier time, or a restore, still makes a refused name good again.
+
+**Tests.** `a_sale_that_has_expired_stays_unpayable_when_log_time_goes_back_until_that_time_is_confirmed`, and `an_offer_stays_unpayable_when_the_banks_time_goes_back` against the wallet tests' model of the bank.

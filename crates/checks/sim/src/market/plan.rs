@@ -135,8 +135,6 @@ impl Payment {
 
 /// Draws who pays whom, in the order in which they begin. Only those who `look_after_coins` abandon tokens.
 pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World) -> Vec<Payment> {
-    // Known bug expiry-1: where log time can go back, a swap that was refused as late can still clear.
-    let can_expire = !world.setup.has_time_server && world.setup.genesis_error == 0;
     let random = &mut world.random;
     // With few amounts, a wallet that has been rolled back often repeats exactly what it did before.
     let amount_max = random.pick(&[1, 3, 15, 15]);
@@ -163,7 +161,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             twins_token: None,
             cleared_as: None,
             name: random.percent(named_percent).then(|| format!("order {}", payments.len()).parse().expect("an id")),
-            lifetime: random.pick(&[None, Some(SHORT_OFFER), Some(30 * 24 * 3600)]).filter(|_| can_expire),
+            lifetime: random.pick(&[None, Some(SHORT_OFFER), Some(30 * 24 * 3600)]),
             is_unaffordable: false,
         });
     }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::deputy::Deputing;
+use tallow_protocol::message::feed::{BACKFILLING_STREAM, Span};
 use tallow_protocol::message::peer::{LogId, Raft, Step};
 use tallow_protocol::message::recover::{Holdings, Inspected};
 use tallow_protocol::{Mark, Message, NodeId, Position};
@@ -32,6 +33,12 @@ impl Observer {
                 *offer = (from, position.max(offer.1));
                 self.saved.offer([from, to], term, position);
             }
+        }
+        // A lot for a recovery is read on into the log's tail, from a mark that the store names.
+        let is_lot =
+            |span: &Span| self.follows.get(&(to, span.attempt)).is_some_and(|it| it.stream == BACKFILLING_STREAM);
+        if matches!(message, Message::Span(span) if span.items.is_empty() || is_lot(span)) {
+            return Ok(());
         }
         let Some(mark) = commit_in(message) else { return Ok(()) };
         let term = (self.tree.era(mark.generation()), mark.term.number);

@@ -15,6 +15,8 @@ pub const LIFE: u64 = 1000;
 
 pub struct Bank {
     pub now: u64,
+    /// The latest time at which it has answered.
+    furthest: u64,
     /// The bank no longer lists keysets before this one, nor answers swaps of their coins.
     pub archived: usize,
     /// The index of a keyset that is frozen.
@@ -46,6 +48,7 @@ impl Bank {
         let (keysets, allows_locked_twins) = (Vec::new(), false);
         let mut bank = Self {
             now: 1,
+            furthest: 0,
             archived: 0,
             frozen: None,
             allows_locked_twins,
@@ -112,6 +115,7 @@ impl Bank {
     }
 
     pub fn answer(&mut self, call: &Call) -> Outcome<Answer> {
+        self.furthest = self.furthest.max(self.now);
         let named = match call {
             Call::Status(request) => request.keyset,
             Call::Restore(request) => request.outputs.first().map(|output| output.id),
@@ -240,6 +244,9 @@ impl Bank {
         if self.spent.get(&(inputs[0].id, ys[0])).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
             if let Some(code) = self.objection(request, &ys, melt.map_or(0, |quote| quote.amount)) {
                 return Outcome::Refused(Refusal::new(code, "no").into());
+            }
+            if request.sale.as_ref().is_some_and(|sale| sale.first.has_expired(self.furthest)) {
+                return Outcome::Unknown("time has gone back".into());
             }
             if inputs.iter().any(|input| Some(self.index(input.id)) == self.frozen) {
                 return Outcome::Unknown("frozen".into());
