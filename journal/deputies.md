@@ -41,3 +41,8 @@ The model left four things out.
 - The treasury's feeds are read from the leader at a barrier's position, which it may not have reached. The signer asks again after 10 ms, not 200.
 
 Under 5 ms no deputy is named. It would save little, and costs two more messages for each batch.
+
+## Wrong turns
+
+- We first took the distance from the polls since the last election. A new leader with a backlog then looked far, and got a deputy's messages on top. The distance is now the quickest answer in ten minutes, leader or not.
+- Seed `5 --disaster hot-backups`, on a branch at eff88b91, failed in the observer. It took the stamp of a recovery's lot, which repeats a mark that the store names, for a deputy's commit.

@@ -42,4 +42,14 @@ measure what that cost it. A bank that waits 300 ms without a fault has little r
 **With [elections that follow measurement](../elections-at-a-distance.md),** seeds `0..16` had three misses at 3af9e717: 5, 7 and 15, with waits of 0.53 to 0.65 s. In the two traces that we read, there was a leader 10 and 48 ms
 after the first request for a pre-vote. Its first commits came 150 to 180 ms later, and then every 100 to 240 ms. So what is left is the leader's batches, and a time-out that its long turns have raised.
 
+**Three more causes were traced,** and none explains it alone. Any change redraws the seeds, so counts this small cannot tell these apart.
+
+| Cause | Tried | Misses |
+|---|---|---|
+| The new leader fed the lost zone's store, for 140 ms of one wait of 641. | A store that is silent for 100 ms is sent nothing more. **Kept.** | 6 of 16 before, and 9 of 48 after |
+| One large append leaves the leader and its follower working in turns. | Appends of 4 KiB, which is 6 ms of this trial's sequencers. Not kept: on real ones today's limit is under a millisecond. | 1 of 16 |
+| A crowded leader sends every store to its only follower, whose acknowledgements then wait behind the feed. | It keeps its stores while it has one follower. Not kept. | 9 of 48 |
+
+The trial's sequencers are 1,500 times slower than real ones, so they are the bank's limit, and payments wait 100 to 350 ms before any fault.
+
 `near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/checks/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.
