@@ -63,3 +63,6 @@ The time to verify one signature in a batch of 256, as a share of the library's.
 
 **A wrong guess.** We first kept to exact products, which need no argument about weights, and reckoned that a combination would gain only 3% of an invoice. That holds with IFMA. But with AVX2 curve arithmetic is
 two thirds of the bank, and locks were still a quarter of that. A prototype's combination had one verdict for the whole batch and a product for each signature. This one has a verdict for each lane and a product for each key.
+
+**Small batches gain little.** At 5,000 invoices a second with IFMA, a batch is one or two payments. Three noisy runs could not tell the computing threads' time from 0.4.0's: 119 to 236 µs, against 210 to 244.
+Having the engine work out t·G, in place of the library, made no clear difference to batches of 8, and was dropped.
