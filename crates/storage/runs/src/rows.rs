@@ -22,6 +22,7 @@ pub(crate) enum Place {
 }
 
 impl Place {
+    #[inline]
     pub fn shelf(self) -> Option<Shelf> {
         if let Self::Shelf(shelf) = self { Some(shelf) } else { None }
     }
@@ -30,10 +31,12 @@ impl Place {
         self.shelf().is_some_and(|shelf| is_sales(shelf.epoch))
     }
 
+    #[inline]
     pub fn key_bytes(self) -> usize {
         self.row_bytes().min(Key::BYTES)
     }
 
+    #[inline]
     pub fn row_bytes(self) -> usize {
         match self {
             Self::Shelf(Shelf { table: Table::Serials, .. }) => SPEND_AT + size_of::<SpendId>(),
@@ -44,11 +47,13 @@ impl Place {
 }
 
 /// The first eight bytes of a key or a row, which nearly always decide its order.
+#[inline]
 pub(crate) fn prefix(bytes: &[u8]) -> u64 {
     u64::from_be_bytes(*bytes.first_chunk().expect("every row starts with a key"))
 }
 
 /// As many of a row's first bytes as every row has.
+#[inline]
 pub(crate) fn rank(bytes: &[u8]) -> u128 {
     let mut word = [0; size_of::<u128>()];
     word[size_of::<u128>() - TOMBSTONE_BYTES..].copy_from_slice(&bytes[..TOMBSTONE_BYTES]);
@@ -63,11 +68,13 @@ pub(crate) struct Row<'a> {
 }
 
 impl Row<'_> {
+    #[inline]
     pub fn prefix(self) -> u64 {
         prefix(self.bytes)
     }
 
     /// For a row of the locator.
+    #[inline]
     pub fn located_epoch(self) -> EpochNumber {
         EpochNumber::from_be_bytes(*self.bytes.last_chunk().expect("a row of the locator ends with an epoch"))
     }
@@ -113,6 +120,7 @@ impl Rows {
         Self { place, bytes: Vec::new(), witnesses: BTreeMap::new() }
     }
 
+    #[inline]
     pub fn len(&self) -> usize {
         self.bytes.len() / self.place.row_bytes()
     }

@@ -42,6 +42,7 @@ impl<'a> Source<'a> {
         Ok(Some(self.rows.get(self.at).prefix()).filter(|prefix| *prefix <= self.prefixes.1))
     }
 
+    #[inline]
     fn key(&self, place: Place) -> &[u8] {
         &self.rows.get(self.at).bytes[..place.key_bytes()]
     }

@@ -57,10 +57,10 @@ fn main() -> Result<()> {
     }
     let (usage, coins) = (store.engine.usage(), (args.traffic.coins * u64::from(LIVE_WEEKS.min(args.weeks))) as f64);
     let tombstones = usage.tombstones as f64;
-    // A coin that is spent late becomes a tombstone before its output is deleted.
+    // A coin that is spent late becomes a tombstone before its output is deleted, so only `--fresh 1` gives whole payments.
     let serials = (args.traffic.coins * u64::from(args.weeks)) as f64 - tombstones;
     println!(
-        "bytes: {:.1} of records for a payment, of which {:.0}% still have a serial; {:.1} of locator for a serial; \
+        "bytes: {:.1} of records for a payment, with {:.0}% of their serials left; {:.1} of locator for a serial; \
          {:.2} for a tombstone; {:.0} written for a payment",
         usage.record_disk as f64 / coins,
         100.0 * serials / coins,

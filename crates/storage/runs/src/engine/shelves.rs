@@ -108,6 +108,17 @@ impl Shelves {
         runs.flat_map(|run| self.parts_in(run.summary.place).iter().filter(|part| part.is_of(run)))
     }
 
+    /// The live stretches that end after some prefix of a run, in order of run and slot, and in runs below `end`.
+    pub fn stretches_after(&self, done: Option<(RunId, u64)>, end: RunId) -> impl Iterator<Item = (&Owned, Slots)> {
+        let runs = self.owned.range(done.unwrap_or_default().0..).take_while(move |(id, _)| **id < end);
+        runs.flat_map(move |(&id, owned)| {
+            let live = self.parts_of(id).map(|part| part.slots);
+            let mut due: Vec<_> = live.filter(|slots| Some((id, slots.prefixes().1)) > done).collect();
+            due.sort_by_key(|slots| slots.first);
+            due.into_iter().map(move |slots| (owned, slots))
+        })
+    }
+
     /// A run, and all the slots in which it is live.
     pub fn extent_of(&self, id: RunId) -> Option<(Arc<Run>, Vec<Slots>)> {
         Some((self.run(id)?.run.clone(), self.parts_of(id).map(|part| part.slots).collect()))

@@ -10,8 +10,6 @@ use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Error};
-use std::cmp::Reverse;
-use std::collections::BinaryHeap;
 use std::sync::Arc;
 use tallow_protocol::{Positions, SlotSet, Slots};
 
@@ -222,16 +220,13 @@ impl Engine {
         if self.upkeep.is_scrubbing || !std::mem::take(&mut self.upkeep.is_scrub_due) {
             return None;
         }
-        let end = |part: &Part| Some((part.run.id(), part.slots.prefixes().1));
         let Upkeep { scrubbed, scrub_end, .. } = &mut self.upkeep;
-        if !self.shelves.parts().any(|part| end(part) > *scrubbed && part.run.id() < *scrub_end) {
+        if self.shelves.stretches_after(*scrubbed, *scrub_end).next().is_none() {
             (*scrubbed, *scrub_end) = (None, self.folder.next_run());
         }
-        let due = self.shelves.parts().filter(|part| end(part) > *scrubbed && part.run.id() < *scrub_end);
-        let mut due: BinaryHeap<_> = due.map(|part| Reverse((end(part), part.slots))).collect();
         let (mut stretches, mut bytes) = (Vec::new(), 0);
-        while let Some(Reverse((Some((id, last)), slots))) = due.pop() {
-            let owned = self.shelves.run(id)?;
+        for (owned, slots) in self.shelves.stretches_after(*scrubbed, *scrub_end) {
+            let (id, last) = (owned.run.id(), slots.prefixes().1);
             bytes += owned.run.bytes_in(slots).max(self.config.scrub_bytes / SCRUB_PARTS_MAX);
             if bytes > self.config.scrub_bytes && !stretches.is_empty() {
                 break;

@@ -16,6 +16,7 @@ const WORD_BYTES: usize = size_of::<u128>();
 const HEAD_BYTES: usize = PREFIX_BYTES + size_of::<u32>() + 3;
 
 /// Which bytes of a row are its number.
+#[inline]
 fn number_at(place: Place) -> Range<usize> {
     match place {
         Place::Shelf(_) => Key::BYTES..Key::BYTES + 1,
@@ -34,6 +35,7 @@ fn number(place: Place, row: Row) -> u32 {
 }
 
 /// How many bytes of a row are kept as they are.
+#[inline]
 fn rest_bytes(place: Place) -> usize {
     place.row_bytes() - PREFIX_BYTES - number_at(place).len()
 }
@@ -58,6 +60,7 @@ impl Widths {
         self.low < 64 && self.number <= 32 && self.witness <= 24
     }
 
+    #[inline]
     fn total(self) -> usize {
         usize::from(self.low) + usize::from(self.number) + usize::from(self.witness)
     }
@@ -184,6 +187,7 @@ pub(super) fn decode(mut body: &[u8], count: usize, only: Option<u64>, rows: &mu
     Some(())
 }
 
+#[inline]
 fn mask(bits: u8) -> u64 {
     (1 << bits) - 1
 }
