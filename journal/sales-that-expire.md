@@ -3,7 +3,7 @@
 **The problem.** A sale's name was kept for ever. At the target load that adds 584 GB of filters and 6.7 TB of disk to each zone every year (by
 calculation), and nothing could look a name up, so a restored wallet had to guess whether an order was done.
 
-A name may now carry an expiry, and `POST /v1/sales` looks names up. Nothing is deleted yet. The design had to make deletion possible, and to
+A name may now carry an expiry, and `POST /v1/sales` looks names up. [Deletion](old-data.md#sales) came later. The design had to make deletion possible, and to
 keep two promises: one order is paid once, and a refusal is final. The options were weighed by reading, and only the chosen ones were built.
 
 ## What identifies a sale

@@ -2,7 +2,7 @@
 
 ## The question
 
-Whether anything grows that should not, over many epochs and through faults. `docs/sizing.md` has the method and the figures,
+Whether anything grows that should not, over many epochs and through faults. [Another entry](stores-measured-in-0.4.md#a-soak-measured) has the method and the figures,
 which are of commit 8880f8b. A restart hides a leak, so one zone's nodes were never killed.
 
 ## What grows

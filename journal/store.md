@@ -24,7 +24,7 @@ RocksDB would do at 50,000 payments a second. It has its own threads and files, 
 We chose run files, and with them the duty to get crash safety right.
 
 The finished engine, with checksums, a manifest, witnesses and cold reads, costs what the prototype did.
-[The sizing page](../docs/sizing.md) has its figures.
+[Another entry](stores-measured-in-0.4.md) has its figures.
 
 ## Decisions
 

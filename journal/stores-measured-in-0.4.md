@@ -134,7 +134,7 @@ tallow load soak --dir . --http2 --rate 25000 --duration 1900s --start-at $T \
 python3 bench/soak_plot.py --machines *.csv --loads */load.log > soak.svg
 ```
 
-![Throughput, p99, memory and disk through the soak](../docs/soak.svg)
+![Throughput, p99, memory and disk through the soak](soak.svg)
 
 | | Measured, in one run |
 |---|---|

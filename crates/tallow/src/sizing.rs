@@ -5,24 +5,37 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::BTreeMap;
 use tallow_protocol::{Role, Schedule};
+use tallow_runs::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
 use tallow_setup::Plan;
 
 const DAY: f64 = 86_400.0;
 const YEAR: f64 = 365.25 * DAY;
-/// On disk, for a serial and an output.
-const RECORD_BYTES: f64 = 78.5;
-/// In memory: their index, that of a tombstone or a row of the locator, and one key's share of a filter.
-const RECORD_INDEX_BYTES: f64 = 0.22;
-const ROW_INDEX_BYTES: f64 = 0.03;
+/// What a row takes on disk beside its [prefix](row_bytes).
+const SERIAL_BYTES: f64 = 44.5;
+const OUTPUT_BYTES: f64 = 12.5;
+const SALE_BYTES: f64 = 12.0;
+const TOMBSTONE_BYTES: f64 = 4.0;
+/// With its filter, and the rows that are out of date.
+const LOCATOR_BYTES: f64 = 3.4;
+/// A witness of one signature.
+const WITNESS_BYTES: f64 = 69.0;
+/// All the records of a deposit and its mint, or of a payout, for an amount of five coins.
+const TRANSFER_BYTES: f64 = 700.0;
+/// The longest for which the name of a sale is kept, if it has an expiry.
+const SALE_SECONDS: f64 = 810.0 * DAY;
+/// In memory: the index of a byte on disk, and a key's share of a filter while payments search it, and afterwards.
+const INDEX_SHARE: f64 = 1.0 / 500.0;
 const FILTER_BYTES: f64 = 2.0;
+const COARSE_FILTER_BYTES: f64 = 1.25;
 /// What a store needs whatever it holds: disk for merges, and memory for recent records, queues and the program.
 const STORE_DISK_BYTES: f64 = 2e9;
 const STORE_MEMORY_BYTES: f64 = 860e6;
-/// In the log: a claim's own, and those of a serial and an output.
+/// In the log: a claim's own, those of a serial and an output, and those of a sale.
 const CLAIM_BYTES: f64 = 34.0;
 const CLAIM_COIN_BYTES: f64 = 44.0;
+const CLAIM_SALE_BYTES: f64 = 26.0;
 
-#[derive(Debug, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 pub struct Traffic {
     /// Also print the disk and memory that the epochs need at this many payments a second, averaged over an epoch
     #[arg(long, value_name = "PAYMENTS", value_parser = clap::value_parser!(u32).range(1..))]
@@ -30,35 +43,66 @@ pub struct Traffic {
     /// The coins that a payment spends, and gets back; stock wallets use about five
     #[arg(long, default_value_t = 1, requires = "rate", value_parser = clap::value_parser!(u16).range(1..=1000))]
     coins: u16,
+    /// The share of payments whose coins are locked, from 0 to 1
+    #[arg(long, value_name = "SHARE", default_value_t = 0.0, requires = "rate", value_parser = share)]
+    locked: f64,
+    /// The names of sales a second that have no expiry
+    #[arg(long, value_name = "NAMES", default_value_t = 0, requires = "rate")]
+    sales: u32,
+    /// The names of sales a second that have one
+    #[arg(long, value_name = "NAMES", default_value_t = 0, requires = "rate")]
+    expiring_sales: u32,
+    /// The deposits and payouts a day
+    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "rate")]
+    daily_transfers: u32,
+}
+
+fn share(text: &str) -> Result<f64, &'static str> {
+    text.parse().ok().filter(|share| (0.0..=1.0).contains(share)).ok_or("it must be a number from 0 to 1")
 }
 
 /// Bytes for one zone, at their peak just before an epoch is archived.
 struct Needs {
     records: f64,
     locator: f64,
-    indexes: f64,
     /// Without these, every payment reads the disk.
     issuing_filters: f64,
-    /// Without these, a spend of an older coin does.
+    /// Without these, a spend of an older coin does, and a sale reads it often.
     retired_filters: f64,
-    yearly_tombstones: f64,
-    yearly_tombstone_indexes: f64,
+    /// Without these, status by serial alone reads it three or four times.
+    expired_filters: f64,
+    yearly_disk: f64,
+    yearly_memory: f64,
 }
 
 impl Needs {
-    fn new(schedule: &Schedule, serials_a_second: f64) -> Self {
+    fn new(schedule: &Schedule, serials_a_second: f64, traffic: &Traffic) -> Self {
         let serials = |seconds: u64| serials_a_second * seconds as f64;
-        let kept = serials(retention(schedule));
+        let (kept, in_epoch) = (serials(retention(schedule)), serials(schedule.active));
         let issuing = serials(schedule.active + schedule.overlap());
-        let (located, yearly) = (kept - issuing, serials_a_second * YEAR);
+        let coin_bytes =
+            row_bytes(in_epoch, SERIAL_BYTES) + row_bytes(in_epoch, OUTPUT_BYTES) + traffic.locked * WITNESS_BYTES;
+        let issuing_filters = 2.0 * issuing * FILTER_BYTES;
+        let retired_filters = serials(schedule.spendable - schedule.overlap()) * FILTER_BYTES;
+        let expired_filters = serials(schedule.retry_window) * COARSE_FILTER_BYTES;
+
+        let (expiring, lasting) = (f64::from(traffic.expiring_sales) * SALE_SECONDS, f64::from(traffic.sales) * YEAR);
+        let sales_disk = |count: f64| count * (row_bytes(count, SALE_BYTES) + FILTER_BYTES);
+        let sales_filters = |count: f64| count * FILTER_BYTES / SALES_FILTERED_DIVISOR;
+        let (tombstones, transfers) = (serials_a_second * YEAR, f64::from(traffic.daily_transfers) * YEAR / DAY);
+        let transfers_disk = transfers * TRANSFER_BYTES;
+        let yearly_disk = tombstones * row_bytes(tombstones, TOMBSTONE_BYTES) + sales_disk(lasting) + transfers_disk;
+        let yearly_filters = tombstones * COARSE_FILTER_BYTES / TOMBSTONES_FILTERED_DIVISOR
+            + sales_filters(lasting)
+            + transfers_disk / SERIAL_BYTES * FILTER_BYTES;
         Self {
-            records: kept * RECORD_BYTES,
-            locator: located * (row_bytes(located) + FILTER_BYTES),
-            indexes: kept * RECORD_INDEX_BYTES + located * ROW_INDEX_BYTES,
-            issuing_filters: 2.0 * issuing * FILTER_BYTES,
-            retired_filters: serials(schedule.spendable - schedule.overlap()) * FILTER_BYTES,
-            yearly_tombstones: yearly * row_bytes(yearly),
-            yearly_tombstone_indexes: yearly * ROW_INDEX_BYTES,
+            records: kept * coin_bytes + issuing_filters + retired_filters + expired_filters + sales_disk(expiring),
+            locator: (kept - issuing) * row_bytes(kept - issuing, LOCATOR_BYTES),
+            issuing_filters,
+            retired_filters: retired_filters + sales_filters(expiring),
+            expired_filters,
+            yearly_disk,
+            yearly_memory: yearly_disk * INDEX_SHARE + yearly_filters,
         }
     }
 }
@@ -68,9 +112,9 @@ fn retention(schedule: &Schedule) -> u64 {
     schedule.active + schedule.spendable + schedule.retry_window
 }
 
-/// The size of a tombstone or a row of the locator, among so many. Neighbours share their leading bits.
-fn row_bytes(count: f64) -> f64 {
-    (98.0 - count.max(1.0).log2()) / 8.0 + 0.2
+/// The size of a row among so many, with its share of a block's head and padding. Neighbours share their leading bits.
+fn row_bytes(count: f64, beside_prefix: f64) -> f64 {
+    ((66.0 - count.max(1.0).log2()) / 8.0 + beside_prefix) * 1.013
 }
 
 fn size(bytes: f64) -> impl std::fmt::Display {
@@ -82,12 +126,14 @@ impl Traffic {
     pub fn print_needs(&self, plan: &Plan) -> Result<()> {
         let Some(rate) = self.rate else { return Ok(()) };
         let serials = f64::from(rate) * f64::from(self.coins);
-        let needs = Needs::new(&plan.schedule, serials);
-        let (disk, memory) = (needs.records + needs.locator, needs.indexes + needs.issuing_filters);
+        let needs = Needs::new(&plan.schedule, serials, self);
+        let disk = needs.records + needs.locator;
+        let memory = disk * INDEX_SHARE + needs.issuing_filters;
         print(format_args!(
             "\nAt {:.0} serials a day, each zone keeps up to {:.1} days of records, and needs\n\
              \x20 disk      {}: {} of records, and {} to find them by serial alone\n\
              \x20 memory    {} for indexes and the newest filters, and {} more for no spend to read the disk\n\
+             \x20 status    {} more memory for a query by serial alone to read it only once\n\
              \x20 for ever  {} more disk and {} more memory each year, once epochs are being archived",
             serials * DAY,
             retention(&plan.schedule) as f64 / DAY,
@@ -96,8 +142,9 @@ impl Traffic {
             size(needs.locator),
             size(memory),
             size(needs.retired_filters),
-            size(needs.yearly_tombstones),
-            size(needs.yearly_tombstone_indexes),
+            size(needs.expired_filters),
+            size(needs.yearly_disk),
+            size(needs.yearly_memory),
         ))?;
         let mut budgets = BTreeMap::<&str, Vec<u64>>::new();
         for store in plan.nodes.iter().filter(|node| node.role == Role::Store) {
@@ -114,7 +161,9 @@ impl Traffic {
             let shortfall = if (least as f64) < memory { &shortfall } else { "" };
             print(format_args!("In zone {zone}, {stores} {disk} of disk and {} of memory{shortfall}.", size(memory)))?;
         }
-        print(log_advice(plan, f64::from(rate) * CLAIM_BYTES + serials * CLAIM_COIN_BYTES))
+        let coins = serials * (CLAIM_COIN_BYTES + self.locked * WITNESS_BYTES);
+        let sales = (f64::from(self.sales) + f64::from(self.expiring_sales)) * CLAIM_SALE_BYTES;
+        print(log_advice(plan, f64::from(rate) * CLAIM_BYTES + coins + sales))
     }
 }
 
@@ -136,18 +185,21 @@ fn log_advice(plan: &Plan, bytes_a_second: f64) -> String {
 mod tests {
     use super::*;
 
+    /// The figures are those of the example `aged_store` in `tallow-runs`, with one slot of such a bank.
     #[test]
-    fn four_billion_serials_a_day_need_what_the_manual_says() {
+    fn four_billion_serials_a_day_need_what_the_scale_model_measures() {
         let days = |count: u64| count * 86_400;
-        let short = Needs::new(&Schedule { active: days(2), spendable: days(18), ..Schedule::default() }, 4e9 / DAY);
-        let default = Needs::new(&Schedule::default(), 4e9 / DAY);
-        let terabytes = [default.records, short.records, short.locator, short.yearly_tombstones];
-        assert_eq!(terabytes.map(|bytes| (bytes / 1e12).round()), [267.0, 16.0, 2.0, 11.0]);
-        assert_eq!(((short.issuing_filters + short.retired_filters) / 1e9).round(), 178.0);
-    }
-
-    #[test]
-    fn a_hundred_million_tombstones_take_what_was_measured() {
-        assert!((row_bytes(1e8) - 9.13).abs() < 0.02);
+        let schedule = Schedule { active: days(7), spendable: days(84), ..Schedule::default() };
+        let [plain, locked] =
+            [0.0, 1.0].map(|locked| Needs::new(&schedule, 4e9 / DAY, &Traffic { locked, ..Traffic::default() }));
+        let measured = [
+            (plain.records, 121.0, 67.7),
+            (locked.records, 121.0, 137.0),
+            (plain.locator, 113.0, 6.9),
+            (plain.yearly_disk, 365.0, 7.4),
+        ];
+        for (bytes, days, each) in measured {
+            assert!((bytes / (days * 4e9 * each) - 1.0).abs() < 0.03, "{bytes} against {each} for each");
+        }
     }
 }
