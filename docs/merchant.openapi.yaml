@@ -353,7 +353,7 @@ components:
       properties:
         id: { type: string }
         order: { type: string }
-        state: { enum: [pending, ready, collected, returned] }
+        state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can have its coins, as when they expired while the server was off." }
         amount: { $ref: "#/components/schemas/Amount" }
         token: { type: [string, "null"], description: Hand this to the customer. }
         created_at: { type: integer }
@@ -364,7 +364,7 @@ components:
       required: [id, state, amount, destination, created_at]
       properties:
         id: { type: string }
-        state: { enum: [pending, sent, returned], description: "One that is `sent` becomes `returned` if the bank rejects the payout." }
+        state: { enum: [pending, sent, returned, failed], description: "One that is `sent` becomes `returned` if the bank rejects the payout, or `failed` if the money cannot come back either." }
         amount: { $ref: "#/components/schemas/Amount" }
         destination: { type: [string, "null"] }
         created_at: { type: integer }
@@ -386,7 +386,7 @@ components:
               id: { type: string }
               kind:
                 description: Ignore kinds that you do not know.
-                enum: [paid, expired, received, refunded, refund_collected, refund_returned, withdrawn, withdrawal_returned, refreshed]
+                enum: [paid, expired, received, refunded, refund_collected, refund_returned, refund_failed, withdrawn, withdrawal_returned, refreshed]
               time: { type: integer }
               order: { type: [string, "null"] }
               refund: { type: string }

@@ -82,6 +82,7 @@ impl From<Event> for Item {
             EventKind::Collected => Kind::Renamed("refund_collected"),
             EventKind::TakenBack | EventKind::Lapsed if withdrawal.is_none() => Kind::Renamed("refund_returned"),
             EventKind::TakenBack | EventKind::Lapsed | EventKind::Returned => Kind::Renamed("withdrawal_returned"),
+            EventKind::Expired if event.refund.is_some() => Kind::Renamed("refund_failed"),
             kind => Kind::AsInTheWallet(kind),
         };
         Self {

@@ -93,3 +93,22 @@ fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
     give_orders();
     assert_eq!(story(), told);
 }
+
+/// lapse-2
+#[test]
+fn a_refund_whose_coins_have_expired_is_not_called_returned() {
+    let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);
+    let issue = || (0..5).find_map(|_| market.client.issue(&market.treasury, 100).into_result().ok()).unwrap();
+    till.sell("1", 100, &issue());
+    let refund = till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 100 }));
+    market.kill();
+    let keyset = text(&refund["token"]).parse::<Token>().unwrap().coins[0].id;
+    until("the coins to expire", || {
+        let keysets = market.client.keysets().into_result().unwrap();
+        keysets.iter().any(|it| it.expired && it.id.as_bytes().starts_with(keyset.as_bytes()))
+    });
+    market.serve();
+    assert_eq!(till.ok("DELETE", "orders/1/refunds/r", Value::Null)["state"], "failed");
+    assert_eq!(summary(&till), ["paid 1", "refunded 1", "refund_failed 1"]);
+    assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(0), 0));
+}

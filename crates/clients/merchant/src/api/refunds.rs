@@ -51,6 +51,8 @@ enum State {
     Ready,
     Collected,
     Returned,
+    /// Nobody can have its coins, as when they have expired.
+    Failed,
 }
 
 #[derive(Serialize)]
@@ -72,7 +74,8 @@ impl Refund {
         let (payment, created_at, standing) = payment(shop, key)?;
         let state = match standing {
             Standing::Ended(Ending::Taken { .. }) => State::Collected,
-            Standing::Ended(_) => State::Returned,
+            Standing::Ended(Ending::Back { .. } | Ending::CalledOff) => State::Returned,
+            Standing::Ended(_) => State::Failed,
             _ if payment.token.is_empty() || payment.settling.is_some() => State::Pending,
             _ => State::Ready,
         };

@@ -37,6 +37,8 @@ enum WithdrawalState {
     Pending,
     Sent,
     Returned,
+    /// It was not paid, and nothing has come back.
+    Failed,
 }
 
 #[derive(Serialize)]
@@ -52,7 +54,8 @@ fn look_at_withdrawal(id: &str, shop: &mut Shop, key: Key) -> Reply<Seen<Withdra
     let (Payment { amount, payout, .. }, created_at, standing) = payment(shop, key)?;
     let state = match standing {
         Standing::Ended(Ending::PaidOut | Ending::Taken { .. }) => WithdrawalState::Sent,
-        Standing::Ended(_) => WithdrawalState::Returned,
+        Standing::Ended(Ending::Back { .. } | Ending::CalledOff) => WithdrawalState::Returned,
+        Standing::Ended(_) => WithdrawalState::Failed,
         _ if payout.as_ref().is_some_and(|payout| payout.refund.is_some()) => WithdrawalState::Sent,
         _ => WithdrawalState::Pending,
     };

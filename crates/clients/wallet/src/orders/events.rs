@@ -45,7 +45,7 @@ pub struct Event {
 pub enum EventKind {
     /// A sale is paid. Each has this once at most.
     Paid,
-    /// An offer has expired, and no copy of the wallet was paid for it.
+    /// An offer has expired, and no copy of the wallet was paid for it. Or the coins of a refund have, uncollected.
     Expired,
     /// A token has cleared that pays no open sale.
     Received,

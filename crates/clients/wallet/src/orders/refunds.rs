@@ -45,7 +45,7 @@ impl Shop<'_> {
         self.file(Key::In(id), record).map(|()| key)
     }
 
-    /// What a sale's refunds add up to, with those that are under way and without those that have come back.
+    /// What a sale's refunds add up to, with those that are under way and without those that have come back or expired.
     pub fn refunded(&mut self, order: &OrderId) -> Result<u64, Error> {
         self.tally(order).map(|tally| tally.given.saturating_add(tally.promised))
     }
@@ -58,7 +58,12 @@ impl Shop<'_> {
             let Some(super::Order { task: Task::Pay(payment), swap, ending, .. }) = self.order(key)? else { continue };
             tally.made += u64::from(!payment.token.is_empty() || ending == Some(Ending::MadeByCopy));
             match ending {
-                Some(Ending::NotStarted(_) | Ending::CalledOff | Ending::Back { .. }) => {}
+                Some(
+                    Ending::NotStarted(_)
+                    | Ending::CalledOff
+                    | Ending::Back { .. }
+                    | Ending::Refused(super::Reason::Expired),
+                ) => {}
                 None if payment.token.is_empty() => {
                     tally.promised = tally.promised.saturating_add(payment.amount);
                     // The refund that is being worked on is not among the jobs, and its row may have a refused swap.
