@@ -78,3 +78,28 @@ The chaos scenarios `stray` and `frozen-stray` expected a returning zone to drop
 `status` fails and names `tallow recover`, run it, and only then expect health. Their record still allows no loss. A second reader found that looser: no service
 was demanded after the recovery, and every lost coin had been spent again, so a recovery that pooled nothing would have passed. As it advised, they now demand service,
 hold 30 lost coins back that must read unspent before pooling and spent after it, check the alarm's cause, and demand the exact deficit.
+
+## A third reading
+
+A model that had written none of it read `db486f78..c8a72cc8`. It ran nothing, so no hole below has been reproduced.
+
+| Argument | Verdict |
+|---|---|
+| [Deputies](deputies.md) | No dropped commit or stale "unspent" was found, with changes of voters, old disks or the hold. **But** a verdict goes to the connection that last polled under the signer's id, and is matched by tag alone. Two copies of one signer's memory share tags, so one could sign on the other's verdict. The relay already had that gap. |
+| [Locks in batches](locks-in-batches.md) | No hole was found in the weights, padding, ranges, shared combs or two rounds. The field arithmetic was not read. |
+| [`at_risk`](at-risk.md) | **One hole.** An object that ends short of the log repeats the old limit, even if it holds the entry that lifts it. If the leader then dies, its heir commits without a hold while the archive still states a bound. |
+| The refund secret | A reader of the feed gains nothing. **But** whoever made a quote can take the refund, though another melted it, and the promise said "only to whoever melted". |
+| Deleting sales | Sound while time is right. After wrong clocks have deleted a period early, a name that was used in it can be paid again with no expiry. No key was shortened. |
+
+| Looser | What would restore it |
+|---|---|
+| The observer excuses the alarm `HadExpired` in every run. | Excuse it only after log time has gone back. |
+| The market's judge assumes that "too late" was checked when it was said, and a twin's is not. | Check it there too. |
+| `PaidOut` counts as melted in any run with a time server. The check is new. | Require that log time jumped. |
+| Sizing no longer asserts the filters' memory. | Pin that figure again. |
+| An archived epoch's space is judged without the manifest and marks, after the old bound failed. | Packing explains it, but only a bound in bytes from 0.4.0 would show that no more is left. |
+
+- **Stricter:** `a_keyset_that_only_another_history_opened_is_kept`, whose old case of one number for two keysets is a stated limit with a test; `stray`; the edge cases of signatures; sale-7 to sale-9; the load's polls; CI's trials under load.
+- **As strict:** the three refill tests, whose forks now differ in hash as real ones do; the HTTP tests; packed witnesses; the tombstones' properties, now of every block; the order of a scan.
+- **Changed with the design:** rescue-2's test, which shows a fix only with an archive and pins the refusal without one; farther signers; the planner's task and steps; the archive as the answer to a power cut; `verify` of an object without a chain.
+- **Not shown:** `WRITES_MAX` is 600 again, but commits are cheaper and we found no new count of a payment's writes. Only the last result of the crowd's batches is judged. `OverloadOnLongSyncs` passes only with clients that wait 8 s longer than in its first draft.
