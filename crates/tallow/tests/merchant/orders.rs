@@ -107,6 +107,22 @@ fn a_wallet_pays_a_request_once_and_takes_back_a_token_that_is_refused() {
     }
 }
 
+/// request-1
+#[test]
+fn a_request_that_can_be_paid_many_times_is_paid_once_for_each_order() {
+    use tallow_cashu::request::{PaymentRequest, Transport};
+    let market = Market::start(&[]);
+    let jar = proxy_with(market.url(), |_| Some((200, Vec::new())));
+    let (unit, transports) = (Some("sat".into()), vec![Transport::post(&jar, Vec::new())]);
+    let request = PaymentRequest { amount: Some(10), unit, transports, ..PaymentRequest::default() }.to_string();
+    market.run(&["wallet", "-wa", "init", "--url", market.url()]);
+    market.run(&["wallet", "-wa", "receive", &market.issue(100).to_string()]);
+    for (flag, status, left) in [("--json", 0, 90), ("--json", 5, 90), ("--order=1", 0, 80), ("--order=1", 0, 80)] {
+        assert_eq!(market.tallow(&["wallet", "-wa", "pay", &request, flag]).status.code(), Some(status));
+        assert!(market.run(&["wallet", "-wa", "balance"]).starts_with(&format!("{left} sat")));
+    }
+}
+
 #[test]
 fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let market = Market::start(&[]);

@@ -38,9 +38,11 @@ impl PaymentPayload {
         }
     }
 
-    /// The JSON to post.
+    /// The JSON to post. It has the older form, which is the only one that released wallets read.
     pub fn to_json(&self) -> String {
-        let mut body = serde_json::json!({ "token": self.token.to_string() });
+        let Token { mint, unit, memo, coins } = &self.token;
+        let mut body = serde_json::json!({ "mint": mint, "unit": unit, "proofs": coins });
+        memo.iter().for_each(|memo| body["memo"] = memo.as_str().into());
         self.id.iter().for_each(|id| body["id"] = id.as_str().into());
         body.to_string()
     }
@@ -59,9 +61,10 @@ mod tests {
         let token = Token { mint: "m".into(), unit: "sat".into(), memo: None, coins };
         let mut old = serde_json::json!({"id": null, "memo": null, "mint": "m", "unit": "sat", "proofs": token.coins});
         let payload = PaymentPayload { id: None, token };
-        for body in [payload.to_json(), old.to_string()] {
+        for body in [payload.to_json(), old.to_string(), format!(r#"{{"token": "{}"}}"#, payload.token)] {
             assert_eq!(PaymentPayload::parse(body.as_bytes()), Ok(payload.clone()));
         }
+        assert!(payload.to_json().contains("proofs"));
         old["token"] = payload.token.to_string().into();
         assert!(PaymentPayload::parse(old.to_string().as_bytes()).is_err());
     }

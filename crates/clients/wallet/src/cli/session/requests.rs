@@ -1,8 +1,9 @@
 //! `pay` for a payment request (NUT-18): it makes the token, and posts it to the payee.
 
 use super::Session;
-use crate::cli::report::State;
-use crate::orders::{Ending, Key, Standing};
+use crate::cli::EXIT_ALREADY_RECEIVED;
+use crate::cli::report::{Outcome, State};
+use crate::orders::{Ending, Key, OrderId, Standing};
 use crate::{Delivery, Invoice, InvoiceError, Payee, find_invoice, quoted};
 use anyhow::{Result, ensure};
 use std::process::ExitCode;
@@ -34,19 +35,40 @@ impl Bill {
     }
 }
 
+fn delivered_row(invoice: &Invoice) -> String {
+    format!("delivered {}", invoice.id())
+}
+
 impl Session {
     pub fn pay_request(
         &mut self,
         request: &PaymentRequest,
+        order: Option<&OrderId>,
         at_most: Option<Typed>,
         patience: Duration,
     ) -> Result<ExitCode> {
         let payee = request.post().map(|post| Payee::new(&post.target)).transpose()?;
         ensure!(payee.is_some() || request.transports.is_empty(), "this wallet can deliver a payment only over HTTP");
+        let is_reusable = !request.single_use.unwrap_or(request.id.is_some());
+        let mut own = request.clone();
+        if let Some(order) = order.filter(|_| is_reusable) {
+            own.id = Some(format!("{}\n{order}", own.id.unwrap_or_default()));
+        }
+        // Its payer may then mean to pay again, and must not be told that it has.
+        let is_told_once = is_reusable && order.is_none();
         let urls = self.online.gateways().to_vec();
         self.order(
-            |shop| shop.invoice_for(request, &urls),
+            |shop| shop.invoice_for(&own, &urls),
             |session, invoice| {
+                if is_told_once && session.online.shop(|shop| shop.remark(&delivered_row(&invoice)))? == Some(()) {
+                    let json =
+                        session.outcome(Key::Out(invoice.id()), State::Delivered, Some(invoice.amount.into()))?;
+                    let text = "already paid: to pay this request once more, give a new --order";
+                    return session
+                        .format
+                        .print(text, &Outcome { repeat: Some(true), ..json })
+                        .map(|()| EXIT_ALREADY_RECEIVED.into());
+                }
                 // The invoice's signature is nobody's.
                 session.announce(&Invoice { lock: None, ..invoice.clone() }, at_most)?;
                 invoice.lock.iter().for_each(|lock| eprintln!("Its coins are locked for {} s.", lock.seconds));
@@ -62,6 +84,7 @@ impl Session {
                             session.report_delivery(
                                 key,
                                 &invoice,
+                                is_told_once,
                                 payee.deliver(payload.to_json().as_bytes(), patience),
                             )
                         }
@@ -72,10 +95,19 @@ impl Session {
         )
     }
 
-    fn report_delivery(&mut self, key: Key, invoice: &Invoice, delivery: Delivery) -> Result<ExitCode> {
+    fn report_delivery(
+        &mut self,
+        key: Key,
+        invoice: &Invoice,
+        is_told_once: bool,
+        delivery: Delivery,
+    ) -> Result<ExitCode> {
         let settle = format!("`tallow wallet settle {}` tells who got the money, or takes it back", key.id());
         let reason = match delivery {
             Delivery::Accepted => {
+                if is_told_once {
+                    self.online.shop(|shop| shop.set_remark(&delivered_row(invoice), &()))?;
+                }
                 let json = self.outcome(key, State::Delivered, Some(invoice.amount.into()))?;
                 return self
                     .format
