@@ -126,13 +126,17 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 ## Towards 0.5.0
 
-- [Pooled recovery](pooling.md)
-- [The archive](archive.md)
+- [Pooled recovery](pooling.md), and [the keysets of rival histories](keysets-of-rival-histories.md)
+- [The archive](archive.md), and [limiting what is at risk](at-risk.md)
 - [Payouts on file](payouts-on-file.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
 - [Sales that expire](sales-that-expire.md)
 - The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
-- [Elections at a distance](elections-at-a-distance.md)
+- [The merchant server](merchant-server.md)
+- [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)
 - [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)
+- [Our own HTTP connections](own-http.md), and [unequal gateways](unequal-gateways.md)
+- [Batches, status queries and real traffic](real-traffic.md), and [checking locks in batches](locks-in-batches.md)
+- [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
 - [Checking the tests that changed for 0.5](changed-tests-for-0.5.md)
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
