@@ -11,7 +11,7 @@ seed, so they were hunted for an hour with the simulator of d7ca816a.
 
 | Seed | Failure | What it is |
 |---|---|---|
-| 10017583 | `Stuck` | A store restarts on a backup from the middle of a copy, and never copies its missing slots after a recovery. The cause was not found. Pooling has replaced that code, but no test shows that this state is gone. |
+| 10017583 | `Stuck` | A store restarts on a backup from the middle of a copy, and never copies its missing slots after a recovery. The cause was not found. Pooling has replaced that code. `a_backup_from_the_middle_of_a_copy_is_completed_after_a_recovery` builds that state on real stores, with a stand-in for the sequencers, and passes. |
 | 10114325 and 10115744, `--disaster created-again` | `Stuck` | Logs are emptied during a sequencer's replacement, and `recover --disks-are-current` waits for a leader. By their traces both are [sim-26](bugs/sim-26-recover-waits-for-an-election-that-cannot-end.md). |
 | 10201975, 10202211 and 10202695, `--market` | `Stuck` | A wallet has not finished at the limit. Not traced, since that wallet's core is gone. |
 | 10202369 `--market` | `WrongAnswer` | The judge expects a lock to run from a time in `1800028770..=1800000013`, which is empty. It dated the lock from a log time that was eight hours ahead and was then rewound, so the fault is the judge's. |

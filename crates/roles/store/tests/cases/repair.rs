@@ -172,11 +172,13 @@ fn the_scrub_of_a_large_store_speeds_up_to_finish_its_round_in_time() {
         (config.scrub_interval, config.scrub_round) = (Duration::from_secs(2), Duration::from_secs(4));
         (config.compare_seconds, config.engine.run_bytes) = (1 << 40, 1 << 20);
     };
-    rig.run(15_000);
     rig.paying = false;
+    rig.pay_together(1500);
+    rig.run(100);
     rig.stop(10);
     rig.start(10);
-    rig.run(3000);
+    // All of this is over before the epoch ends, and a merge reads the run.
+    rig.run(1000);
     let runs = crate::remnants::files(&rig, 10).into_iter().filter(|name| name.ends_with(".run"));
     assert!(rig.disk(10).used() > 40 * 2048, "at its longest pause, a round takes over a minute");
     rig.disk(10).flip(&runs.max().unwrap(), 99);
