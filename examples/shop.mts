@@ -8,7 +8,7 @@ import { createServer, type IncomingMessage, type ServerResponse } from "node:ht
 import { DatabaseSync } from "node:sqlite";
 import { text } from "node:stream/consumers";
 
-const { SHOP_URL, SHOP_KEY, WEBHOOK_SECRET, PORT = "8000" } = process.env;
+const { SHOP_URL = "", SHOP_KEY = "", WEBHOOK_SECRET, PORT = "8000" } = process.env;
 if (!SHOP_URL || !SHOP_KEY || !WEBHOOK_SECRET) throw new Error("set SHOP_URL, SHOP_KEY and WEBHOOK_SECRET");
 const secret = Buffer.from(WEBHOOK_SECRET.replace("whsec_", ""), "base64");
 const books = new DatabaseSync("shop.db");
@@ -26,7 +26,7 @@ async function checkoutUrl(): Promise<string> {
 
 function isGenuine({ headers }: IncomingMessage, body: string): boolean {
   const time = Number(headers["webhook-timestamp"]);
-  const digest = createHmac("sha256", secret).update(`${headers["webhook-id"]}.${time}.${body}`).digest("base64");
+  const digest = createHmac("sha256", secret).update([headers["webhook-id"], time, body].join(".")).digest("base64");
   const [wanted, given] = [Buffer.from(`v1,${digest}`), Buffer.from(String(headers["webhook-signature"]))];
   return wanted.length === given.length && timingSafeEqual(wanted, given) && Math.abs(Date.now() / 1000 - time) < 300;
 }
@@ -53,4 +53,6 @@ createServer((request, response) => {
     console.error(error);
     response.writeHead(500).end();
   });
-}).listen(Number(PORT), "127.0.0.1", () => console.log(`open at http://127.0.0.1:${PORT}/`));
+}).listen(Number(PORT), "127.0.0.1", () => {
+  console.log(`open at http://127.0.0.1:${PORT}/`);
+});

@@ -5,7 +5,7 @@ use crate::{Digest, Hex, Point, Signature, SpendId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-/// Gives a payout back, as a deposit that only whoever melted can mint.
+/// Gives a payout back, as a deposit that only whoever melted, or made the melt's quote, can mint.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Rejection {
     /// The number under which the payout was listed.
