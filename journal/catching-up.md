@@ -55,6 +55,8 @@ Each run had a link of 1 Gbit/s and wallet-shaped payments, and ended with an au
 | The store | Lacked | Round trip | Payments a second | Moved, of what it lacked | Of the link | The machine's 32 cores |
 |---|--:|--:|--:|--:|--:|---|
 | Returns | 33.5 million | 100 ms | 5,000 | 1.004 | 87% | Load average 60 |
+| Is erased | 33.5 million | 100 ms | 5,000 | 1.004 | 84% | Load average 70 |
+| Is erased, before these three changes | 33.5 million | 100 ms | 5,000, for half of the copy | 1.018 | 25% | Load average 55 |
 | Returns, with no record of the absence made up | 3.9 million | 2 ms | 15,000 | 0.93 | 74%, over 1.5 s | Shared with one other benchmark |
 | Returns | 53.5 million | 30 ms | 5,000 | 1.000 | 68% | Load average up to 250 |
 | Is erased | 43.5 million | 100 ms | 5,000 | 1.005 | 49% | The same |
