@@ -201,5 +201,10 @@ mod tests {
         for (bytes, days, each) in measured {
             assert!((bytes / (days * 4e9 * each) - 1.0).abs() < 0.03, "{bytes} against {each} for each");
         }
+        let memory = [plain.issuing_filters, plain.retired_filters, plain.expired_filters, plain.yearly_memory];
+        assert_eq!(memory.map(|bytes| (bytes / 1e9).round()), [123.0, 666.0, 150.0, 78.0]);
+        let short =
+            Needs::new(&Schedule { active: days(2), spendable: days(18), ..schedule }, 4e9 / DAY, &Traffic::default());
+        assert_eq!(((short.issuing_filters + short.retired_filters) / 1e9).round(), 178.0);
     }
 }

@@ -100,6 +100,13 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
         rig.start(10);
         rig.run_until_whole(10);
     }
+    // Release 0.4.0 began with 64,960 bytes, and left 7,576 in runs.
+    assert!(
+        rig.disk(10).used() < 64_960 / 3 && in_runs(&rig) <= 7576,
+        "{} bytes, {} in runs",
+        rig.disk(10).used(),
+        in_runs(&rig)
+    );
     let left = rig.disk(10).used().saturating_sub(others);
     assert!(left < before / 4, "{left} of {before} bytes are left, beside {others}");
 }
