@@ -81,7 +81,7 @@ impl Group {
     }
 }
 
-fn sets_at_risk(payload: &Payload) -> bool {
+pub(crate) fn sets_at_risk(payload: &Payload) -> bool {
     let Payload::Entry(bytes) = payload else { return false };
     !packed::is_claims(bytes)
         && matches!(packed::unpack(0, bytes, |_| {}), Ok(Unpacked::Command(Command::SetAtRisk(_))))

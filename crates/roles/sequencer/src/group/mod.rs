@@ -21,6 +21,7 @@ mod rivals;
 mod standing;
 mod wire;
 
+pub(crate) use hold::sets_at_risk;
 pub(crate) use membership::check_zones;
 pub(crate) use parts::deputy::{DUTIES_MAX, Duty};
 pub(crate) use parts::rejoin::Obstacle;

@@ -3,9 +3,10 @@
 use crate::archive::{archived_keys, bank, clears, sorted};
 use crate::rig::{Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{Condition, SimBucket};
-use tallow_protocol::Command;
-use tallow_protocol::message::claim::Verdict;
+use tallow_protocol::fixture::{claim, write};
+use tallow_protocol::message::claim::{ClaimList, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
+use tallow_protocol::{Command, Kind, Write};
 
 /// Each of the rig's deposits is worth 8.
 fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
@@ -147,4 +148,37 @@ fn a_leader_whose_bundle_lacks_the_archive_commits_nothing_and_hands_over() {
     assert!(!clears(&mut rig, 0, 2000));
     assert!(clears(&mut rig, 0, 3000));
     assert_eq!(archived_keys(&bucket), sorted(keys_of(0..1)));
+}
+
+#[test]
+fn a_limit_that_is_lifted_amid_a_backlog_is_no_longer_stated_by_the_archive() {
+    let (mut rig, bucket) = limited_bank(8, 200);
+    rig.commit(0..20);
+    rig.run(ms(500));
+    let leader = rig.leader();
+    bucket.set_condition(Condition::Full);
+    let lift = Action::Propose { version: rig.status(leader).ledger.view.version, command: Command::SetAtRisk(None) };
+    assert!(rig.try_order(leader, lift, ms(5)).is_none());
+    // These are more than one object holds.
+    let mut claims = ClaimList::default();
+    for n in 0..20 {
+        let coin = Write { witness: Some(vec![0; 300_000].into()), ..write(Kind::Coin, 1, 1000 + n, 8) };
+        claims.push(rig.status(leader).committed, &claim([coin, write(Kind::Output, 1, 2000 + n, 8)]));
+    }
+    rig.send_claims(leader, claims);
+    rig.run(ms(200));
+    bucket.set_latency(ms(200));
+    bucket.set_condition(Condition::Sound);
+    let is_lifted = |rig: &mut Rig| VOTERS.iter().all(|id| rig.status(*id).ledger.at_risk.is_none()).then_some(());
+    rig.until(ms(5000), is_lifted).expect("the limit is lifted");
+    bucket.set_condition(Condition::Full);
+    rig.kill(leader);
+    assert!(archived_keys(&bucket).len() < 2 * (20 + 20), "the last object ends short of the log");
+
+    rig.commit(20..50);
+    assert_eq!(
+        bucket.archive().tip().unwrap().state.loss_bound(),
+        None,
+        "the heir has committed 240 that the archive lacks"
+    );
 }
