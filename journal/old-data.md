@@ -51,7 +51,7 @@ Three runs of tombstones cost three reads, and the locator one more unless it ha
 
 Their filters ranked with those of issuing keysets, and pushed all others out. Now only runs that are small beside the coins' do, and seven eighths of the names are kept in one run. A sale then costs up to one read for each of its shelves, and is written about eight times.
 
-An epoch of sales is deleted by the start of the latest keyset, not by log time. That never goes back, so stores and audits agree after a rewind. If wrong clocks have deleted a period early, a swap that would be filed in it gets a 503, and other names are served.
+An epoch of sales is deleted by the start of the latest keyset, not by log time. That never goes back, so stores and audits agree after a rewind. That alone let a wrong leap of time delete names, so [only keysets that issued coins now count](bugs/expiry-2-a-deleted-name-is-paid-again.md).
 
 ## Pauses
 

@@ -7,7 +7,7 @@
 //! A name has the same key in each of these epochs, and is looked up in all that are in use. So it cannot be used again
 //! with another expiry, and the leader, which goes by key alone, sends back the loser of a race.
 
-use crate::{EpochNumber, EpochState, Timestamp, View};
+use crate::{EpochNumber, EpochState, Ledger, Timestamp, View};
 
 /// Where the names that last for ever are filed.
 pub const SALES: EpochNumber = EpochNumber::MAX - 2;
@@ -45,18 +45,33 @@ pub fn sale_epochs(now: Timestamp) -> [EpochNumber; SALE_LOOKUPS] {
 impl View {
     /// The stage of every keyset's epoch, and of each epoch of sales that is no longer written to.
     ///
-    /// Those go by the start of the latest keyset, since log time can go back and a stage cannot.
-    pub fn stages(&self) -> impl Iterator<Item = (EpochNumber, EpochState)> {
-        let starts = || self.epochs.iter().map(|epoch| epoch.starts_at);
-        let reached = epoch_at(starts().max().unwrap_or(0).saturating_sub(self.charter.schedule.active + GRACE));
-        let stage = move |epoch| (epoch, if epoch + 1 < reached { EpochState::Archived } else { EpochState::Retired });
+    /// Those go by the starts of keysets, since log time can go back and a stage cannot. Log time can also leap wrongly, so
+    /// names are deleted only once the bank has traded through a period's worth of later keysets. One that was leapt over
+    /// has issued nothing.
+    pub fn stages(&self, has_issued: impl Fn(EpochNumber) -> bool) -> impl Iterator<Item = (EpochNumber, EpochState)> {
+        let (active, starts) = (self.charter.schedule.active, || self.epochs.iter().map(|epoch| epoch.starts_at));
+        let reached = epoch_at(starts().max().unwrap_or(0).saturating_sub(active + GRACE));
+        // Only those that have stopped issuing count, so that no claim changes a stage.
+        let traded = self.epochs.iter().filter(|epoch| epoch.state > EpochState::Issuing && has_issued(epoch.number));
+        // This counts two more than a period holds, since those on each side of a leap may have issued for a moment.
+        let outlived =
+            traded.rev().nth((PERIOD / active).max(1) as usize + 1).map_or(FIRST, |it| epoch_at(it.starts_at));
+        let kept = outlived.min(reached - 1);
+        let stage = move |epoch| (epoch, if epoch < kept { EpochState::Archived } else { EpochState::Retired });
         let sales = (epoch_at(starts().min().unwrap_or(0))..reached).map(stage);
         self.epochs.iter().map(|epoch| (epoch.number, epoch.state)).chain(sales)
+    }
+}
+
+impl Ledger {
+    /// [`View::stages`], by these books.
+    pub fn stages(&self) -> impl Iterator<Item = (EpochNumber, EpochState)> {
+        self.view.stages(|epoch| self.totals.get(&epoch).is_some_and(|totals| totals.issued > 0))
     }
 
     /// Whether the stores have deleted the records of an epoch, but for any tombstones.
     pub fn is_archived(&self, epoch: EpochNumber) -> bool {
-        match self.epoch(epoch) {
+        match self.view.epoch(epoch) {
             Some(keyset) => keyset.state == EpochState::Archived,
             None => is_sales(epoch) && self.stages().any(|stage| stage == (epoch, EpochState::Archived)),
         }
@@ -70,6 +85,8 @@ fn epoch_at(time: Timestamp) -> EpochNumber {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::fixture::START;
+    use crate::{Command, Schedule};
 
     const YEAR: u64 = 366 * 24 * 3600;
 
@@ -89,18 +106,41 @@ mod tests {
         }
     }
 
+    fn bank(active: u64) -> Ledger {
+        let View { mut charter, epochs, treasury_keys, members, placement, time, .. } = crate::fixture::view(1);
+        charter.schedule = Schedule { active, ..Schedule::default() };
+        Ledger::new(View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time))
+    }
+
+    /// Log time reaches `now`, and every keyset that may issue a coin does.
+    fn trade_at(ledger: &mut Ledger, now: Timestamp) {
+        ledger.apply_command(1, &Command::Time(now));
+        for epoch in ledger.view.epochs.iter().filter(|epoch| epoch.state == EpochState::Issuing) {
+            ledger.totals.entry(epoch.number).or_default().issued += 1;
+        }
+    }
+
     #[test]
     fn an_epoch_is_deleted_soon_after_the_last_look_at_it_and_stays_so() {
-        let mut view = crate::fixture::view(1);
-        view.charter.schedule.active = YEAR / 52;
-        let first = epoch_at(view.time);
-        for now in (view.time..view.time + 5 * YEAR).step_by(YEAR as usize / 100) {
-            view.apply(1, &crate::Command::Time(now));
-            assert!(!sale_epochs(now - GRACE).iter().any(|epoch| view.is_archived(*epoch)));
-            assert!((first..sale_epochs(now - YEAR / 10)[1]).all(|epoch| view.is_archived(epoch)));
+        let (mut ledger, first) = (bank(YEAR / 52), epoch_at(START));
+        for now in (START..START + 5 * YEAR).step_by(YEAR as usize / 100) {
+            trade_at(&mut ledger, now);
+            assert!(!sale_epochs(now - GRACE).iter().any(|epoch| ledger.is_archived(*epoch)));
+            assert!((first..sale_epochs(now - YEAR / 10)[1]).all(|epoch| ledger.is_archived(epoch)));
         }
-        view.apply(2, &crate::Command::Rewind(0));
-        assert!(view.is_archived(first));
+        ledger.apply_command(2, &Command::Rewind(0));
+        assert!(ledger.is_archived(first));
+    }
+
+    #[test]
+    fn a_leap_of_log_time_deletes_no_name() {
+        for active in [YEAR / 52, YEAR / 4, YEAR, 2 * YEAR] {
+            let mut ledger = bank(active);
+            for now in [START, START + 9 * YEAR, START + 9 * YEAR + YEAR / 4] {
+                trade_at(&mut ledger, now);
+                assert!(!sale_epochs(START).iter().any(|epoch| ledger.is_archived(*epoch)));
+            }
+        }
     }
 
     #[test]

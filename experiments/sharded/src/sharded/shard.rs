@@ -80,7 +80,7 @@ impl Shard {
     pub fn create(id: NodeId, view: &View, dir: &Path) -> anyhow::Result<Self> {
         let index = shard_of(id);
         let mut engine = Engine::open(Arc::new(OsDisk::new(dir.join("runs"))?), Default::default())?;
-        engine.set_stages(view.stages());
+        engine.set_stages(view.stages(|_| true));
         engine.retain(view.placement.owned_by(id).stretches());
         // A lost zone's shards go to both of the others.
         let ranks = [0, 1, 2].map(|rank| replica(index, (index + rank * (1 + index / 3 % 2)) % 3));

@@ -164,7 +164,7 @@ impl AuditReport {
         let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch) || is_foreign(epoch)).collect();
         for number in keyless.into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
             let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
-            let recount = recounted.as_mut().filter(|_| !ledger.view.is_archived(number));
+            let recount = recounted.as_mut().filter(|_| !ledger.is_archived(number));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
             if is_money(number) {
                 all += books;
@@ -197,7 +197,7 @@ fn raise(ledger: &Ledger, recounted: &BTreeMap<EpochNumber, Totals>) -> Raise {
     let excess = |of: &BTreeMap<EpochNumber, Totals>, over: &BTreeMap<EpochNumber, Totals>| {
         let each =
             of.iter().map(|(epoch, totals)| (*epoch, totals.since(over.get(epoch).unwrap_or(&Totals::default()))));
-        each.filter(|(epoch, excess)| !ledger.view.is_archived(*epoch) && *excess != Totals::default()).collect()
+        each.filter(|(epoch, excess)| !ledger.is_archived(*epoch) && *excess != Totals::default()).collect()
     };
     let (by, unrecorded) = (excess(recounted, &ledger.totals), excess(&ledger.totals, recounted));
     Raise { generation: ledger.view.generation, by, unrecorded }

@@ -60,14 +60,12 @@ impl Sales {
             return Ok(need);
         }
         let state = |(sale, answers): (&Sale, &[Answer])| {
-            // Its period can be gone before its expiry only if log time has gone back.
-            let own = (sale_epoch(sale.expiry, self.time), &Answer::Archived);
-            let is_deleted = sale_epochs(self.time).into_iter().zip(answers).any(|it| it == own);
             if answers.iter().any(|answer| matches!(answer, Answer::Found(_))) {
                 Ok(SaleState::Used)
-            } else if answers.iter().any(|answer| !matches!(answer, Answer::Absent | Answer::Archived)) {
+            } else if answers.iter().any(|answer| *answer != Answer::Absent) {
+                // That includes a deleted period, which is looked in only if log time has gone back.
                 Err(Doubt::Unavailable)
-            } else if sale.has_expired(self.time) || is_deleted {
+            } else if sale.has_expired(self.time) {
                 Ok(SaleState::TooOld)
             } else {
                 Ok(SaleState::Unused)

@@ -253,8 +253,8 @@ impl Spend {
             None => {}
         }
         // A store that a recovery took from a fork can have archived an epoch that issues here, and kept no outputs of it.
-        // A sale's other expiries do not count: if log time has gone back, it can look in a period that has been deleted.
-        if outputs.iter().rev().skip(self.other_expiries.len()).any(|answer| *answer != Answer::Absent) {
+        // And if log time has gone back, a sale's name may have been used in a period that is deleted.
+        if outputs.iter().any(|answer| *answer != Answer::Absent) {
             return Err(Doubt::Unavailable.into());
         }
         if let Some(traces) = deal.prerequisite().map(|request| Traces::read(&request, prerequisite)) {

@@ -341,7 +341,7 @@ impl Replica {
         self.leaving = self.note.held.without(&given);
         self.forget_missed(&self.behind().without(&given));
         self.follow_bookmarks();
-        self.engine.set_stages(self.note.ledger.view.stages());
+        self.engine.set_stages(self.note.ledger.stages());
         self.retain();
         self.derive();
     }

@@ -105,7 +105,7 @@ fn time_many_files(mut store: Store, config: Config, run_bytes: u64) -> Result<(
     let (disk, snapshot) = (Arc::new(Memory::default()), store.engine.snapshot());
     let config = Config { run_bytes, open_bytes: config.open_bytes / scale, ..config };
     store.engine = Engine::open(disk.clone(), config)?;
-    store.engine.set_stages(store.view.stages());
+    store.engine.set_stages(store.view.stages(|_| true));
     let mut import = store.engine.begin_import(Slots::ALL);
     while let Some(cursor) = import.cursor() {
         import.add(&snapshot.export(Slots::ALL, cursor, 1 << 20)?)?;

@@ -72,7 +72,7 @@ impl Store {
 
     pub fn begin_next_week(&mut self) {
         self.view.apply(1, &Command::Time(self.view.time + WEEK));
-        self.engine.set_stages(self.view.stages());
+        self.engine.set_stages(self.view.stages(|_| true));
     }
 
     pub fn record(&self, kind: Kind, epoch: EpochNumber, n: u64) -> Record {

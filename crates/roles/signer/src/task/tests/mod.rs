@@ -30,6 +30,7 @@ struct Rig {
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
+    deleted_sales: Option<tallow_protocol::EpochNumber>,
     /// Holds the deposits alone, to number them as the leader does.
     deposits: Ledger,
 }
@@ -51,6 +52,7 @@ impl Rig {
             tools,
             treasury,
             records: Vec::new(),
+            deleted_sales: None,
         };
         rig.pass(0, 0);
         rig
@@ -131,8 +133,7 @@ impl Rig {
             let kin = self.records.iter().filter(|record| record.key.is_kin_from(&lookup.key));
             return kin.min_by_key(|record| record.key).map_or(Answer::Absent, |it| Answer::Found(it.clone().into()));
         }
-        if matches!(lookup.scope, Scope::Shelf(it) if tallow_protocol::is_sales(it.epoch) && self.view.is_archived(it.epoch))
-        {
+        if matches!(lookup.scope, Scope::Shelf(it) if Some(it.epoch) == self.deleted_sales) {
             return Answer::Archived;
         }
         let in_scope =

@@ -111,10 +111,29 @@ fn unused_needs_the_leader_and_a_store_that_has_caught_up() {
 #[test]
 fn a_name_that_was_deleted_under_wrong_clocks_is_not_used_again() {
     let mut rig = Rig::new();
-    let sales = [sale(1, Some(5)), sale(2, None)];
-    assert!(matches!(rig.run(swap(&rig, "a", sales[0])), Outcome::Swapped(_)));
-    rig.view.epochs.last_mut().unwrap().starts_at += 3 * YEAR;
-    assert_eq!(states(rig.run(query(&sales))), [TooOld, Unused]);
-    assert!(matches!(rig.run(swap(&rig, "b", sales[0])), Outcome::Unknown(_)));
-    assert!(matches!(rig.run(swap(&rig, "b", sales[1])), Outcome::Swapped(_)));
+    let used = sale(1, Some(5));
+    let first = rig.run(swap(&rig, "a", used));
+    assert!(matches!(first, Outcome::Swapped(_)));
+    rig.deleted_sales = Some(tallow_protocol::sale_epoch(used.expiry, fixture::START));
+    for again in [Some(5), None, Some(YEAR / 2), Some(9 * YEAR)].map(|expiry| sale(1, expiry)) {
+        assert_eq!(rig.run(swap(&rig, "b", again)), Outcome::Unknown(Doubt::Unavailable));
+    }
+    assert_eq!(rig.run(swap(&rig, "a", used)), first);
+    assert!(matches!(rig.run(Operation::Swap(rig.swap("b", "for b"))), Outcome::Swapped(_)));
+
+    // So soon after its expiry, "too old" would mean that it was never used.
+    rig.pass(6, 1);
+    for again in [used, sale(1, None), sale(1, Some(9))] {
+        assert_eq!(rig.run(query(&[again])), Outcome::Unknown(Doubt::Unavailable));
+    }
+}
+
+#[test]
+#[ignore = "known bug: expiry-3"]
+#[should_panic(expected = "an order was paid twice")]
+fn a_used_name_stays_used_while_log_time_is_years_back() {
+    let mut rig = Rig::new();
+    assert!(matches!(rig.run(swap(&rig, "a", sale(1, Some(5)))), Outcome::Swapped(_)));
+    rig.apply(1, &Command::Rewind(fixture::START - 2 * YEAR));
+    assert!(!matches!(rig.run(swap(&rig, "b", sale(1, Some(5)))), Outcome::Swapped(_)), "an order was paid twice");
 }
