@@ -304,7 +304,7 @@ impl Tasks {
         let only_writes = line == Line::Begun && std::mem::take(&mut task.will_write);
         task.account.meter.only_writes = only_writes;
         task.spot.take_if(|_| !only_writes);
-        if line == Line::Front && matches!(task.account.line(credits), Line::Back | Line::Last) {
+        if matches!(line, Line::Begun | Line::Front) && matches!(task.account.line(credits), Line::Back | Line::Last) {
             self.woken.push(id);
             return None;
         }
@@ -340,6 +340,18 @@ mod tests {
         fn credits<R>(&self, call: impl FnOnce(&mut Credits) -> R) -> R {
             call(&mut self.borrow_mut())
         }
+    }
+
+    #[test]
+    fn a_stream_whose_client_loses_its_credit_meanwhile_loses_its_turn() {
+        let (tasks, caller, mut credits) = (Tasks::new(Limits::default()), Caller::default(), Credits::default());
+        tasks.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async {});
+        tasks.line_up(&credits);
+        credits.charge(caller, usize::MAX);
+        let (line, id) = tasks.lines.borrow_mut().pop(Line::Front).unwrap();
+        assert!(tasks.begin_step(id, line, &credits).is_none());
+        tasks.line_up(&credits);
+        assert!(tasks.lines.borrow().has_any_at_back());
     }
 
     /// A crowd's connections from one network each have so many requests unread, which take `time` each. Then another client
