@@ -342,7 +342,7 @@ impl Observer {
                 };
                 let is_alarming = |objection| match objection {
                     Objection::MintsHeld => !may_hold,
-                    Objection::HadExpired => false,
+                    Objection::HadExpired => !self.tree.has_noted_furthest_time(),
                     _ => true,
                 };
                 let alarm =

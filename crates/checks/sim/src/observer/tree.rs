@@ -212,6 +212,12 @@ impl Tree {
         self.sent.values().flatten().flat_map(Sent::claims)
     }
 
+    /// Whether any leader has sent a [`Command::FurthestTime`].
+    pub(super) fn has_noted_furthest_time(&self) -> bool {
+        let is_note = |bytes: &[u8]| matches!(borsh::from_slice(bytes), Ok(Entry::Command(Command::FurthestTime(_))));
+        self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_note(bytes)))
+    }
+
     /// The claims of the log that ends at this entry, back to a position.
     pub fn claims_through(&self, end: Mark, after: Position) -> impl Iterator<Item = (Mark, Claim)> {
         let chain = std::iter::successors(self.find(end), |sent| self.find(sent.parent));

@@ -27,13 +27,46 @@ pub struct ClaimList {
     count: u32,
     bytes: Vec<u8>,
     deadlines: Vec<(u32, Timestamp)>,
+    chain: ClaimChain,
+}
+
+/// A running hash of all that a signer has claimed, before some claims and after them.
+///
+/// Two copies of a signer's memory give the same tags to different claims, and a follower may pass a verdict to either. So a
+/// signer believes "committed" only with its own hash.
+#[derive(Clone, Copy, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct ClaimChain {
+    /// Before the first.
+    pub before: u64,
+    /// After the last.
+    pub after: u64,
+}
+
+impl ClaimChain {
+    /// For one encoded claim.
+    #[inline]
+    pub fn of(before: u64, claim: &[u8]) -> Self {
+        Self { before, after: twox_hash::XxHash64::oneshot(before, claim) }
+    }
 }
 
 impl ClaimList {
+    /// An empty list, whose claims follow those with this hash.
+    pub fn after(hash: u64) -> Self {
+        Self { chain: ClaimChain { before: hash, after: hash }, ..Self::default() }
+    }
+
+    /// For all of its claims.
+    pub fn chain(&self) -> ClaimChain {
+        self.chain
+    }
+
     /// Adds a claim, with the position at which it was read.
     pub fn push(&mut self, read_at: Position, claim: &Claim) {
+        let start = self.bytes.len() + size_of::<Position>();
         (read_at, claim).serialize(&mut self.bytes).expect("a request makes a claim that can be encoded");
         self.count += 1;
+        self.chain.after = ClaimChain::of(self.chain.after, &self.bytes[start..]).after;
     }
 
     /// Like [`ClaimList::push`], for a claim that must not be appended once log time is past `deadline`.
@@ -62,11 +95,11 @@ impl ClaimList {
 
 impl BorshDeserialize for ClaimList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (count, bytes, deadlines) = <(u32, Vec<u8>, _)>::deserialize_reader(reader)?;
+        let (count, bytes, deadlines, chain) = <(u32, Vec<u8>, _, _)>::deserialize_reader(reader)?;
         if count as usize > bytes.len() / size_of::<(Position, SpendId)>() {
             return Err(io::Error::other("a list has too few bytes for its claims"));
         }
-        Ok(Self { count, bytes, deadlines })
+        Ok(Self { count, bytes, deadlines, chain })
     }
 }
 
@@ -92,12 +125,14 @@ pub struct VerdictRun {
     pub verdict: Verdict,
     /// How long they took to commit once the leader had them. It is zero for any other verdict.
     pub held: Micros,
+    /// Of these claims, if they have committed.
+    pub chain: ClaimChain,
 }
 
 impl VerdictRun {
     /// A verdict that is given at once.
     pub fn new(first_tag: u64, count: u32, verdict: Verdict) -> Self {
-        Self { first_tag, count, verdict, held: Micros::default() }
+        Self { first_tag, count, verdict, held: Micros::default(), chain: ClaimChain::default() }
     }
 }
 

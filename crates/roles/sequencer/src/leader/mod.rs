@@ -31,7 +31,7 @@ use recent::Recent;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use std::vec::Drain;
-use tallow_protocol::message::claim::{Barrier, Claims, Verdict, VerdictRun};
+use tallow_protocol::message::claim::{Barrier, ClaimChain, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
 use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, NodeId, Objection, Peer, Position, Timestamp, View};
@@ -159,7 +159,7 @@ impl Leader {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
                 continue;
             }
-            let (mut rest, mut tag) = (claims.bytes(), first_tag);
+            let (mut rest, mut tag, mut hash) = (claims.bytes(), first_tag, claims.chain().before);
             while !rest.is_empty() {
                 let Ok(decoded) = chunk.decode(&mut rest) else {
                     tracing::error!(signer = %from.node, "dropping claims that cannot be decoded");
@@ -168,6 +168,8 @@ impl Leader {
                 let last = group.last().position;
                 self.recent.warm(decoded.clone().flat_map(|(_, claim, _)| &claim.writes).map(|write| &write.key));
                 for (read_at, claim, bytes) in decoded {
+                    let chain = ClaimChain::of(hash, bytes);
+                    hash = chain.after;
                     let completed = self.complete(claim, group).map(|claim| (encode(&claim), claim));
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
@@ -179,7 +181,8 @@ impl Leader {
                         Verdict::Committed if self.furthest_time() > deadline => Verdict::Alarm(Objection::HadExpired),
                         _ => verdict,
                     };
-                    let run = VerdictRun::new(tag, 1, verdict);
+                    let chain = if verdict == Verdict::Committed { chain } else { ClaimChain::default() };
+                    let run = VerdictRun { chain, ..VerdictRun::new(tag, 1, verdict) };
                     tag = tag.wrapping_add(1);
                     if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {
                         overdrawn.insert(epoch);

@@ -56,10 +56,11 @@ pub(super) fn push(runs: &mut Vec<VerdictRun>, run: VerdictRun) {
 
 /// Adds `next` to the run if it continues it, and says whether it did.
 pub(super) fn extend(run: &mut VerdictRun, next: VerdictRun) -> bool {
-    let continues = (run.verdict, run.held) == (next.verdict, next.held)
+    let continues = (run.verdict, run.held, run.chain.after) == (next.verdict, next.held, next.chain.before)
         && run.first_tag.wrapping_add(run.count.into()) == next.first_tag;
     if continues {
         run.count += next.count;
+        run.chain.after = next.chain.after;
     }
     continues
 }

@@ -25,6 +25,8 @@ pub(crate) struct Claims {
     /// One for each tag from `first_tag`.
     sent: VecDeque<Sent>,
     first_tag: u64,
+    /// The [running hash](claim::ClaimChain) of every claim sent.
+    hash: u64,
     /// Where all of `sent` went.
     sent_to: Option<Leader>,
     /// Where claims went when one last committed, and the least that the way there and back has taken.
@@ -37,6 +39,8 @@ struct Sent {
     at: Duration,
     /// The first barrier to follow it.
     barrier: u64,
+    /// The running hash as of this claim.
+    hash: u64,
     /// It is gone once it has a verdict.
     task: Option<TaskId>,
 }
@@ -51,10 +55,12 @@ struct Unsent {
 
 impl Claims {
     pub fn new(random: &mut fastrand::Rng) -> Self {
+        let first_tag = super::first_id(random);
         Self {
             unsent: VecDeque::new(),
             sent: VecDeque::new(),
-            first_tag: super::first_id(random),
+            first_tag,
+            hash: first_tag,
             sent_to: None,
             distance: None,
             floor: Duration::ZERO,
@@ -102,6 +108,7 @@ impl Claims {
                 continue;
             }
             let claimed = match if is_reliable { run.verdict } else { Verdict::NotLeader } {
+                Verdict::Committed if self.sent[indexes.end - 1].hash != run.chain.after => continue,
                 Verdict::Committed => {
                     follower.note_commit(now - self.sent[indexes.start].at, now);
                     let way = (now - self.sent[indexes.start].at).saturating_sub(run.held.into());
@@ -162,12 +169,14 @@ impl Claims {
         self.sent_to = Some(leader);
         while !self.unsent.is_empty() {
             let first_tag = self.first_tag + self.sent.len() as u64;
-            let (mut claims, mut writes) = (claim::ClaimList::default(), 0);
+            let (mut claims, mut writes) = (claim::ClaimList::after(self.hash), 0);
             while let Some(unsent) = self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX) {
                 if is_alive(unsent.task) {
                     writes += unsent.claim.writes.len();
                     claims.push_until(unsent.absent_at, &unsent.claim, unsent.deadline);
-                    self.sent.push_back(Sent { at: cx.now, barrier: barriers.next_id(), task: Some(unsent.task) });
+                    self.hash = claims.chain().after;
+                    let (barrier, task) = (barriers.next_id(), Some(unsent.task));
+                    self.sent.push_back(Sent { at: cx.now, barrier, hash: self.hash, task });
                 }
             }
             if claims.count() > 0 {

@@ -7,7 +7,7 @@ use crate::task::Progress;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallow_protocol::fixture;
-use tallow_protocol::message::claim::BarrierReply;
+use tallow_protocol::message::claim::{BarrierReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{Class, Mark, Message, NodeId};
@@ -230,4 +230,38 @@ fn a_store_may_leave_the_view_and_return_while_it_has_reads() {
     rig.reads.follow(&without, NodeId(4), rig.cx.now);
     rig.reads.follow(&rig.follower.view, NodeId(4), rig.cx.now);
     assert_eq!((rig.run(5, 0), rig.waits.len()), (1, 5));
+}
+
+/// deputy-1
+#[test]
+fn a_copy_of_a_signer_takes_no_verdict_on_its_twins_claim() {
+    let [original, copy] = [1, 2].map(|coin| {
+        let mut cx = Context::new(1);
+        let mut follower = Follower::new(fixture::view(1), &mut cx.random);
+        let (mut claims, barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
+        let reply = ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() };
+        follower.handle(NodeId(1), None, reply, cx.now);
+        for coin in [coin, 3] {
+            claims.push(
+                coin,
+                0,
+                fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, coin, 1)]),
+                None,
+                cx.now,
+            );
+        }
+        claims.flush(&follower, &barriers, None, |_| true, &mut cx);
+        let [(_, Message::Claims(sent))] = &cx.messages[..] else { panic!("no claims were sent") };
+        let run = VerdictRun { chain: sent.claims.chain(), ..VerdictRun::new(sent.first_tag, 2, Verdict::Committed) };
+        (run, claims, follower)
+    });
+    let (own, mut claims, mut follower) = copy;
+    assert_eq!(original.0.first_tag, own.first_tag);
+    let signed = [original.0, own].map(|run| {
+        let verdicts = Verdicts { stamp: Some(Default::default()), runs: vec![run], floor: Default::default() };
+        let mut ready = Vec::new();
+        claims.handle(NodeId(2), verdicts, &mut follower, Duration::ZERO, &mut ready, &mut Default::default());
+        ready.len()
+    });
+    assert_eq!(signed, [0, 2]);
 }

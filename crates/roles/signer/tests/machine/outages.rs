@@ -40,7 +40,10 @@ fn claim(rig: &mut Rig) -> u64 {
 fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     let mut rig = Rig::new();
     rig.answers_barriers = false;
-    let runs = vec![VerdictRun::new(claim(&mut rig), 1, Verdict::Committed)];
+    let run = VerdictRun::new(claim(&mut rig), 1, Verdict::Committed);
+    let chain =
+        rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it.claims.chain()) } else { None });
+    let runs = vec![VerdictRun { chain: chain.unwrap(), ..run }];
     rig.run(180);
     let (stamp, time, version) = (rig.log.stamp(), rig.log.view.time, rig.log.view.version);
     rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default() });
