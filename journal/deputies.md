@@ -42,6 +42,18 @@ The model left four things out.
 
 Under 5 ms no deputy is named. It would save little, and costs two more messages for each batch.
 
+## Results
+
+`bench/lead.py` on a quiet machine, at 450 wallet-shaped payments a second. The two builds ran an hour apart, and not in turns. Before is four banks in two runs, and after is three runs. A third run before is left out, since its host was starved.
+
+| Median, ms | 30 ms apart: before | After | 100 ms apart: before | After |
+|---|--:|--:|--:|--:|
+| A payment in the leader's region | 39 to 40 | 39 | 114 to 115 | 113 to 114 |
+| In another | 74 to 76 | 38 to 40 | 215 to 216 | 113 to 114 |
+| A status, over a run in which the lead moves | 43 to 82 | 36 to 38 | 209 to 270 | 112 to 113 |
+
+A failover gains less than the round trip that we expected. At 100 ms a paused leader cost 729 to 754 ms and now costs 684 to 688, and a cut one 733 to 762 against 725 to 729.
+
 ## Wrong turns
 
 - We first took the distance from the polls since the last election. A new leader with a backlog then looked far, and got a deputy's messages on top. The distance is now the quickest answer in ten minutes, leader or not.

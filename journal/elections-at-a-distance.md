@@ -65,7 +65,7 @@ We built only the second. A signer changes its way only when a relayed poll is a
 
 ## Results
 
-In the simulator, 300 fresh seeds of the three trials kept the bound: [the manual](../docs/sequencers.md#by-distance) has the table. The nearest came within 3% of it, at 100 ms, so there is no round trip to spare.
+In the simulator, 300 fresh seeds of the three trials kept the bound. The nearest came within 3% of it, at 100 ms, so there is no round trip to spare.
 
 Of the ordinary seeds with `--spread`, 7 of `0..200` were stuck on the old code at 064efb35: 27, 31, 45, 96, 97, 140 and 198. Three more failed only because the observer expected a quick sync of a slow disk. Afterwards
 one of `0..700` failed, 398, where the observer took the log of an unfinished recovery for committed. That is mended, but those conditions are not yet drawn without the flag.
@@ -79,4 +79,4 @@ average was 160 on 32 cores, and they had the lowest priority, so these figures 
 | 30 | 330 | 201, 301 | 410, 553 | 342, 668 | 565, 598 | 451, 639 | 578, 1,016 | 36 of 40 |
 | 100 | 750 | 348, 455 | 918, 1,147 | 852, 1,106 | 786, 1,139 | 831, 1,004 | 999, 1,450 | 28 of 39 |
 
-The faults of the leader's whole zone cost no more. The two partial cuts stand out at 2 ms, and should be timed again on a quiet machine.
+The faults of the leader's whole zone cost no more. The two partial cuts stand out at 2 ms, and one was [a bug](bugs/reach-2-an-earlier-fault-delays-the-detour.md). [The manual](../docs/sequencers.md#by-distance) has the figures from a quiet machine.

@@ -52,4 +52,7 @@ after the first request for a pre-vote. Its first commits came 150 to 180 ms lat
 
 The trial's sequencers are 1,500 times slower than real ones, so they are the bank's limit, and payments wait 100 to 350 ms before any fault.
 
+**On real processes** at 80% of the ceiling, `bench/lead.py --peak` gave 190 to 220 ms for a paused leader, and 803 to 1,114 when its zone was cut off. That was not traced. Signers were the limit there, and shared
+their cores with the zone that was cut off, so the cause may be another.
+
 `near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most`, in `crates/checks/sim/tests/starved.rs`, tries up to 80 seeds, and is expected to fail.
