@@ -7,7 +7,7 @@ which a scan finds. The payer's `settle` proves that.
 
 **Cause.** The bank judges a name's expiry by log time, which can go back.
 
-**Fixed in the wallet.** An offer no longer expires while a swap for it is unanswered, and no new swap is sent once the shop's time is past the expiry.
+**Fixed in the wallet.** No new swap is sent once the shop's time is past the expiry. We also had an offer wait for its unanswered swap, and undid that: it then stayed open for as long as swaps got no answer.
 
 **Fixed in the bank,** for a copy of a request that is still on its way after its refusal. Before log time goes back, the leader logs how far it had got, and no leader appends a claim whose deadline is before that.
 Such a swap gets a 503, and 90003 again when time returns. It is not refused, since the later time may have been the wrong one. For that case `confirm-time` lowers the note, and a time that was never measured is not noted.

@@ -11,7 +11,7 @@ where an answer took about 30 ms. Each loss also halved the next request.
 
 **Wrong guesses.**
 - Four walks, always. Seed 213 was then Stuck: its slow bank had room for one restore, and the refusals of the other three halved every request to 31 outputs.
-  Now a walk that has failed twice in a row waits until it is the first, and only the first one's failures halve the size.
+  Now a walk that has failed twice in a row waits until it is the first, or a large request is answered, and only the first one's repeated failures halve the size. [Four ways were timed](../wallet-core-for-a-server.md#scans).
 - Each walk with its own patience. `balance` never ended at a bank that answered no restore and opened a keyset every 4 s.
 
 **Test.** `a_request_that_is_lost_holds_up_the_scan_of_its_own_keyset_alone`. Any change to the wallet moves the seeds, so 194 proves nothing now.

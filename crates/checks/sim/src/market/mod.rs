@@ -84,6 +84,7 @@ pub struct Market {
     glances: usize,
     /// The furthest that log time has got. It can go back.
     latest_time: u64,
+    earliest_time: u64,
     /// Whether the past payees still wait for the answer to their last question.
     is_payees_turn: bool,
     /// For each user, the most that the judge found it could send, and the value of the token that it then made.
@@ -159,6 +160,7 @@ impl Market {
             is_cut_short: false,
             glances: 0,
             latest_time: 0,
+            earliest_time: u64::MAX,
             is_payees_turn: false,
             payable: BTreeMap::new(),
             proven: [None; USERS],
@@ -367,6 +369,7 @@ fn expires_in_a_run(schedule: Schedule) -> bool {
 
 impl Scenario for Market {
     fn handle(&mut self, event: ClientEvent, world: &mut World) -> Result<(), Violation> {
+        self.earliest_time = self.earliest_time.min(world.log().view().time);
         self.latest_time = self.latest_time.max(world.log().view().time);
         if self.has_expiry && !self.is_cut_short {
             self.is_cut_short = self.has_stop_cost_coins(world);

@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallow_cashu::lock::Condition;
 use tallow_cashu::token::Token;
 use tallow_wallet::Evidence;
-use tallow_wallet::orders::{Ending, Error, Key, Reason, Receive, Shop, Standing, Subject, Task};
+use tallow_wallet::orders::{Ending, Error, Key, Order, Reason, Receive, Shop, Standing, Subject, Task};
 
 /// How long a payee waits before it sends a lost invoice again.
 const RESEND_AFTER: Duration = Duration::from_millis(300);
@@ -54,7 +54,9 @@ impl Market {
                     self.ship(index, key)?;
                 }
                 if ending == Ending::Refused(Reason::TooLate) {
-                    self.check_too_late(index)?;
+                    let sale = Key::In(self.payments[index].invoice().id());
+                    let sale = self.read(user, |shop| shop.order(sale))?;
+                    self.check_too_late(index, sale)?;
                 }
                 let evidence = self.read(user, |shop| shop.evidence(key))?;
                 self.report(index, false, ending, evidence, world)?;
@@ -117,9 +119,8 @@ impl Market {
     }
 
     /// The bank's time may have been far back when the offer was dated, so this goes by its date and not by its lifetime.
-    fn check_too_late(&mut self, index: usize) -> Result<(), Violation> {
-        let key = Key::In(self.payments[index].invoice().id());
-        let sale = self.read(self.payments[index].payee, |shop| shop.order(key))?.map(|order| order.task);
+    pub(super) fn check_too_late(&self, index: usize, sale: Option<Order>) -> Result<(), Violation> {
+        let sale = sale.map(|order| order.task);
         let is_past = |last| self.latest_time > last;
         let is_late = matches!(sale, Some(Task::Sale(sale)) if sale.expires_at().is_some_and(is_past));
         require!(is_late, WrongAnswer, "payment {index} is called too late before its offer has expired");

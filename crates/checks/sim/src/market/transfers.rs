@@ -99,7 +99,8 @@ impl Market {
         let Transfer { user, stage, is_over, .. } = &mut self.transfers[terms.number];
         let (user, has_copy, is_known) = (*user, self.users[*user].has_forgotten(), *stage != Stage::Unaware);
         // A withdrawal that was dated while the bank's time was a year back is soon too old to watch.
-        let is_misdated = world.setup.has_time_server && *standing == Standing::Ended(Ending::PaidOut);
+        let is_misdated =
+            self.latest_time - self.earliest_time > 30 * 24 * 3600 && *standing == Standing::Ended(Ending::PaidOut);
         let standing = if is_misdated { &Standing::Melted } else { standing };
         let next = match (terms.way, standing) {
             (Way::In, Standing::Requested(request)) if !matches!(stage, Stage::Paying(other) if other != request) => {

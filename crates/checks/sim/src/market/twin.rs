@@ -5,7 +5,7 @@ use super::errand::{Errand, Job, give};
 use super::{Caller, Later, Market};
 use crate::report::require;
 use crate::{Breach, Violation, World};
-use tallow_wallet::orders::{Ending, Error, Key, MAIN, Standing, Ticket, Wallet};
+use tallow_wallet::orders::{Ending, Error, Key, MAIN, Reason, Standing, Ticket, Wallet};
 use tallow_wallet::{Answer, Outcome};
 
 pub struct Twin {
@@ -57,6 +57,10 @@ impl Market {
                 }
                 (&Job::Receive(index), Ok((_, Some(Standing::Ended(ending))))) if ending.is_final() => {
                     world.coverage.hit("market: token received beside another wallet");
+                    if ending == Ending::Refused(Reason::TooLate) {
+                        let sale = Key::In(self.payments[index].invoice().id());
+                        self.check_too_late(index, twin.wallet.peek(MAIN, |shop| shop.order(sale)).map_err(broken)?)?;
+                    }
                     self.report(index, false, ending, None, world)?;
                 }
                 (&Job::Transfer(terms), Ok((_, Some(standing)))) => {
