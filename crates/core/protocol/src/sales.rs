@@ -11,8 +11,6 @@ use crate::{EpochNumber, EpochState, Ledger, Timestamp, View};
 
 /// Where the names that last for ever are filed.
 pub const SALES: EpochNumber = EpochNumber::MAX - 2;
-/// In how many epochs a name is looked up.
-pub const SALE_LOOKUPS: usize = 4;
 
 /// The epoch of the first period since 1970.
 const FIRST: EpochNumber = 1 << 31;
@@ -38,11 +36,27 @@ pub fn sale_epoch(expiry: Option<Timestamp>, now: Timestamp) -> EpochNumber {
 }
 
 /// The epochs in which a name is looked up at log time `now`. They include wherever one that has not expired is filed.
-pub fn sale_epochs(now: Timestamp) -> [EpochNumber; SALE_LOOKUPS] {
+pub fn sale_epochs(now: Timestamp) -> [EpochNumber; 4] {
     [SALES, epoch_at(now.saturating_sub(PERIOD)), epoch_at(now), epoch_at(now.saturating_add(PERIOD))]
 }
 
 impl View {
+    /// Where a name with this expiry is filed now. That is for ever if a look-up would miss its period after log time went
+    /// back, which takes a keyset that has been active for half a period.
+    pub fn sale_epoch(&self, expiry: Option<Timestamp>) -> EpochNumber {
+        Some(sale_epoch(expiry, self.time)).filter(|epoch| *epoch <= self.last_sale_epoch()).unwrap_or(SALES)
+    }
+
+    /// The epochs in which a name is looked up now: [`sale_epochs`], and any that were in use before log time went back.
+    pub fn sale_epochs(&self) -> impl Iterator<Item = EpochNumber> + use<> {
+        let near @ [.., next] = sale_epochs(self.time);
+        near.into_iter().chain(next + 1..self.last_sale_epoch() + 1)
+    }
+
+    fn last_sale_epoch(&self) -> EpochNumber {
+        epoch_at(self.active_epoch().starts_at.saturating_add(PERIOD))
+    }
+
     /// The stage of every keyset's epoch, and of each epoch of sales that is no longer written to.
     ///
     /// Those go by the starts of keysets, since log time can go back and a stage cannot. Log time can also leap wrongly, so

@@ -6,8 +6,8 @@ use super::{Known, Need, Progress, Setting, Stop, within_limit};
 use tallow_cashu::limits::SALE_NAMES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
-use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Kind, SALE_LOOKUPS, Shelf, Table, Timestamp, Write, sale_epoch, sale_epochs};
+use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Scope};
+use tallow_protocol::{Kind, Shelf, Table, Timestamp, Write};
 
 pub(super) fn check_names(deal: Deal) -> Result<(), Refusal> {
     let Some(names) = deal.sale() else { return Ok(()) };
@@ -25,7 +25,7 @@ pub(super) fn check_names(deal: Deal) -> Result<(), Refusal> {
 
 /// The record that says that the name is used.
 pub(super) fn write(sale: &Sale, known: &Known) -> Write {
-    let (epoch, key) = (sale_epoch(sale.expiry, known.view.time), known.secrets.sale_key(&sale.name));
+    let (epoch, key) = (known.view.sale_epoch(sale.expiry), known.secrets.sale_key(&sale.name));
     let denomination = Denomination::of(1).expect("1 is a power of two");
     Write { epoch, key, kind: Kind::Output, denomination, witness: None }
 }
@@ -34,7 +34,7 @@ pub(super) fn write(sale: &Sale, known: &Known) -> Write {
 pub(super) fn lookups(sale: &Sale, known: &Known) -> impl Iterator<Item = Lookup> + use<> {
     let key = known.secrets.sale_key(&sale.name);
     let lookup = move |epoch| Lookup { key, scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }) };
-    sale_epochs(known.view.time).into_iter().map(lookup)
+    known.view.sale_epochs().map(lookup)
 }
 
 /// A query for some names.
@@ -42,6 +42,7 @@ pub(super) struct Sales {
     survey: Survey,
     /// Log time before the first read. A name that had expired by then, and is absent, can no longer be used.
     time: Timestamp,
+    lookups_per_name: usize,
 }
 
 impl Sales {
@@ -49,10 +50,15 @@ impl Sales {
     pub fn start(request: &SalesRequest, setting: &Setting) -> Result<(Self, Need), Stop> {
         within_limit(request.sales.len(), Code::TooManyInputs, "sales")?;
         let Setting { known, refreshed, .. } = setting;
+        let lookups_per_name = known.view.sale_epochs().count();
+        if request.sales.len() * lookups_per_name > LOOKUPS_MAX {
+            // Only while log time is back.
+            return Err(Doubt::Unavailable.into());
+        }
         let lookups = request.sales.iter().flat_map(|sale| lookups(sale, known)).collect();
         // The view may be newer than the refresh, and a name must be absent as of the time that is read from it.
         let (survey, need) = Survey::start(lookups, refreshed.map(|position| position.max(known.position)));
-        Ok((Self { survey, time: known.view.time }, need))
+        Ok((Self { survey, time: known.view.time, lookups_per_name }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, request: &SalesRequest) -> Result<Need, Stop> {
@@ -71,7 +77,7 @@ impl Sales {
                 Ok(SaleState::Unused)
             }
         };
-        let states = request.sales.iter().zip(self.survey.answers.chunks(SALE_LOOKUPS)).map(state);
+        let states = request.sales.iter().zip(self.survey.answers.chunks(self.lookups_per_name)).map(state);
         Ok(Need::Reply(Outcome::Sales(SalesResponse { states: states.collect::<Result<_, _>>()? })))
     }
 }

@@ -129,11 +129,17 @@ fn a_name_that_was_deleted_under_wrong_clocks_is_not_used_again() {
 }
 
 #[test]
-#[ignore = "known bug: expiry-3"]
-#[should_panic(expected = "an order was paid twice")]
 fn a_used_name_stays_used_while_log_time_is_years_back() {
-    let mut rig = Rig::new();
-    assert!(matches!(rig.run(swap(&rig, "a", sale(1, Some(5)))), Outcome::Swapped(_)));
-    rig.apply(1, &Command::Rewind(fixture::START - 2 * YEAR));
-    assert!(!matches!(rig.run(swap(&rig, "b", sale(1, Some(5)))), Outcome::Swapped(_)), "an order was paid twice");
+    // By the later times, one keyset has been active for longer than look-ups reach.
+    for used_at in (0..12).map(|quarter| quarter * YEAR / 4) {
+        let mut rig = Rig::new();
+        rig.view.time += used_at;
+        let sales = [sale(1, Some(used_at + 5)), sale(2, None), sale(1, None)];
+        assert!(matches!(rig.run(swap(&rig, "a", sales[0])), Outcome::Swapped(_)));
+        rig.apply(1, &Command::Rewind(fixture::START - 2 * YEAR));
+        assert_eq!([0, 2].map(|n| code(rig.run(swap(&rig, "b", sales[n])))), [Code::SaleCollected; 2]);
+        assert_eq!(states(rig.run(query(&sales))), [Used, Unused, Used]);
+        assert_eq!(rig.run(query(&[sales[1]; 1000])), Outcome::Unknown(Doubt::Unavailable));
+        assert!(matches!(rig.run(swap(&rig, "b", sales[1])), Outcome::Swapped(_)));
+    }
 }
