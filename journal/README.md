@@ -137,6 +137,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Our own HTTP connections](own-http.md), and [unequal gateways](unequal-gateways.md)
 - [Batches, status queries and real traffic](real-traffic.md), and [checking locks in batches](locks-in-batches.md)
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
+- [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
 - [Checking the tests that changed for 0.5](changed-tests-for-0.5.md)
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
