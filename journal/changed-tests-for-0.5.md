@@ -103,3 +103,23 @@ A model that had written none of it read `db486f78..c8a72cc8`. It ran nothing, s
 - **As strict:** the three refill tests, whose forks now differ in hash as real ones do; the HTTP tests; packed witnesses; the tombstones' properties, now of every block; the order of a scan.
 - **Changed with the design:** rescue-2's test, which shows a fix only with an archive and pins the refusal without one; farther signers; the planner's task and steps; the archive as the answer to a power cut; `verify` of an object without a chain.
 - **Not shown:** `WRITES_MAX` is 600 again, but commits are cheaper and we found no new count of a payment's writes. Only the last result of the crowd's batches is judged. `OverloadOnLongSyncs` passes only with clients that wait 8 s longer than in its first draft.
+
+## A fourth reading
+
+Another model that had written none of it read the changed tests and four fixes in `c8a72cc8..a2a05bf8`, and ran nothing. It found no new wrong answer.
+A retry of a swap that has cleared is still recognised before any name is judged.
+
+| Hole | Verdict |
+|---|---|
+| deputy-1 | Closed. Other verdicts still go by tag, but cause only another read or a 503. A verdict that is ignored counts as lost, so its task reads again. |
+| risk-2 | Closed. An object that states no limit releases only its own entries, and ends the hold only if the log has no limit either. |
+| The refund secret | Closed by narrowing the promise. A summary in `openapi.yaml` and a line of the changelog still name only whoever melted. |
+| expiry-2 and expiry-3 | Closed once time is back. **While log time is still years ahead,** look-ups miss the kept period, so a used name clears with no expiry or a later one, as before. A swap past its expiry gets 90003 and no 503 even if its period is deleted, which is true but hides that the name was used. |
+
+The fix of expiry-3 has a cost that outlasts the wrong clocks. After a leap is put back, the active keyset's start stays ahead, and so do the extra look-ups. Until time catches up,
+a query of over 819 names gets a 503 however often it is retried, or one of over about 315 after a leap of nine years. Smaller queries are served, but the protocol's page does not say so.
+
+- **The five looser checks** are restored. `HadExpired` is excused for the rest of a run once a leader has noted the furthest time, and `PaidOut` once log time has spanned 30 days. We did not check 0.4.0's figures in bytes.
+- **`a_name_that_was_deleted_under_wrong_clocks_is_not_used_again`** is stricter: the answers that it no longer accepts were the bug, and it adds a retry and a plain swap. But its rig is now told which period is deleted, so it no longer joins the rule of deletion to the signer's answer.
+- **`an_epoch_is_deleted_soon_after_the_last_look_at_it_and_stays_so`** keeps its three assertions and their bounds. Its bank now trades, so it is narrower, as the design is: an idle bank deletes nothing. It has weekly keysets only, and so does not pin the default's 140 more days.
+- **The test of the scrub's pace** has another workload and the same bounds, so that no merge finds the damage first. The other changed tests only gain assertions, or follow the new verdicts.
