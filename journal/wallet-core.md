@@ -32,7 +32,7 @@ The tests of the old guesses went with them, so earlier entries of this journal 
 - **Looking before the swap is enough.** Two copies that run side by side both see a token unspent, and both build the same swap on the
   same counters, for different orders. The bank answers the second as a retry, so one token paid two orders. The same gave two payees
   one token. Now a named swap on counters counts only once the bank has its name. That is a fourth round trip for a sale, which a flag
-  in the bank's answer to a retry could save.
+  in the bank's answer to a retry could save. For a payment even that was too little: see [token-2](bugs/token-2-one-token-for-two-invoices.md).
 - **No search is needed after a rotation.** A snapshot that never swaps in a keyset again never collides there, and its lost self's
   coins would expire. Each keyset gets one walk along its unsigned counters when it stops issuing.
 - **A payment need not race its own frozen swap.** Its other inputs could expire meanwhile, so that stayed, as a refresh of one of them.

@@ -4,6 +4,7 @@ use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
+use tallow_cashu::lock::Witness;
 use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, SaleId};
 use tallow_client::Source;
 use tallow_curve::Backend;
@@ -66,6 +67,13 @@ impl Seed {
     /// What the bank knows the making of one payment's token by. It takes that for a sale's name, and lets one swap have it.
     pub(crate) fn payment_name(&self, payment: Id, amount: u64) -> SaleId {
         Hex(self.derive(&[b"Tallow_Payment_v1", &payment.0, &amount.to_be_bytes()]))
+    }
+
+    /// The witness that says which payment a swap on counters was sent for. Without the seed it looks like a sealed note.
+    pub(crate) fn payment_label(&self, name: SaleId) -> Witness {
+        let parts = [0, 1, 2].map(|part| self.derive(&[b"Tallow_PaymentLabel_v1", &name.0, &[part]]));
+        let (preimage, signature) = borsh::from_slice(parts.as_flattened()).expect("it has 96 bytes");
+        Witness { preimage: Some(preimage), signatures: vec![signature] }
     }
 
     /// The name which says that a sale has had this many refunds and one more.

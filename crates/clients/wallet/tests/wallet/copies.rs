@@ -113,6 +113,36 @@ fn copies_that_send_the_same_swap_for_two_invoices_do_not_hand_out_one_token() {
     assert_eq!((shop.receive(&mut bank, &token).unwrap(), second.available()), (cleared(21), 958));
 }
 
+/// token-2
+#[test]
+fn a_copy_does_not_hand_out_another_invoices_token_for_one_that_is_also_paid() {
+    let (mut bank, mut first, mut shop) = world(0);
+    let mut second = first.copy(&mut bank);
+    let invoices = [&mut first, &mut second].map(|payer| {
+        let invoice = shop.wallet.invoice(21, None, None).unwrap();
+        payer.wallet.pay(&invoice).unwrap();
+        payer.next_swap(&mut bank);
+        invoice
+    });
+    for invoice in &invoices {
+        let token = first.pay(&mut bank, invoice).unwrap();
+        assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
+    }
+    assert_eq!(second.finish(&mut bank, invoices[1].id()).unwrap(), Standing::Ended(Ending::MadeByCopy));
+    assert_eq!(second.available(), 958);
+}
+
+#[test]
+fn copies_that_send_the_same_swap_for_one_invoice_both_have_its_token() {
+    let (mut bank, mut first, mut shop) = world(0);
+    let (mut second, invoice) = (first.copy(&mut bank), shop.wallet.invoice(21, None, None).unwrap());
+    for payer in [&mut first, &mut second] {
+        payer.wallet.pay(&invoice).unwrap();
+        payer.next_swap(&mut bank);
+    }
+    assert_eq!(first.pay(&mut bank, &invoice).unwrap(), second.pay(&mut bank, &invoice).unwrap());
+}
+
 #[test]
 fn no_copy_makes_a_second_token_and_each_can_make_a_locked_one_again() {
     for lock in [None, Some(60)] {
