@@ -131,7 +131,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Payouts on file](payouts-on-file.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
 - [Sales that expire](sales-that-expire.md)
 - The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
-- [The merchant server](merchant-server.md)
+- [The merchant server](merchant-server.md), and [the wallet's core under it](wallet-core-for-a-server.md)
 - [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)
 - [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)
 - [Our own HTTP connections](own-http.md), and [unequal gateways](unequal-gateways.md)
@@ -140,5 +140,6 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
 - [Checking the tests that changed for 0.5](changed-tests-for-0.5.md)
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
+- [The first outside test of the merchant, batches and `at_risk`](second-test-of-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
 - [Measurements of earlier releases](past-measurements.md)

@@ -159,6 +159,34 @@ fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
 }
 
 #[test]
+#[ignore = "known bug: revive-1"]
+#[should_panic(expected = "a refused token was taken")]
+fn an_expired_order_stays_expired_through_a_restore() {
+    let (market, till) = Market::with_shop(&[]);
+    let (token, terms) = (market.issue(5), json!({ "amount": 5, "expires_in": 15 }));
+    market.merchant(&["backup", "before"]);
+    till.ok("PUT", "orders/1", terms.clone());
+    assert_eq!(till.get("orders/1?wait=60")["state"], "expired");
+    till.refused("POST", "orders/1/token", with(&token), "order_expired");
+    market.restore("before");
+    till.ok("PUT", "orders/1", terms);
+    till.call("POST", "orders/1/token", with(&token));
+    assert_eq!(till.get("orders/1?wait=60")["state"], "expired", "a refused token was taken");
+}
+
+#[test]
+#[ignore = "known bug: revive-2"]
+#[should_panic(expected = "a token that had paid was refused")]
+fn a_restored_server_refuses_no_token_that_has_paid() {
+    let (market, till) = Market::with_shop(&[]);
+    market.merchant(&["backup", "before"]);
+    let (token, order) = (market.issue(5), till.ok("PUT", "orders/1", json!({ "amount": 5 })));
+    till.sell("1", 5, &token);
+    market.restore("before");
+    assert_ne!(till.call("POST", link(&order), with(&token)).status, 404, "a token that had paid was refused");
+}
+
+#[test]
 fn a_token_of_a_keyset_that_opened_a_moment_ago_is_taken() {
     let (market, till) = Market::with_shop(&[]);
     till.order("1", 5);
