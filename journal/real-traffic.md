@@ -42,3 +42,19 @@ A query about five coins costs the gateway 26 µs of 61, mostly for HTTP. An uns
 ## What is left
 
 Without IFMA, cryptography is three quarters of a batched or five-coin payment, and signing with its audit is most of that. Nothing outside it can double those rates.
+
+## An earlier table
+
+These were single runs with thin link-time optimisation and no archive. Three runs of release builds, with an archive, did not confirm the gain for plain single swaps. We have not separated the archive's cost from chance.
+
+| Thousands a second, and µs of CPU for each | 0.4.0 | Commit `82147a68` | Of which cryptography | Times 0.4.0's single requests |
+|---|--:|--:|--:|--:|
+| One-coin | 60, 122 | 73, 99 | 53 | 1.2 |
+| In batches of 64 | | 105, 71 | 50 | 1.8 |
+| In binary batches of 64 | | 115, 66 | 49 | 1.9 |
+| Wallet-shaped | 19.6, 389 | 22.6, 333 | 240 | 1.15 |
+| In binary batches of 32 | | 23.1, 331 | 252 | 1.2 |
+| Invoices | 8.7, 863 | 10.4, 716 | 463 | 1.2 |
+| Stock wallets' locks | 11.6, 631 | 14.3, 524 | 355 | 1.2 |
+| Status of 5 coins | 90, 76 | 110, 61 | 8 | 1.2 |
+| Status of about 100 coins | 15, 499 | 27, 256 | 23 | 1.8 |

@@ -9,7 +9,7 @@ connections carry 30 ms of traffic, so the rest was its own backlog.
 
 **What failed.** We first blamed the 250 ms that a stage may queue unseen, and cut that to 20 for status. p99 stayed at 2 s: the signer is quick, and the queue stands after it.
 
-**Fix.** The gateway keeps the limit again, since only it knows what is on its way. Unlike 0.4.0 it leaves out each query's first four coins, so polls of single coins are not limited. p99 was then 163 ms beside 0.4.0's 80, in one run on a very busy machine.
+**Fix.** The gateway keeps the limit again, since only it knows what is on its way. Unlike 0.4.0 it leaves out each query's first four coins, so polls of single coins are not limited. On a quiet machine p99 was then 25, 24 and 25 ms, beside 0.4.0's 42, 21 and 21.
 
 **Cost.** A gateway thread has about 1,000 coins of bulk queries at each signer at once, as in 0.4.0.
 
