@@ -95,6 +95,7 @@ impl Shop<'_> {
             return Ok(());
         }
         self.search_retired_keysets()?;
+        self.date_payments_that_cannot_wait()?;
         let has_overdue = self.take_back_overdue(time)?;
         let is_refreshing = self.working().any(|(_, order)| order.task == Task::Refresh);
         self.memory.is_upkeep_due = has_overdue || is_refreshing || !self.is_informed() || self.scan_gap().is_some();
@@ -182,6 +183,27 @@ impl Shop<'_> {
         }
     }
 
+    /// A lag that keeps the shop from knowing the present may outlast a token. So a payment that still has no deadline
+    /// gets one when the last tenth of its life begins by the bank's own time, which the keysets go by.
+    fn date_payments_that_cannot_wait(&mut self) -> Result<(), Error> {
+        if self.knows_the_present() || !self.is_informed() || self.may_be_behind() {
+            return Ok(());
+        }
+        let (time, undated) = (self.memory.facts.time, 0u64.to_be_bytes());
+        let mut after = Vec::new();
+        while let Some(key) = self.rows.list(Table::Deadlines, &after, 1)?.pop() {
+            let mut order = self.order(key)?.ok_or_else(|| lacks("an order"))?;
+            let Task::Pay(payment @ Payment { deadline: None, .. }) = &mut order.task else { break };
+            let deadline = self.deadline_as_of(time, &payment.token)?;
+            if deadline <= time {
+                payment.deadline = Some(deadline);
+                self.file(key, order)?;
+            }
+            after = [&undated[..], &bytes(key)].concat();
+        }
+        Ok(())
+    }
+
     /// Returns whether it is to be called again when those that it has begun have ended.
     fn take_back_overdue(&mut self, time: u64) -> Result<bool, Error> {
         let is_moving = |(key, order): &(Key, &Order)| {
@@ -214,8 +236,12 @@ impl Shop<'_> {
         if !self.knows_the_present() {
             return Err(Error::NotReady);
         }
+        self.deadline_as_of(self.memory.facts.now(), token)
+    }
+
+    fn deadline_as_of(&self, time: u64, token: &[Coin]) -> Result<u64, Error> {
         let expiry = token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX);
-        let life = self.keysets().active()?.expiry().saturating_sub(self.memory.facts.now());
+        let life = self.keysets().active()?.expiry().saturating_sub(time);
         Ok(if expiry == u64::MAX { expiry } else { expiry.saturating_sub(life.div_ceil(10)) })
     }
 

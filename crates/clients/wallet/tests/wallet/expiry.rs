@@ -90,6 +90,31 @@ fn a_token_that_is_made_while_the_banks_time_is_behind_is_not_taken_back_early()
     }
 }
 
+/// lapse-3
+#[test]
+fn a_token_is_taken_back_though_the_banks_time_lags_for_all_its_life() {
+    let (mut bank, mut payer, _) = world(0);
+    let hear_of_lag = |bank: &mut Bank, payer: &mut User| {
+        payer.wallet.look_for_new_keysets();
+        for Request { ticket, call, .. } in payer.wallet.requests().unwrap() {
+            let lagging = Outcome::Cleared(Answer::LaggingTime { time: bank.now, lag: LIFE / 3 });
+            payer.wallet.handle(ticket, if call == Call::Time { lagging } else { bank.answer(&call) }).unwrap();
+        }
+    };
+    hear_of_lag(&mut bank, &mut payer);
+    payer.send(&mut bank, 21);
+    payer.send(&mut bank, 9);
+    bank.now = 900;
+    bank.rotate();
+    for (time, available) in [(900, 970), (901, 1000)] {
+        bank.now = time;
+        hear_of_lag(&mut bank, &mut payer);
+        payer.wallet.refresh();
+        payer.work(&mut bank).unwrap();
+        assert_eq!(payer.available(), available, "at {time}");
+    }
+}
+
 #[test]
 fn a_scan_looks_first_for_the_coins_that_will_expire_first() {
     let (mut bank, mut payer, _) = world(0);
