@@ -55,7 +55,9 @@ impl Stages {
     pub fn filter_bits(&self, place: Place) -> Option<u64> {
         match place {
             _ if self.is_open(place) => Some(Filter::FINE),
-            // Only restores look here, and they cost one read without a filter.
+            // Every wallet searches each keyset that retires, for hundreds of outputs that are nearly always absent.
+            Place::Shelf(shelf) if self.of(shelf.epoch) == EpochState::Retired => Some(Filter::COARSE),
+            // Only full scans look here, and they cost one read without a filter.
             Place::Shelf(Shelf { table: Table::Outputs, .. }) if !place.is_sales() => None,
             _ => Some(Filter::COARSE),
         }

@@ -86,6 +86,17 @@ fn filters_go_first_from_expired_epochs_then_from_the_oldest_retired() {
     assert!(reads(&mut rig, serials(3)) <= 1.0, "a closed shelf is one run deep");
 }
 
+/// scan-4
+#[test]
+fn a_search_of_a_retired_epoch_for_unsigned_outputs_seldom_reads_the_disk() {
+    let mut rig = Rig::new(9, config());
+    pay(&mut rig, 1, 0..10_000);
+    rig.advance(1, EpochState::Retired);
+    rig.save();
+    let reads = reads(&mut rig, Scope::Shelf(Shelf { epoch: 1, table: Table::Outputs }));
+    assert!(reads < 0.05, "{reads} reads for each");
+}
+
 #[test]
 fn small_runs_keep_their_filters_when_even_an_issuing_epochs_do_not_fit() {
     let mut rig = Rig::new(8, config());
