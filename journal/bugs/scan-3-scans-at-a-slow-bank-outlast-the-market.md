@@ -1,10 +1,24 @@
 # scan-3: scans at a very slow bank outlast the market's time (open)
 
-**Found by** `tallow-sim 138 --market` at 939d792a. The other 99 seeds of `100..200` passed.
+**Found by** `tallow-sim 138 --market` at 939d792a, and traced at df8bf16b. The other 99 seeds of `100..200` passed.
 
-**How it shows.** Stuck: a user begins its closing payment one second before the run's limit. No money is at risk.
+**How it shows.** Stuck: a user who restored its words is still scanning at the run's limit. No money is at risk.
 
-**Likely cause.** The bank is 16 times slower than usual, and two users who restored their words made 500 restore requests between them. Trade cannot end before their scans do.
-That is the kind of run in which [scan-1](scan-1-a-scan-waits-for-each-lost-request.md) showed. It was not traced further.
+**Causes.** The bank is 16 times slower than usual, and clients wait 0.1 to 1 s for an answer.
+1. A gateway's status queue had room for at least 256 units of work, which was 2 s here. Clients left before their turn: from 10 s to 60 s, under 3% of state checks were answered.
+   Walks wait for the check of the purse, which once took 18 s. [A patch](../../experiments/status-room/README.md), not adopted, shrinks that room.
+2. The bank answers at most about ten restores a second, and 14 wallets share them, most of which seem only to be searching retired keysets. The scan gets one or two a second and needs dozens,
+   while a new keyset opens every 10 s.
 
-**Test.** No sure test: any change to the wallet moves the seed.
+**Measured.** Each change was switched on at 30 s of the failing run, so that the seed was not redrawn before then. None of these runs ended its scan in time.
+
+| Change | State checks sent from 50 s to 60 s |
+|---|---|
+| None | 5,249 |
+| The shorter status queue | 1,400 |
+| A search outside a scan walks one keyset at a time (not adopted) | 2,577 |
+| Both | 288 |
+
+From the start of the run, either change alone passes seed 138, and both together do not. It passes since the fix of scan-4, which made those searches cheaper. That may have ended this bug, or only moved the seed.
+
+**Test.** No sure test: any change moves the seed.
