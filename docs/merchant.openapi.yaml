@@ -41,7 +41,7 @@ paths:
               properties:
                 amount: { $ref: "#/components/schemas/Amount" }
                 memo: { type: [string, "null"], description: Shown to the payer. It has 256 bytes at most. }
-                expires_in: { type: [integer, "null"], minimum: 1, maximum: 31536000, default: 86400, description: Seconds. }
+                expires_at: { type: [integer, "null"], minimum: 1000000000, maximum: 9999999999, description: The last second in which it can be paid. Without it the order stays open. }
                 return_url: { type: [string, "null"], description: Where the checkout leads once the order has ended. A visit there proves nothing. }
                 lock_seconds:
                   type: [integer, "null"]
@@ -49,7 +49,7 @@ paths:
                   maximum: 604800
                   description: |
                     Asks that the coins be locked to this order, so that nobody who sees the token on its way can spend it. A payer of the `request`
-                    can take them back so many seconds after the order expires, so keep `expires_in` short. A payer of the `invoice` can so long after paying.
+                    can take them back so many seconds after `expires_at`, which it needs, so keep that near. A payer of the `invoice` can so long after paying.
       responses:
         "200": { $ref: "#/components/responses/Order" }
         default: { $ref: "#/components/responses/Problem" }
@@ -344,7 +344,7 @@ components:
         memo: { type: [string, "null"] }
         expires_at: { type: [integer, "null"] }
         return_url: { type: [string, "null"] }
-        request: { $ref: "#/components/schemas/Request" }
+        request: { anyOf: [$ref: "#/components/schemas/Request", type: "null"], description: "An order that has ended has none if a restore has lost it, and no memo either." }
 
     Refund:
       type: object
@@ -416,6 +416,6 @@ components:
             - { description: "410", const: unknown_cursor }
             - { description: "413", const: too_large }
             - { description: "429", const: too_many_tokens }
-            - { description: "503", enum: [busy, bank_unavailable] }
+            - { description: "503", enum: [busy, bank_unavailable, order_lost] }
         detail: { type: string, description: For people. }
         evidence: { $ref: "#/components/schemas/Evidence" }

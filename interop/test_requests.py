@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import Any
@@ -67,6 +68,6 @@ def test_pays_an_order_with_the_fee_and_only_once(wallets: Wallets, shop: Shop, 
 # Nutshell refuses a lock that has a locktime.
 @pytest.mark.parametrize("kind", [CashuTs, CdkCli])
 def test_pays_an_order_that_asks_for_a_lock(wallets: Wallets, shop: Shop, kind: type[Wallet]) -> None:
-    name = uuid4().hex
-    wallets.funded(kind, 1024).pay_request(shop.order(name, amount=100, lock_seconds=600)["request"])
+    name, lock = uuid4().hex, {"lock_seconds": 600, "expires_at": int(time.time()) + 3600}
+    wallets.funded(kind, 1024).pay_request(shop.order(name, amount=100, **lock)["request"])
     assert shop.order(name)["state"] == "paid"

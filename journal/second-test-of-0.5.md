@@ -16,7 +16,7 @@ Two stopped for `--accept-loss`, which the recorder never gives, and so have no 
 
 ## What it found
 
-sale-10, sale-11, feed-1, lapse-2, request-1 and bit-1 are fixed, and revive-1 and revive-2 are open. Each has a file in [bugs](bugs).
+sale-10, sale-11, feed-1, lapse-2, request-1 and bit-1 are fixed, and revive-1 and revive-2 were fixed later. Each has a file in [bugs](bugs).
 
 ## Loose ends
 

@@ -42,7 +42,7 @@ Next we would mark and blind on the senders' threads, since neither result need 
 | Where recent rows wait | A second file, or rows of the same database | The same database. A copy of the one file is then still whole, and so is a snapshot. |
 | Refunds after a restore | Trust the shop's records, or number them at the bank | Numbered. Each refund's swap has its number as a second name, so a copy that has forgotten one cannot make the next. |
 | Stock wallets that underpay the fee | Refuse them, let the shop bear it, or ask for more | Ask for more. At 0.7 for a coin, cdk-cli sent 23 for a price of 21, which bought 20, and Nutshell was refused too. Bearing it would let every payer underpay. The request adds the fee of one coin for each bit of the price, and one more. A tag has the price, which our wallet pays. |
-| An expiry that a restored shop does not know | | It does not bind that shop, which may take a token that its lost self called late. The order is still paid once. |
+| An expiry that a restored shop does not know | | At first it did not bind that shop. That was [revive-1](bugs/revive-1-an-expired-order-opens-again.md), and the caller now gives the date. |
 
 ## Scans
 

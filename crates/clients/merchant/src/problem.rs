@@ -36,6 +36,7 @@ pub enum Code {
     Storage,
     Busy,
     BankUnavailable,
+    OrderLost,
 }
 
 impl Code {
@@ -53,7 +54,7 @@ impl Code {
             TooLarge => StatusCode::PAYLOAD_TOO_LARGE,
             TooManyTokens => StatusCode::TOO_MANY_REQUESTS,
             Storage => StatusCode::INTERNAL_SERVER_ERROR,
-            Busy | BankUnavailable => StatusCode::SERVICE_UNAVAILABLE,
+            Busy | BankUnavailable | OrderLost => StatusCode::SERVICE_UNAVAILABLE,
         }
     }
 
@@ -145,7 +146,7 @@ impl IntoResponse for Problem {
     fn into_response(self) -> Response {
         let mut response = (self.code.status(), Json(&self)).into_response();
         let header = match self.code {
-            Code::Busy | Code::BankUnavailable | Code::TooManyTokens => Some((RETRY_AFTER, "1")),
+            Code::Busy | Code::BankUnavailable | Code::OrderLost | Code::TooManyTokens => Some((RETRY_AFTER, "1")),
             Code::Unauthorized => Some((WWW_AUTHENTICATE, "Bearer")),
             _ => None,
         };

@@ -1,8 +1,10 @@
 //! An order as both ports see it, and the handing in of a token for one.
 
+use crate::bank::not_known_yet;
+use crate::link::Link;
 use crate::metrics::METRICS;
 use crate::problem::{Code, Problem, Reply};
-use crate::shop::{Seen, ShopHandle};
+use crate::shop::{Seen, ShopHandle, once_ready};
 use axum::extract::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
@@ -12,7 +14,7 @@ use std::time::{Duration, Instant};
 use tallow_cashu::request::PaymentRequest;
 use tallow_cashu::token::Token;
 use tallow_wallet::cli::{describe, evidence_file};
-use tallow_wallet::{Ending, Error, For, Id, Invoice, Key, Order, OrderId, Shop, Standing, Task};
+use tallow_wallet::{Ending, Error, Fate, For, Invoice, Key, Order, OrderId, Shop, Standing, Task};
 
 /// A shop that is working on so many orders takes no more, as when its bank is away.
 const WORKING_MAX: usize = 10_000;
@@ -38,7 +40,7 @@ pub struct OrderRef {
 #[derive(Clone)]
 pub enum Naming {
     ByShop(OrderId),
-    ByLink(Id),
+    ByLink(Link),
 }
 
 pub struct Snapshot {
@@ -71,7 +73,20 @@ pub fn return_url_row(key: Key) -> String {
 }
 
 pub fn no_order() -> Problem {
-    Code::NotFound.because("the shop has no such order")
+    Code::NotFound.because("the server has no record of this order")
+}
+
+pub fn order_lost() -> Problem {
+    Code::OrderLost.because("a restore has lost this order, so send the same request once the shop has made it again")
+}
+
+pub fn untraced() -> Problem {
+    Code::Untraced.because("the bank no longer knows whether this order was paid")
+}
+
+fn link_of(key: Key, order: &Order) -> Option<Link> {
+    let Task::Sale(sale) = &order.task else { return None };
+    Some(Link { id: key.id(), amount: sale.invoice.as_ref()?.amount, expires_at: sale.expires_at() })
 }
 
 pub fn check_room(shop: &Shop) -> Reply<()> {
@@ -91,13 +106,42 @@ impl OrderRef {
     pub fn key(&self, shop: &Shop) -> Key {
         Key::In(match &self.name {
             Naming::ByShop(name) => shop.id_of(name),
-            Naming::ByLink(id) => *id,
+            Naming::ByLink(link) => link.id,
         })
+    }
+
+    /// Only this shop can have written a link, so the order of one that has no record was lost in a restore.
+    fn record(&self, shop: &mut Shop, key: Key) -> Reply<Order> {
+        let order = shop.order(key)?;
+        let Naming::ByLink(link) = &self.name else { return order.ok_or_else(no_order) };
+        match order {
+            Some(order) if link_of(key, &order) == Some(*link) => Ok(order),
+            Some(_) => Err(Code::OtherTerms.because("the shop has since made this order on other terms")),
+            None => Err(order_lost()),
+        }
+    }
+
+    /// Asks the bank about an order that has no record.
+    pub async fn trace(&self, token: Option<Arc<Token>>) -> Reply<Fate> {
+        let (this, client) = (self.clone(), self.shop.partition.bank.client());
+        let prepare = move |shop: &mut Shop| {
+            let Link { id, amount, expires_at } = match &this.name {
+                Naming::ByLink(link) => *link,
+                Naming::ByShop(name) => Link { id: shop.id_of(name), amount: 0, expires_at: None },
+            };
+            Ok(shop.lost_offer(id, amount, expires_at, token.as_deref())?)
+        };
+        let offer = once_ready(|| self.shop.read(prepare.clone())).await?;
+        let fate = tokio::task::spawn_blocking(move || offer.trace(|call| client.perform(call).into_result().ok()));
+        fate.await.ok().flatten().ok_or_else(not_known_yet)
     }
 
     pub fn snapshot(&self, shop: &mut Shop) -> Reply<Snapshot> {
         let key = self.key(shop);
-        let Some(Order { name: Some(name), task: Task::Sale(sale), began_at, ending, .. }) = shop.order(key)? else {
+        let order = self.record(shop, key)?;
+        let (Some(link), Order { name: Some(name), task: Task::Sale(sale), began_at, ending, .. }) =
+            (link_of(key, &order), order)
+        else {
             return Err(no_order());
         };
         let (state, received) = match ending {
@@ -109,12 +153,12 @@ impl OrderRef {
                 );
             }
             Some(Ending::Refused(_)) => (State::Expired, 0),
-            Some(_) => return Err(Code::Untraced.because("the bank no longer knows whether this order was paid")),
+            Some(_) => return Err(untraced()),
         };
         let is_for_it =
             |(_, order): (_, &Order)| matches!(&order.task, Task::Receive(it) if it.invoice == Some(key.id()));
         let is_pending = state == State::Open && shop.working().any(is_for_it);
-        let checkout_url = format!("{}/pay/{}/{}", self.public_url, self.shop.name, self.shop.link(key.id()));
+        let checkout_url = format!("{}/pay/{}/{}", self.public_url, self.shop.name, self.shop.links.write(link));
         let (expires_at, invoice) = (sale.expires_at(), sale.invoice.ok_or_else(no_order)?);
         Ok(Snapshot {
             state,
@@ -154,7 +198,7 @@ impl OrderRef {
         let (this, offered) = (self.clone(), token.clone());
         let give = move |shop: &mut Shop| {
             check_room(shop)?;
-            let name = shop.order(this.key(shop))?.and_then(|order| order.name).ok_or_else(no_order)?;
+            let name = this.record(shop, this.key(shop))?.name.ok_or_else(no_order)?;
             shop.receive(&offered, For::Order(&name)).map_err(|error| match error {
                 Error::WrongAmount { asked, worth, fee } => {
                     Code::WrongAmount.because(describe::wrong_amount(asked, worth, fee, &this.shop.unit))

@@ -1,18 +1,16 @@
 //! How a request reaches a shop, which lives on its partition's thread.
 
+use crate::link::Links;
 use crate::lock;
 use crate::partition::{Message, Partition};
 use crate::problem::{Code, Problem, Reply};
 use crate::profile::{Profile, key_digest};
 use crate::watchers::Watcher;
-use base64::Engine;
-use base64::prelude::BASE64_URL_SAFE_NO_PAD;
-use hmac::{Hmac, KeyInit, Mac};
+use hmac::{Hmac, KeyInit};
 use sha2::Sha256;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
-use tallow_cashu::Hex;
-use tallow_wallet::{Error, Id, Key, Settings, Shop, Turn};
+use tallow_wallet::{Error, Key, Settings, Shop, Turn};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
 
@@ -20,7 +18,6 @@ use tokio::task::AbortHandle;
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How soon an order is given again, if its shop had not heard from the bank.
 const NOT_READY_PAUSE: Duration = Duration::from_millis(25);
-const LINK_TAG_BYTES: usize = 12;
 
 /// What a look at a shop has found.
 pub enum Seen<T> {
@@ -43,15 +40,11 @@ pub struct ShopHandle {
     pub profile: Mutex<Profile>,
     /// The task that delivers its webhooks.
     pub deliverer: Mutex<Option<AbortHandle>>,
-    links: Hmac<Sha256>,
+    pub links: Links,
 }
 
 pub fn hmac(key: &[u8]) -> Hmac<Sha256> {
     Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
-}
-
-fn links(settings: &Settings) -> Hmac<Sha256> {
-    hmac(&settings.seed.0.0).chain_update("Tallow_OrderLink_v1")
 }
 
 impl ShopHandle {
@@ -62,30 +55,17 @@ impl ShopHandle {
             partition,
             profile: profile.into(),
             deliverer: None.into(),
-            links: links(settings),
+            links: Links::new(&settings.seed),
         }
     }
 
     /// Whether a shop with these settings would have the same coins.
     pub fn has_seed_of(&self, settings: &Settings) -> bool {
-        self.partition.bank.key == settings.receipt_key && self.links.clone().finalize() == links(settings).finalize()
+        self.partition.bank.key == settings.receipt_key && self.links == Links::new(&settings.seed)
     }
 
     pub fn has_key(&self, key: &str) -> bool {
         key_digest(key) == lock(&self.profile).key_digest
-    }
-
-    /// What stands for an order in its public URL. It has a tag, so that a guess is refused without troubling the wallet.
-    /// The tag comes from the seed, so a restored shop has the same links.
-    pub fn link(&self, id: Id) -> String {
-        let tag = self.links.clone().chain_update(id.0).finalize().into_bytes();
-        BASE64_URL_SAFE_NO_PAD.encode([&id.0, &tag[..LINK_TAG_BYTES]].concat())
-    }
-
-    pub fn follow(&self, link: &str) -> Option<Id> {
-        let bytes = BASE64_URL_SAFE_NO_PAD.decode(link).ok()?;
-        let (id, tag) = bytes.split_first_chunk().filter(|(_, tag)| tag.len() == LINK_TAG_BYTES)?;
-        self.links.clone().chain_update(id).verify_truncated_left(tag).ok().map(|()| Hex(*id))
     }
 
     /// Reads what is on disk.
@@ -112,21 +92,17 @@ impl ShopHandle {
         wait: Duration,
         look: impl Fn(&mut Shop, Key) -> Reply<Seen<T>> + Send + Sync + 'static,
     ) -> Reply<T> {
-        let (began, steps) = (Instant::now(), Arc::new((give, look)));
-        loop {
+        let steps = Arc::new((give, look));
+        let attempt = || async {
             let ((reply, result), name, steps) = (oneshot::channel(), self.name.clone(), steps.clone());
             self.partition.send(Message::Work(Box::new(move |turn: &mut Turn| {
                 let given = unless_of_storage(steps.0(&mut turn.shop(&name)?))?;
                 let key = given.as_ref().ok().copied();
                 Ok(watcher(name, key, Instant::now() + wait, move |shop| steps.1(shop, given.clone()?), reply))
             })));
-            match result.await.unwrap_or_else(|_| Err(Problem::stopping())) {
-                Err(problem) if problem.code == Code::BankUnavailable && began.elapsed() < PATIENCE => {
-                    tokio::time::sleep(NOT_READY_PAUSE.max(began.elapsed() / 4)).await;
-                }
-                result => return result,
-            }
-        }
+            result.await.unwrap_or_else(|_| Err(Problem::stopping()))
+        };
+        once_ready(attempt).await
     }
 
     /// Changes rows of the server's own, and returns once they are on disk.
@@ -137,6 +113,19 @@ impl ShopHandle {
             Ok(watcher(name, None, Instant::now(), |_| Ok(Seen::Settled(())), reply))
         })));
         result.await.unwrap_or_else(|_| Err(Problem::stopping()))
+    }
+}
+
+/// Repeats an attempt for a while, if the shop had yet to hear from its bank.
+pub async fn once_ready<T, F: Future<Output = Reply<T>>>(attempt: impl Fn() -> F) -> Reply<T> {
+    let began = Instant::now();
+    loop {
+        match attempt().await {
+            Err(problem) if problem.code == Code::BankUnavailable && began.elapsed() < PATIENCE => {
+                tokio::time::sleep(NOT_READY_PAUSE.max(began.elapsed() / 4)).await;
+            }
+            result => return result,
+        }
     }
 }
 

@@ -92,7 +92,7 @@ fn main() -> Result<()> {
                     // A shop's share falls with its number.
                     let mut shop = turn.shop(&(f64::from(shops + 1).powf(fastrand::f64()) as u32 - 1).to_string())?;
                     let (name, amount) = (number.to_string().parse().expect("digits"), token.amount() as u64);
-                    shop.sell(&name, Terms { amount, lifetime: Some(900), ..Terms::default() })?;
+                    shop.sell(&name, Terms { amount, ..Terms::default() })?;
                     open.insert(shop.receive(&token, For::Order(&name))?, Instant::now());
                 }
                 Ok(())

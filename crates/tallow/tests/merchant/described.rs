@@ -1,7 +1,7 @@
 //! Holds requests and responses to `docs/merchant.openapi.yaml`.
 
 use crate::calls::with;
-use crate::rig::{Market, Response, link, text};
+use crate::rig::{Market, Response, after, link, text};
 use serde_json::{Value, json};
 use std::collections::BTreeSet;
 use std::sync::LazyLock;
@@ -67,7 +67,8 @@ fn every_operation_that_is_described_succeeds() {
         called.insert(operation(method, &till.full_path(path)));
         till.ok(method, path, body)
     };
-    let order = call("PUT", "orders/1", json!({ "amount": 9, "memo": "tea", "expires_in": 600, "lock_seconds": 60 }));
+    let order =
+        call("PUT", "orders/1", json!({ "amount": 9, "memo": "tea", "expires_at": after(600), "lock_seconds": 60 }));
     let token = market.issue(9);
     call("POST", "orders/1/token", with(&token));
     call("POST", link(&order), with(&token));

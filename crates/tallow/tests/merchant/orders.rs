@@ -2,7 +2,7 @@
 
 use crate::calls::with;
 use crate::link::proxy_with;
-use crate::rig::{Market, Till, in_parallel, link, text, until};
+use crate::rig::{Market, Till, after, in_parallel, link, text, until};
 use serde_json::{Value, json};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -35,7 +35,7 @@ fn an_order_is_paid_by_one_token_and_a_token_pays_one_order() {
     for terms in [
         json!({ "amount": 22 }),
         json!({ "amount": 21, "memo": "tea" }),
-        json!({ "amount": 21, "expires_in": 5 }),
+        json!({ "amount": 21, "expires_at": after(5) }),
         json!({ "amount": 21, "return_url": "https://shop.example" }),
     ] {
         till.refused("PUT", "orders/1", terms, "other_terms");
@@ -72,7 +72,7 @@ fn a_wallet_pays_the_request_or_the_invoice_with_the_fee_and_a_stranger_can_chec
     wallet(&["receive", &market.issue(5000).to_string()]);
     let bank_key = market.client.receipt_key().into_result().unwrap().to_string();
     for (id, lock) in [("plain", None), ("locked", Some(60))] {
-        let terms = json!({ "amount": 500, "memo": "2 teas", "lock_seconds": lock });
+        let terms = json!({ "amount": 500, "memo": "2 teas", "expires_at": after(3600), "lock_seconds": lock });
         wallet(&["pay", text(&till.ok("PUT", &format!("orders/{id}"), terms.clone())["request"])]);
         assert_eq!(till.get(&format!("orders/{id}?wait=60"))["received"], 500);
         std::fs::write(market.path("evidence.json"), till.get(&format!("orders/{id}/evidence")).to_string()).unwrap();
@@ -144,10 +144,10 @@ fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
     let market = Market::start(&[]);
     let (till, is_away) = shop_with_outage(&market);
     let [token, late] = [market.issue(5), market.issue(5)];
-    till.ok("PUT", "orders/doubtful", json!({ "amount": 5, "expires_in": 5 }));
+    till.ok("PUT", "orders/doubtful", json!({ "amount": 5, "expires_at": after(5) }));
     assert_eq!(till.call("POST", "orders/doubtful/token", with(&token)).status, 202);
     assert_eq!(till.get("orders/doubtful?wait=60")["state"], "expired");
-    let order = till.ok("PUT", "orders/unpaid", json!({ "amount": 5, "expires_in": 1 }));
+    let order = till.ok("PUT", "orders/unpaid", json!({ "amount": 5, "expires_at": after(1) }));
     until("the expiry", || summary(&till) == ["expired doubtful", "expired unpaid"]);
     assert_eq!(till.get("orders/unpaid")["state"], "expired");
 
@@ -158,32 +158,52 @@ fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
     assert!(market.take_back(&token));
 }
 
+/// revive-1
 #[test]
-#[ignore = "known bug: revive-1"]
-#[should_panic(expected = "a refused token was taken")]
 fn an_expired_order_stays_expired_through_a_restore() {
     let (market, till) = Market::with_shop(&[]);
-    let (token, terms) = (market.issue(5), json!({ "amount": 5, "expires_in": 15 }));
+    let (token, terms) = (market.issue(5), json!({ "amount": 5, "expires_at": after(5) }));
     market.merchant(&["backup", "before"]);
-    till.ok("PUT", "orders/1", terms.clone());
-    assert_eq!(till.get("orders/1?wait=60")["state"], "expired");
+    let order = till.ok("PUT", "orders/1", terms.clone());
+    until("the expiry", || till.get("orders/1?wait=60")["state"] == "expired");
     till.refused("POST", "orders/1/token", with(&token), "order_expired");
     market.restore("before");
-    till.ok("PUT", "orders/1", terms);
-    till.call("POST", "orders/1/token", with(&token));
-    assert_eq!(till.get("orders/1?wait=60")["state"], "expired", "a refused token was taken");
+    assert_eq!(till.get(&format!("{}/state", link(&order)))["state"], "expired");
+    till.refused("POST", link(&order), with(&token), "order_expired");
+    assert_eq!(link(&till.ok("PUT", "orders/1", terms)), link(&order));
+    till.refused("POST", "orders/1/token", with(&token), "order_expired");
+    assert_eq!(till.get("orders/1?wait=60")["state"], "expired");
+    assert!(market.take_back(&token));
+    // A date of the server's own choosing would be lost with the order.
+    assert_eq!(till.order("2", 5)["expires_at"], Value::Null);
 }
 
+/// revive-2
 #[test]
-#[ignore = "known bug: revive-2"]
-#[should_panic(expected = "a token that had paid was refused")]
 fn a_restored_server_refuses_no_token_that_has_paid() {
     let (market, till) = Market::with_shop(&[]);
     market.merchant(&["backup", "before"]);
-    let (token, order) = (market.issue(5), till.ok("PUT", "orders/1", json!({ "amount": 5 })));
+    let ([token, other], [order, unpaid]) = ([7, 5].map(|it| market.issue(it)), ["1", "2"].map(|id| till.order(id, 5)));
     till.sell("1", 5, &token);
     market.restore("before");
-    assert_ne!(till.call("POST", link(&order), with(&token)).status, 404, "a token that had paid was refused");
+    let hears_the_same = || {
+        assert_eq!(till.ok("POST", link(&order), with(&token))["state"], "paid");
+        assert_eq!(till.get(&format!("{}/state", link(&order)))["state"], "paid");
+        till.refused("POST", link(&order), with(&other), "already_paid");
+    };
+    hears_the_same();
+    for (path, token) in [("orders/1/token", &token), (link(&unpaid), &other)] {
+        until("the bank's answer", || {
+            let response = till.call("POST", path, with(token));
+            assert_eq!(response.status, 503, "{response:?}");
+            response.body["code"] == "order_lost"
+        });
+    }
+    till.order("2", 5);
+    till.ok("POST", link(&unpaid), with(&other));
+    // A shop that has lost its own records too may use an id again.
+    till.call("PUT", "orders/1", json!({ "amount": 500 }));
+    hears_the_same();
 }
 
 #[test]
@@ -245,9 +265,10 @@ fn a_key_opens_one_shop_and_mistakes_are_named() {
         (json!({ "amount": 12.5 }), "amount"),
         (json!({ "amount": u64::MAX }), "amount"),
         (json!({ "amount": token }), "amount"),
-        (json!({ "amount": 5, "expiry": 5 }), "expires_in"),
-        (json!({ "amount": 5, "expires_in": 0 }), "expires_in"),
-        (json!({ "amount": 5, "expires_in": 1_900_000_000 }), "expires_in"),
+        (json!({ "amount": 5, "expiry": 5 }), "expires_at"),
+        (json!({ "amount": 5, "expires_at": 900 }), "expires_at"),
+        (json!({ "amount": 5, "expires_at": 1000 * after(900) }), "expires_at"),
+        (json!({ "amount": 5, "lock_seconds": 60 }), "expires_at"),
         (json!({ "amount": 5, "return_url": "javascript:void(0)" }), "return_url"),
         (json!({ "amount": 5, "memo": "é".repeat(129) }), "memo"),
     ] {

@@ -3,7 +3,7 @@
 use crate::browser::Browser;
 use crate::calls::with;
 use crate::money_out::read_token;
-use crate::rig::{Market, link, text, until};
+use crate::rig::{Market, after, link, text, until};
 use base64::Engine;
 use serde_json::{Value, json};
 
@@ -78,7 +78,7 @@ fn the_checkout_takes_a_pasted_token_and_turns_to_paid_by_itself() {
     market.serve();
     for size in SCREENS {
         let open = |id: &str, expires_in: u64| {
-            let terms = json!({ "amount": 1250, "memo": MARKUP, "expires_in": expires_in, "return_url": "https://shop.example/?a&b" });
+            let terms = json!({ "amount": 1250, "memo": MARKUP, "expires_at": after(expires_in), "return_url": "https://shop.example/?a&b" });
             let order = till.ok("PUT", &format!("orders/{id}-{}", size.0), terms);
             (Screen::open(text(&order["checkout_url"]), size), order)
         };

@@ -261,6 +261,11 @@ pub fn text(value: &Value) -> &str {
     value.as_str().unwrap_or_else(|| panic!("{value} is no text"))
 }
 
+/// The date so many seconds from now.
+pub fn after(seconds: u64) -> u64 {
+    std::time::UNIX_EPOCH.elapsed().unwrap().as_secs() + seconds
+}
+
 /// Where an order is paid, on the public port.
 pub fn link(order: &Value) -> &str {
     let url = text(&order["checkout_url"]);

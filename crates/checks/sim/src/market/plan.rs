@@ -26,6 +26,8 @@ pub struct Payment {
     pub name: Option<OrderId>,
     /// For how many seconds the payee offers it, if it has a name and an invoice.
     pub lifetime: Option<u64>,
+    /// The date that the payee made of that, and gives again after a restore.
+    pub expires_at: Option<u64>,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
     /// Its payer had let the coins for it expire before it could begin.
@@ -162,6 +164,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             cleared_as: None,
             name: random.percent(named_percent).then(|| format!("order {}", payments.len()).parse().expect("an id")),
             lifetime: random.pick(&[None, Some(SHORT_OFFER), Some(30 * 24 * 3600)]),
+            expires_at: None,
             is_unaffordable: false,
         });
     }

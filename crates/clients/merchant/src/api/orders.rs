@@ -5,7 +5,7 @@ use crate::command::web_url;
 use crate::extract::{Input, Path, Query};
 use crate::feed::WITHDRAWAL_PREFIX;
 use crate::problem::{Code, Problem, Reply};
-use crate::sales::{Naming, OrderRef, Snapshot, State, check_room, check_size, respond, return_url_row};
+use crate::sales::{Naming, OrderRef, Snapshot, State, check_room, check_size, order_lost, respond, return_url_row};
 use crate::serve::Server;
 use crate::shop::{PATIENCE, Seen};
 use axum::Json;
@@ -13,17 +13,18 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::response::Response;
 use serde::{Deserialize, Serialize};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_wallet::{Error, Key, OrderId, Shop, Standing, Terms, find_token};
+use tallow_wallet::{Error, Fate, Key, OrderId, Shop, Standing, Terms, find_token};
 
 /// How long a call waits to hear from the bank whether an order that looks open was paid before a restore.
 pub const CHECK_PATIENCE: Duration = Duration::from_secs(1);
 /// So that a request fits a QR code that a phone can read.
 const MEMO_BYTES_MAX: usize = 256;
 const URL_BYTES_MAX: usize = 2000;
-const LIFETIME: u64 = 24 * 3600;
-const LIFETIME_MAX: u64 = 365 * LIFETIME;
+/// The years 2001 to 2286, in seconds. A duration is below them, and a date in milliseconds above.
+const DATES: Range<u64> = 1_000_000_000..10_000_000_000;
 
 /// The order in the path, which may not exist yet.
 pub struct Named(pub OrderRef, pub OrderId);
@@ -55,7 +56,7 @@ impl FromRequestParts<Arc<Server>> for Named {
 pub struct NewOrder {
     amount: u64,
     memo: Option<String>,
-    expires_in: Option<u64>,
+    expires_at: Option<u64>,
     lock_seconds: Option<u32>,
     return_url: Option<String>,
 }
@@ -114,8 +115,10 @@ impl NewOrder {
     fn check(&self) -> Reply<()> {
         let flaw = if self.memo.as_ref().is_some_and(|memo| memo.len() > MEMO_BYTES_MAX) {
             format!("`memo` has {MEMO_BYTES_MAX} bytes at most")
-        } else if self.expires_in.is_some_and(|seconds| !(1..=LIFETIME_MAX).contains(&seconds)) {
-            format!("`expires_in` is 1 to {LIFETIME_MAX} seconds")
+        } else if self.expires_at.is_some_and(|time| !DATES.contains(&time)) {
+            "`expires_at` is a date, in seconds since 1970".into()
+        } else if self.lock_seconds.is_some() && self.expires_at.is_none() {
+            "`lock_seconds` count from `expires_at`, so give that too".into()
         } else if self.return_url.as_ref().is_some_and(|url| url.len() > URL_BYTES_MAX || web_url(url).is_err()) {
             format!("`return_url` is an http:// or https:// URL of {URL_BYTES_MAX} bytes at most")
         } else {
@@ -130,11 +133,8 @@ impl NewOrder {
         if !is_new && shop.remark(&return_url_row(key))? != self.return_url {
             return Err(Error::Conflict.into());
         }
-        let Self { amount, lock_seconds, expires_in, .. } = *self;
-        shop.sell(
-            name,
-            Terms { amount, memo: self.memo.clone(), lock_seconds, lifetime: expires_in.or(Some(LIFETIME)) },
-        )?;
+        let Self { amount, lock_seconds, expires_at, .. } = *self;
+        shop.sell(name, Terms { amount, memo: self.memo.clone(), lock_seconds, expires_at })?;
         Ok(self.return_url.iter().filter(|_| is_new).try_for_each(|url| shop.set_remark(&return_url_row(key), url))?)
     }
 }
@@ -181,6 +181,9 @@ async fn checked(
 
 pub async fn token(Named(order, _): Named, Input(Payment { token }): Input<Payment>) -> Reply<Response> {
     let token = check_size(find_token(&token).map_err(|error| Code::InvalidToken.because(error))?)?;
-    let offer = order.offer(token, PATIENCE).await?;
+    let offer = match order.offer(token, PATIENCE).await {
+        Err(problem) if problem.code == Code::NotFound && order.trace(None).await? == Fate::Paid => Err(order_lost()),
+        offer => offer,
+    }?;
     Ok(respond(offer.has_paid, view(&order, offer.order)))
 }

@@ -9,7 +9,7 @@ pub fn payment(shop: &mut Shop, key: Key) -> Reply<(Payment, u64, Standing)> {
     let (Some(Order { task: Task::Pay(payment), began_at, .. }), Some(standing)) =
         (shop.order(key)?, shop.standing(key)?)
     else {
-        return Err(Code::NotFound.because("the shop has made no payment with this id"));
+        return Err(Code::NotFound.because("the server has no record of a payment with this id"));
     };
     let unit = &shop.settings().unit;
     match &standing {

@@ -6,6 +6,7 @@
 use crate::lock;
 use crate::metrics::METRICS;
 use crate::problem::{Code, Problem, Reply};
+use crate::sales::order_lost;
 use crate::shop::PATIENCE;
 use std::collections::{HashMap, HashSet};
 use std::sync::{Arc, Mutex, Weak};
@@ -55,6 +56,8 @@ pub struct Admission {
     /// For QR codes, which take milliseconds each.
     pub pictures: Lane,
     pub teller: Lane,
+    /// For questions to the bank about orders that a restore has lost.
+    pub lost: Lane,
     tokens: Lane,
     suspects: Lane,
     orders: Mutex<Orders>,
@@ -109,6 +112,7 @@ impl Admission {
             reads: Lane::new(32, 2048, Problem::busy),
             pictures: Lane::new(1, 256, Problem::busy),
             teller: Lane::new(4, 256, Problem::busy),
+            lost: Lane::new(16, 64, order_lost),
             tokens: Lane::new(1024, 1024, Problem::busy),
             suspects: Lane::new(4, 256, Problem::busy),
             orders: Mutex::default(),

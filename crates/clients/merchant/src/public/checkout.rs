@@ -2,8 +2,11 @@
 
 use super::{Public, pages};
 use crate::extract::{self, Path, trust};
+use crate::link::Link;
 use crate::problem::{Code, Problem, Reply};
-use crate::sales::{Naming, OrderRef, Snapshot, State as OrderState, check_size, no_order, respond};
+use crate::sales::{
+    Naming, OrderRef, Snapshot, State as OrderState, check_size, no_order, order_lost, respond, untraced,
+};
 use crate::shop::PATIENCE;
 use axum::Json;
 use axum::body::Body;
@@ -18,11 +21,11 @@ use std::time::Duration;
 use tallow_cashu::amount::show;
 use tallow_cashu::request::PaymentPayload;
 use tallow_cashu::token::Token;
-use tallow_wallet::{Id, find_token};
+use tallow_wallet::{Fate, Id, Reason, find_token};
 use tokio::sync::oneshot;
 
 /// The order whose link is in the path.
-pub struct Linked(OrderRef, Id);
+pub struct Linked(OrderRef, Link);
 
 impl FromRequestParts<Arc<Public>> for Linked {
     type Rejection = Problem;
@@ -30,9 +33,9 @@ impl FromRequestParts<Arc<Public>> for Linked {
     async fn from_request_parts(parts: &mut Parts, public: &Arc<Public>) -> Reply<Self> {
         let Path((shop, link)): Path<(String, String)> = Path::from_request_parts(parts, public).await?;
         let shop = public.server.merchant.shop(&shop).ok_or_else(no_order)?;
-        let id = shop.follow(&link).ok_or_else(no_order)?;
+        let link = shop.links.read(&link).ok_or_else(no_order)?;
         trust(parts);
-        Ok(Self(OrderRef { shop, public_url: public.server.public_url.clone(), name: Naming::ByLink(id) }, id))
+        Ok(Self(OrderRef { shop, public_url: public.server.public_url.clone(), name: Naming::ByLink(link) }, link))
     }
 }
 
@@ -48,7 +51,7 @@ pub struct Checkout {
     memo: Option<String>,
     expires_at: Option<u64>,
     return_url: Option<String>,
-    request: String,
+    request: Option<String>,
 }
 
 fn view(order: &OrderRef, snapshot: Snapshot) -> Checkout {
@@ -61,7 +64,7 @@ fn view(order: &OrderRef, snapshot: Snapshot) -> Checkout {
         memo: snapshot.invoice.memo,
         expires_at: snapshot.expires_at,
         return_url: snapshot.return_url,
-        request: snapshot.request.to_string(),
+        request: Some(snapshot.request.to_string()),
     }
 }
 
@@ -76,8 +79,45 @@ async fn read(public: &Public, order: &OrderRef) -> Reply<Snapshot> {
     order.shop.read(move |shop| (this.snapshot(shop), &place).0).await
 }
 
-pub async fn state(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> Reply<Json<Checkout>> {
-    Ok(Json(view(&order, read(&public, &order).await?)))
+pub async fn state(State(public): State<Arc<Public>>, linked: Linked) -> Reply<Json<Checkout>> {
+    match read(&public, &linked.0).await {
+        Ok(snapshot) => Ok(Json(view(&linked.0, snapshot))),
+        Err(problem) => if_lost(problem, public, linked, None).await.map(Json),
+    }
+}
+
+/// Answers from the bank's records, if the `problem` is that the shop's own lack the link's order.
+async fn if_lost(
+    problem: Problem,
+    public: Arc<Public>,
+    Linked(order, link): Linked,
+    token: Option<Arc<Token>>,
+) -> Reply<Checkout> {
+    if !matches!(problem.code, Code::OrderLost | Code::OtherTerms) {
+        return Err(problem);
+    }
+    let (place, shop, has_token) = (public.admission.lost.enter().await?, order.shop.clone(), token.is_some());
+    // The place goes with the work, so that a client cannot start more of that by going away.
+    let fate = tokio::spawn(async move { (order.trace(token).await, place).0 }).await;
+    let state = match fate.ok().and_then(Result::ok).ok_or_else(order_lost)? {
+        Fate::Paid if has_token => return Err((&Reason::SalePaid).into()),
+        Fate::Expired if has_token => return Err((&Reason::TooLate).into()),
+        Fate::Paid | Fate::PaidByToken => OrderState::Paid,
+        Fate::Expired => OrderState::Expired,
+        Fate::Unpaid => return Err(problem),
+        Fate::Forgotten => return Err(untraced()),
+    };
+    Ok(Checkout {
+        shop: shop.name.to_string(),
+        state,
+        pending: false,
+        amount: link.amount,
+        price: show(link.amount, &shop.unit),
+        memo: None,
+        expires_at: link.expires_at,
+        return_url: None,
+        request: None,
+    })
 }
 
 pub async fn qr(State(public): State<Arc<Public>>, Linked(order, _): Linked) -> Reply<impl IntoResponse> {
@@ -104,8 +144,15 @@ fn read_payment(body: &[u8], order: Id) -> Reply<Token> {
     }
 }
 
-pub async fn pay(State(public): State<Arc<Public>>, Linked(order, id): Linked, body: Body) -> Reply<Response> {
-    let token = check_size(read_payment(&extract::bytes(body).await?, id)?)?;
+pub async fn pay(State(public): State<Arc<Public>>, linked: Linked, body: Body) -> Reply<Response> {
+    let token = check_size(read_payment(&extract::bytes(body).await?, linked.1.id)?)?;
+    match hand_in(public.clone(), linked.0.clone(), linked.1.id, token.clone()).await {
+        Err(problem) => Ok(respond(true, if_lost(problem, public, linked, Some(token)).await?)),
+        response => response,
+    }
+}
+
+async fn hand_in(public: Arc<Public>, order: OrderRef, id: Id, token: Arc<Token>) -> Reply<Response> {
     let Some(pass) = public.admission.admit(id, &token).await? else {
         return Ok(respond(false, view(&order, read(&public, &order).await?)));
     };

@@ -20,6 +20,7 @@ mod events;
 mod facts;
 mod import;
 mod keysets;
+mod lost;
 mod names;
 mod news;
 mod note;
@@ -49,6 +50,7 @@ pub use database::{FILE, Snapshot};
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
 pub use import::{Import, ImportedKeyset};
+pub use lost::{Fate, LostOffer};
 pub use offers::{Terms, payment_id};
 pub use online::Online;
 pub use order::{

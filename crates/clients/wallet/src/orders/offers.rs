@@ -33,8 +33,8 @@ pub struct Terms {
     pub memo: Option<String>,
     /// For how long the coins are to be locked to the shop.
     pub lock_seconds: Option<u32>,
-    /// For how many seconds it can be paid.
-    pub lifetime: Option<u64>,
+    /// The last second in which it can be paid. It is a date, so that a restored shop does not start the time anew.
+    pub expires_at: Option<u64>,
 }
 
 /// How far the asking about open offers has got. They are filed by expiry.
@@ -52,12 +52,11 @@ pub fn offer_row(key: Key, offer: &Offer) -> Vec<u8> {
 impl Shop<'_> {
     /// Offers a sale, and returns its invoice. Once its time is up, [upkeep](Self::upkeep) ends it.
     pub fn sell(&mut self, name: &OrderId, terms: Terms) -> Result<Invoice, Error> {
-        let (Terms { amount, memo, lock_seconds, lifetime }, id) = (terms, self.id_of(name));
-        let offer = match self.sale_at(id, amount)?.and_then(|sale| sale.offer) {
-            Some(offer) if offer.lifetime != lifetime => return Err(Error::Conflict),
-            Some(offer) => offer,
-            None => self.now().map(|now| Offer { lifetime, expires_at: lifetime.map(|it| it.saturating_add(now)) })?,
-        };
+        let Terms { amount, memo, lock_seconds, expires_at } = terms;
+        let offer = Offer { expires_at };
+        if self.sale_at(self.id_of(name), amount)?.and_then(|sale| sale.offer).is_some_and(|known| known != offer) {
+            return Err(Error::Conflict);
+        }
         self.write_invoice(Some(name), amount, memo, lock_seconds, Some(offer))
     }
 

@@ -16,7 +16,7 @@ use tallow_cashu::{Hex, SaleState};
 const SEARCHED_MAX: u64 = 20_000;
 const SEARCHED_TOGETHER: usize = 2000;
 /// For so long after its expiry the bank is sure to remember a name.
-const REMEMBERED_SECONDS: u64 = 365 * 24 * 3600;
+pub const REMEMBERED_SECONDS: u64 = 365 * 24 * 3600;
 
 /// A copy of the wallet was paid for the sale, at a price that this one does not know. The right one opens it again.
 pub const PAID_OTHERWISE: Ending = Ending::Refused(Reason::OtherTerms);

@@ -12,6 +12,8 @@ use tallow_wallet::{Answer, Call, Keyset, KeysetInfo, Outcome, Output, serial};
 
 /// How long a keyset's coins last from when it opens.
 pub const LIFE: u64 = 1000;
+/// The time of a new bank.
+pub const START: u64 = 1;
 
 pub struct Bank {
     pub now: u64,
@@ -47,7 +49,7 @@ impl Bank {
         let (spent, signed, sales) = Default::default();
         let (keysets, allows_locked_twins) = (Vec::new(), false);
         let mut bank = Self {
-            now: 1,
+            now: START,
             furthest: 0,
             archived: 0,
             frozen: None,

@@ -6,7 +6,7 @@ use tallow_cashu::request::{Method, PaymentRequest};
 use tallow_wallet::{MAIN, Terms};
 
 fn sell(shop: &mut User, lifetime: u64, lock_seconds: Option<u32>) -> Result<Invoice, Error> {
-    let terms = Terms { amount: 21, memo: None, lock_seconds, lifetime: Some(lifetime) };
+    let terms = Terms { amount: 21, memo: None, lock_seconds, expires_at: Some(bank::START + lifetime) };
     shop.wallet.shop(|shop| shop.sell(&name("a"), terms))
 }
 
@@ -121,7 +121,7 @@ fn an_offer_stays_unpayable_when_the_banks_time_goes_back() {
 #[test]
 fn a_backup_learns_which_of_many_offers_were_paid() {
     let (mut bank, _, mut lost) = world(0);
-    let terms = Terms { amount: 1, lifetime: Some(50), ..Terms::default() };
+    let terms = Terms { amount: 1, expires_at: Some(bank::START + 50), ..Terms::default() };
     lost.wallet
         .shop(|shop| (0..450).try_for_each(|it| shop.sell(&name(&it.to_string()), terms.clone()).map(drop)))
         .unwrap();

@@ -40,7 +40,7 @@ fn server() -> (Bank, Wallet) {
 
 fn sell(turn: &mut Turn, shop: u8, order: usize, token: &Token) -> Result<(), Error> {
     let (mut shop, order) = (turn.shop(&shop.to_string())?, name(&order.to_string()));
-    shop.sell(&order, Terms { amount: 31, lifetime: Some(20), ..Terms::default() })?;
+    shop.sell(&order, Terms { amount: 31, expires_at: Some(bank::START + 20), ..Terms::default() })?;
     shop.receive(token, For::Order(&order)).map(drop)
 }
 

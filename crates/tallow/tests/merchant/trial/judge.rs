@@ -65,7 +65,7 @@ fn paid_orders(market: &Market, tills: &[Till], agent: &Agent, deal: &Deal) -> V
     );
     let had_cause = |verdict: &str| match verdict {
         "already_paid" | "token_spent" => count(&paid) == 1 || deal.is_taken_back == Some(true),
-        "order_expired" => deal.terms["expires_in"] == 1,
+        "order_expired" => deal.is_hurried,
         verdict => verdict == "paid",
     };
     assert!(deal.answers.iter().all(|it| had_cause(&it.verdict)), "a good token was refused: {deal:?}");

@@ -1,7 +1,7 @@
 //! Shops and their customers, honest and otherwise, and a record of what each was told.
 
 use crate::calls::with;
-use crate::rig::{Market, Response, Till, agent, link, text, unequally, until};
+use crate::rig::{Market, Response, Till, after, agent, link, text, unequally, until};
 use serde_json::{Value, json};
 use std::io::Write;
 use std::net::TcpStream;
@@ -16,6 +16,8 @@ use ureq::Agent;
 pub struct Deal {
     pub amount: u64,
     pub terms: Value,
+    /// Its orders expire after a second.
+    pub is_hurried: bool,
     /// Each one's shop and id.
     pub orders: Vec<(usize, String)>,
     pub tokens: Vec<Token>,
@@ -36,7 +38,8 @@ pub struct Answer {
 pub fn insist(till: &Till, agent: &Agent, method: &str, path: &str, body: &Value) -> Response {
     let (body, mut response) = (if body.is_null() { String::new() } else { body.to_string() }, None);
     until(&format!("an answer to {method} {path} at {}", till.name), || {
-        response = till.send(agent, method, path, &body).ok().filter(|it| ![202, 429, 503].contains(&it.status));
+        let is_answer = |it: &Response| ![202, 429, 503].contains(&it.status) || it.body["code"] == "order_lost";
+        response = till.send(agent, method, path, &body).ok().filter(is_answer);
         response.is_some()
     });
     response.unwrap()
@@ -56,7 +59,7 @@ pub fn deal(market: &Market, tills: &[Till], own_agent: &Agent, number: usize) -
     let (kind, amount) = (random.u8(..20), random.u64(1..=1000));
     let (is_replayed, has_rival, is_settled, is_hurried, is_abandoned) =
         (kind < 2, kind / 2 == 1, kind / 2 == 2, kind == 6, kind == 7);
-    let terms = json!({ "amount": amount, "expires_in": if is_hurried { 1 } else { 86_400 } });
+    let terms = json!({ "amount": amount, "expires_at": after(if is_hurried { 1 } else { 86_400 }) });
     let orders: Vec<_> = (0..=usize::from(is_replayed))
         .map(|n| (unequally(tills.len(), random.f64()), format!("{number}-{n}")))
         .collect();
@@ -78,7 +81,10 @@ pub fn deal(market: &Market, tills: &[Till], own_agent: &Agent, number: usize) -
             let Response { status, body, .. } = insist(&tills[*shop], agent, "POST", &path, &body);
             match status {
                 // A restore has lost the order, so the shop writes it again.
-                404 => _ = write(agent, &orders[order]),
+                404 | 503 => {
+                    assert!(status == 503 || path != links[order], "a link that the server wrote got a 404");
+                    assert_eq!(write(agent, &orders[order]), links[order]);
+                }
                 _ => {
                     break Answer {
                         order,
@@ -103,5 +109,5 @@ pub fn deal(market: &Market, tills: &[Till], own_agent: &Agent, number: usize) -
         answers.extend(second.into_iter().flat_map(|thread| thread.join().unwrap()));
         (answers, settling.map(|thread| thread.join().unwrap()))
     });
-    Deal { amount, terms, orders, tokens, answers, is_taken_back }
+    Deal { amount, terms, is_hurried, orders, tokens, answers, is_taken_back }
 }
