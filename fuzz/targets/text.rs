@@ -1,4 +1,4 @@
-//! The other texts that people hand to Tallow: quotes and `bank.toml`.
+//! The other texts that people hand to Tallow: quotes, durations and `bank.toml`.
 #![no_main]
 
 use std::fmt::Display;
@@ -15,5 +15,6 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     round_trip::<MintQuote>(text);
     round_trip::<MeltQuote>(text);
     round_trip::<DepositRequest>(text);
+    _ = tallow_time::parse_duration(text);
     _ = tallow_setup::Plan::parse(text);
 });

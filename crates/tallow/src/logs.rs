@@ -85,7 +85,7 @@ impl<S: Subscriber + for<'a> LookupSpan<'a>, N: for<'a> FormatFields<'a> + 'stat
     fn format_event(&self, _: &FmtContext<S, N>, mut writer: Writer, event: &Event) -> fmt::Result {
         let mut fields = Fields::default();
         event.record(&mut fields);
-        let time = humantime::format_rfc3339_millis(SystemTime::now().max(SystemTime::UNIX_EPOCH));
+        let time = tallow_time::format_millis(SystemTime::now());
         let (level, node) = (event.metadata().level(), Value::from(&*self.node));
         let message = fields.0.remove("message").unwrap_or_default();
         write!(writer, r#"{{"time":"{time}","level":"{level}","node":{node},"message":{message}"#)?;

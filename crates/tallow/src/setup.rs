@@ -20,8 +20,8 @@ pub struct InitOptions {
     #[command(flatten)]
     bank: Folder,
     /// How long the bundles can create the bank, at most 30 days; until then, a stray copy of them could do so a second time
-    #[arg(long, value_name = "TIME", default_value = "3days")]
-    start_within: humantime::Duration,
+    #[arg(long, value_name = "TIME", default_value = "3days", value_parser = tallow_time::parse_duration)]
+    start_within: Duration,
 }
 
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
@@ -92,7 +92,8 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
     let folder = bank.open()?;
     check_keysets(&folder.plan()?)?;
     check_unit(&folder.plan()?)?;
-    create_bank(&folder, *start_within)?;
+    create_bank(&folder, start_within)?;
+    let start_within = tallow_time::format_duration(start_within);
     print(format_args!(
         "Created a bank in {}.\n\n\
          \x20 vault/      signing keys and the certificate authority: back it up now, and keep it off the nodes\n\

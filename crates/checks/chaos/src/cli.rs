@@ -89,13 +89,13 @@ struct Record {
     #[arg(long, value_name = "FILE")]
     treasury_key: PathBuf,
     /// The bank's retry window
-    #[arg(long, default_value = "30days", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30days", value_parser = tallow_time::parse_duration)]
     retry_window: Duration,
     /// How long the wallets work
-    #[arg(long, default_value = "60s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "60s", value_parser = tallow_time::parse_duration)]
     duration: Duration,
     /// How long the closing sweep may then take
-    #[arg(long, default_value = "5min", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5min", value_parser = tallow_time::parse_duration)]
     patience: Duration,
     #[command(flatten)]
     load: Load,

@@ -35,7 +35,7 @@ pub(crate) enum Mode {
         #[command(flatten)]
         load: Load,
         /// The most that the slowest 1% of payments may wait.
-        #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
+        #[arg(long, default_value = "50ms", value_parser = tallow_time::parse_duration)]
         p99: Duration,
     },
     /// Hold one rate for a long time in constant memory, checking answers and respending coins on the way.
@@ -82,7 +82,7 @@ pub(crate) struct Load {
     #[arg(long, default_value = "1000")]
     pub rate: NonZeroU32,
     /// The length of the timed phase.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = tallow_time::parse_duration)]
     pub duration: Duration,
     /// Start the timed phase at this Unix time, in seconds, so that several instances run together.
     #[arg(long, value_name = "SECONDS")]
@@ -132,13 +132,13 @@ pub(crate) struct Load {
     #[arg(long)]
     pub threads: Option<NonZeroUsize>,
     /// Send a request again, by another gateway, after this long without a reply. A phone waits from a fifth of it to all.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = tallow_time::parse_duration)]
     pub timeout: Duration,
     /// Also send a request to a second gateway after this long, if its own has fallen silent. At most one in ten is.
-    #[arg(long, default_value = "100ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "100ms", value_parser = tallow_time::parse_duration)]
     pub hedge_after: Duration,
     /// Count a request as unanswered this long after it was due.
-    #[arg(long, default_value = "2m", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "2m", value_parser = tallow_time::parse_duration)]
     pub patience: Duration,
     /// The share of spent coins whose status is checked afterwards.
     #[arg(long, default_value_t = 1.0, value_name = "SHARE", value_parser = share::<1>)]
@@ -179,7 +179,7 @@ pub(crate) struct Phones {
     #[arg(long = "phones-leave", value_enum, default_value_t = Leaving::Close, value_name = "HOW")]
     pub leaving: Leaving,
     /// Keep the sockets of phones that vanished open, and put off the checks, until this long after the start.
-    #[arg(long = "phones-stay", default_value = "0s", value_parser = humantime::parse_duration, value_name = "TIME")]
+    #[arg(long = "phones-stay", default_value = "0s", value_parser = tallow_time::parse_duration, value_name = "TIME")]
     pub stay: Duration,
 }
 
@@ -195,10 +195,10 @@ pub(crate) enum Leaving {
 #[group(skip)]
 pub(crate) struct Storm {
     /// When the wallets are cut off.
-    #[arg(long, default_value = "5s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "5s", value_parser = tallow_time::parse_duration)]
     pub cut_at: Duration,
     /// For how long.
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = tallow_time::parse_duration)]
     pub cut_for: Duration,
     /// New and overdue payments a second once they are back [default: three times --rate]
     #[arg(long)]

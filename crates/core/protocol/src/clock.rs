@@ -2,7 +2,7 @@
 
 use crate::Timestamp;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 /// The clock that a machine starts when it boots. Nobody can set it, it runs on while the machine sleeps, and it
 /// outlives a process, so two readings from one boot prove how much time passed between them.
@@ -39,8 +39,7 @@ impl Clocks {
 
 /// A time for people, such as `2027-01-05T14:30:00Z`.
 pub fn format_time(time: Timestamp) -> String {
-    const END_OF_9999: Timestamp = 253_402_300_799;
-    humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time.min(END_OF_9999))).to_string()
+    tallow_time::format(time).unwrap_or_else(|| "9999-12-31T23:59:59Z".into())
 }
 
 fn millis(duration: Duration) -> u64 {

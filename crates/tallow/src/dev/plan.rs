@@ -21,14 +21,14 @@ const PORT_WAIT: Duration = Duration::from_secs(3);
 #[derive(Debug, clap::Args)]
 pub struct NewBank {
     /// How long an epoch is the active one [default: 90days]
-    #[arg(long)]
-    epoch: Option<humantime::Duration>,
+    #[arg(long, value_parser = tallow_time::parse_duration)]
+    epoch: Option<Duration>,
     /// How long after that its coins can be spent [default: 730days]
-    #[arg(long)]
-    spendable: Option<humantime::Duration>,
+    #[arg(long, value_parser = tallow_time::parse_duration)]
+    spendable: Option<Duration>,
     /// How long after that retries are answered [default: 30days]
-    #[arg(long)]
-    retry_window: Option<humantime::Duration>,
+    #[arg(long, value_parser = tallow_time::parse_duration)]
+    retry_window: Option<Duration>,
     /// Stores in each zone [default: 1]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=12))]
     stores: Option<u16>,
@@ -45,7 +45,7 @@ impl NewBank {
         text += "\n[public]\nproxy = true\n\n[epochs]\n";
         for (key, time) in [("active", self.epoch), ("spendable", self.spendable), ("retry_window", self.retry_window)]
         {
-            time.map(|time| writeln!(text, "{key} = \"{time}\"")).transpose()?;
+            time.map(tallow_time::format_duration).map(|time| writeln!(text, "{key} = \"{time}\"")).transpose()?;
         }
         let mut ports = FIRST_PORT + 3..;
         for (zone, public_port) in ["a", "b", "c"].into_iter().zip(FIRST_PORT..) {
@@ -66,7 +66,7 @@ impl NewBank {
     }
 
     pub fn warn_unless_like(&self, plan: &Plan) {
-        let seconds = |time: Option<humantime::Duration>| time.map(|time| time.as_secs());
+        let seconds = |time: Option<Duration>| time.map(|time| time.as_secs());
         let stores = plan.nodes.iter().filter(|node| node.role == Role::Store).count() as u64 / 3;
         let settings = [
             ("epoch", seconds(self.epoch), plan.schedule.active),

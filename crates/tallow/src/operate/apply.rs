@@ -9,6 +9,7 @@ use super::{Operator, archive, print, status};
 use crate::cli::Folder;
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
+use std::time::Duration;
 use tallow_admin::{
     ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReadView, ReplaceSequencer, Status, StatusReport,
 };
@@ -23,8 +24,8 @@ pub struct Options {
     #[arg(long)]
     dry_run: bool,
     /// How long to wait without progress, for example for a new machine to be started
-    #[arg(long, default_value = "10min")]
-    patience: humantime::Duration,
+    #[arg(long, default_value = "10min", value_parser = tallow_time::parse_duration)]
+    patience: Duration,
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -72,9 +73,9 @@ pub fn run(options: Options) -> Result<()> {
     for machine in new.map(|(node, _)| &node.machine).collect::<BTreeSet<_>>() {
         print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
     }
-    archive.carry_out(&Operator { patience: *options.patience, ..operator.clone() })?;
+    archive.carry_out(&Operator { patience: options.patience, ..operator.clone() })?;
     Changes::new(&view, &wanted, plan.dev)?
-        .carry_out(&Operator { patience: *options.patience, ..operator.clone() }, &view)?;
+        .carry_out(&Operator { patience: options.patience, ..operator.clone() }, &view)?;
 
     let view = operator.run(ReadView)?;
     vault.roster.follow(&view, true);

@@ -7,7 +7,7 @@ use serde_json::json;
 use std::cell::RefCell;
 use std::process::ExitCode;
 use std::rc::Rc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::Instant;
 use tallow_admin::{Evidence, Procedure, ReadArchive, RecoverOptions, SetArchive, SetAtRisk};
 use tallow_archive::{Archive, ArchiveDonor, Error};
 use tallow_protocol::message::recover::Donor;
@@ -57,7 +57,7 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
         print(format_args!("{url} HOLDS NO LOG under this bank's key; check `url` and `key_number`."))?;
     } else {
         if let Some((position, time)) = end {
-            let time = humantime::format_rfc3339_seconds(SystemTime::UNIX_EPOCH + Duration::from_secs(time));
+            let time = tallow_protocol::format_time(time);
             print(format_args!(
                 "{url} ends at position {position}, of {time}. It has {objects} sound objects, and {bases} bases."
             ))?;

@@ -25,8 +25,8 @@ pub struct Options {
     #[arg(long)]
     json: bool,
     /// Keep looking for this long, until all is well
-    #[arg(long, value_name = "TIME")]
-    wait: Option<humantime::Duration>,
+    #[arg(long, value_name = "TIME", value_parser = tallow_time::parse_duration)]
+    wait: Option<Duration>,
     /// Serve it as a live web page, which has no password [default address: 127.0.0.1:3330]
     #[arg(long, value_name = "ADDRESS", num_args = 0..=1, default_missing_value = "127.0.0.1:3330")]
     #[arg(conflicts_with_all = ["json", "wait"])]
@@ -39,7 +39,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if let Some(address) = options.web {
         return page::serve(operator, address).map(|()| ExitCode::SUCCESS);
     }
-    let longest = options.wait.map_or(Duration::ZERO, Into::into);
+    let longest = options.wait.unwrap_or_default();
     let report = repeat(|| look(&operator), longest, StatusReport::is_healthy)?;
     print(if options.json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
     Ok(if report.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -3,7 +3,6 @@
 use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::Result;
-use std::time::SystemTime;
 use tallow_admin::ConfirmTime;
 
 #[derive(Debug, clap::Args)]
@@ -11,11 +10,11 @@ pub struct Options {
     #[command(flatten)]
     bank: Folder,
     /// The present time in UTC, such as 2027-01-05T14:30:00Z, from a clock that does not share the bank's time server
-    time: humantime::Timestamp,
+    #[arg(value_parser = tallow_time::parse)]
+    time: u64,
 }
 
 pub fn confirm(options: Options) -> Result<()> {
-    let time = options.time.duration_since(SystemTime::UNIX_EPOCH)?.as_secs();
-    Operator::open(options.bank.open()?)?.change(ConfirmTime::new(time))?;
+    Operator::open(options.bank.open()?)?.change(ConfirmTime::new(options.time))?;
     print("The sequencers' clocks agree with you, and log time now follows the earlier of the two.")
 }

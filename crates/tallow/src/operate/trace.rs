@@ -6,6 +6,7 @@ use crate::probe;
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::ops::Range;
+use std::time::Duration;
 use tallow_protocol::{Hop, Profile, Role, Trace};
 
 /// Each column's heading, its key in JSON, and the quantiles that it is the mean of.
@@ -20,8 +21,8 @@ pub struct Options {
     #[command(flatten)]
     bank: Folder,
     /// How long to watch
-    #[arg(long = "for", value_name = "TIME", default_value = "10s")]
-    time: humantime::Duration,
+    #[arg(long = "for", value_name = "TIME", default_value = "10s", value_parser = tallow_time::parse_duration)]
+    time: Duration,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -39,7 +40,7 @@ pub fn run(options: Options) -> Result<()> {
         Ok(profiles)
     };
     let before = scrape()?;
-    std::thread::sleep(*options.time);
+    std::thread::sleep(options.time);
     let (mut bank, mut each) = (Profile::default(), Vec::new());
     for ((node, before), after) in gateways.iter().zip(before).zip(scrape()?) {
         let Some((before, after)) = before.zip(after) else {
@@ -55,9 +56,16 @@ pub fn run(options: Options) -> Result<()> {
         return print(serde_json::to_string_pretty(&json!({ "bank": to_json(&bank), "gateways": gateways }))?);
     }
     if bank.count() == 0 {
-        return print(format_args!("No payment was sampled in {}. Watch for longer with --for.", options.time));
+        return print(format_args!(
+            "No payment was sampled in {}. Watch for longer with --for.",
+            tallow_time::format_duration(options.time)
+        ));
     }
-    print(format_args!("{} payments were sampled in {}. Mean waits in ms:\n", bank.count(), options.time))?;
+    print(format_args!(
+        "{} payments were sampled in {}. Mean waits in ms:\n",
+        bank.count(),
+        tallow_time::format_duration(options.time)
+    ))?;
     print_tables(&bank, &each)
 }
 
@@ -80,7 +88,7 @@ fn parse(page: &str) -> Profile {
     profile
 }
 
-fn millis(wait: std::time::Duration) -> f64 {
+fn millis(wait: Duration) -> f64 {
     wait.as_micros() as f64 / 1000.0
 }
 

@@ -253,7 +253,7 @@ pub fn succeed(folder: &Path, arguments: &[&str]) -> String {
 
 /// A fixture has been down since it was written, and raises an alarm until it has made up for that or is told the time.
 pub fn confirm_time(folder: &Path) {
-    succeed(folder, &["confirm-time", &humantime::format_rfc3339(std::time::SystemTime::now()).to_string()]);
+    succeed(folder, &["confirm-time", &tallow_time::format_millis(std::time::SystemTime::now())]);
 }
 
 #[track_caller]

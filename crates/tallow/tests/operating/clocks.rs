@@ -6,7 +6,7 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 use tallow::{ClusterNode, Process};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::{Hex, token::Coin};
@@ -172,8 +172,7 @@ fn after_a_reboot_a_long_outage_is_believed_only_on_an_operators_word() {
             lag().map(|lag| (lag + HOUR / 2) / HOUR) == (outage < DAY).then_some(12)
         });
     }
-    let in_days =
-        |days: u32| humantime::format_rfc3339(SystemTime::now() + days * Duration::from_hours(24)).to_string();
+    let in_days = |days: u32| tallow_time::format_millis(SystemTime::now() + days * Duration::from_hours(24));
     fail(bank.dir(), &["confirm-time", &in_days(0)], "30 days ahead of that time");
     bank.run(&["confirm-time", &in_days(30)]);
     until("the lock to open", || opens(&bank, &shut));
@@ -249,7 +248,7 @@ fn a_bank_that_is_restored_whole_clears_nothing_until_the_loss_is_accepted() {
     fail(bank.dir(), &["audit"], "tallow recover");
 
     // The newest entry can be later than the last that the disks record as committed.
-    let format = |time| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string();
+    let format = |time| tallow_time::format(time).unwrap();
     let mut newest = (log_time(&bank) as u64..=backed_up_at).map(format);
     let declined = tallow(bank.dir(), &["recover"]);
     let text = String::from_utf8(declined.stdout).unwrap();
@@ -288,7 +287,7 @@ fn after_a_long_outage_payments_clear_on_an_operators_word_and_locks_wait_for_th
     let waiting = wallet("payer", &["--patience=2s", "pay", invoice.trim()]);
     assert_eq!((waiting.status.code(), &waiting.stdout[..]), (Some(4), &b""[..]), "{waiting:?}");
     let now = SystemTime::now() + Duration::from_hours(16 * 24);
-    bank.run(&["confirm-time", &humantime::format_rfc3339(now).to_string()]);
+    bank.run(&["confirm-time", &tallow_time::format_millis(now)]);
     until("the time to be known", || time()["current"] == true);
     let token = String::from_utf8(wallet("payer", &["pay", invoice.trim()]).stdout).unwrap();
     let lock = Condition::parse(&read_token(&bank.client(), &token).coins[0].secret).unwrap().unwrap();

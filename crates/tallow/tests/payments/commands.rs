@@ -91,7 +91,8 @@ fn an_uncollected_token_is_taken_back_and_expired_coins_are_not_money() {
     let (sleeper, sender) = (town.user("sleeper"), town.user("sender"));
     let sent = sender.once(&["send", "21"]);
     let date = sent.remarks.split_once("The last day to collect it is ").unwrap().1.split_once(". ").unwrap().0;
-    let (deadline, began) = (humantime::parse_rfc3339(date).unwrap(), Instant::now());
+    let (deadline, began) =
+        (std::time::UNIX_EPOCH + Duration::from_secs(tallow_time::parse(date).unwrap()), Instant::now());
     let next_balance = |user: &User| {
         assert!(began.elapsed() < Duration::from_secs(180), "the bank's time stands still");
         std::thread::sleep(Duration::from_millis(250));

@@ -14,7 +14,7 @@ const PAUSE_NOTED: Time = SECOND / 10;
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Bound {
     /// The longest stall that a fault of one node or zone may cause. Use 150ms if sequencers have machines of their own
-    #[arg(long, default_value = "300ms", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "300ms", value_parser = tallow_time::parse_duration)]
     pub stall_max: Duration,
     // It makes the bound on stalls a check that can fail. It is off since on a busy machine payments took up to 253 ms
     // with no fault, so turn it on when each scenario has about 8 idle cores. See journal/chaos.md.

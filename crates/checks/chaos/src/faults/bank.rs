@@ -117,7 +117,7 @@ impl Bank {
     /// Adds a line to `faults.log`, which tells whoever looks into a failure what was done and when.
     pub fn note(&self, what: impl Display) {
         // A run is judged without this file, so it goes on if the file cannot be written.
-        _ = writeln!(&self.log, "{} {what}", humantime::format_rfc3339_millis(SystemTime::now()));
+        _ = writeln!(&self.log, "{} {what}", tallow_time::format_millis(SystemTime::now()));
     }
 
     pub fn names(&self, test: impl Fn(&Node) -> bool) -> Vec<String> {
@@ -227,7 +227,7 @@ impl Bank {
 
     /// Runs a `tallow` command. One that is mistyped, crashes or hangs is an error, so that it never passes for a refusal.
     pub fn attempt(&self, arguments: &[&str]) -> Result<Output> {
-        let began = humantime::format_rfc3339_millis(SystemTime::now());
+        let began = tallow_time::format_millis(SystemTime::now());
         let output = run(&mut self.tallow(arguments))?;
         let mut log = File::options().create(true).append(true).open(self.folder.join("commands.log"))?;
         let entry = format!("{began} tallow {}: {}\n{}\n", arguments.join(" "), output.status, text(&output));

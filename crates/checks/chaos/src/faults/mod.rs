@@ -30,7 +30,7 @@ pub struct Settings {
     #[command(flatten)]
     load: Load,
     /// How long a zone stays cut off, or random faults go on. Other faults last a tenth of it, and 1.5 s at least
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = tallow_time::parse_duration)]
     outage: Duration,
     #[command(flatten)]
     bound: Bound,

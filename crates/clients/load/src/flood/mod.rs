@@ -27,7 +27,7 @@ pub(crate) struct Flood {
     #[arg(long)]
     pub dir: PathBuf,
     /// How long the flood lasts.
-    #[arg(long, default_value = "10s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "10s", value_parser = tallow_time::parse_duration)]
     duration: Duration,
     /// Connections to keep open [default: depends on the kind]
     #[arg(long)]

@@ -2,7 +2,6 @@
 
 use crate::orders::{Ending, Obstacle, Reason, ShortLock};
 use crate::{Finding, Id, Invoice};
-use std::time::{Duration, UNIX_EPOCH};
 use tallow_cashu::amount::{figure, show};
 use tallow_client::quoted;
 
@@ -108,8 +107,7 @@ pub(super) fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
 
 /// `None` if the time is too far off to have a date.
 pub fn date(time: u64) -> Option<String> {
-    const YEAR_10000: u64 = 253_402_300_800;
-    (time < YEAR_10000).then(|| humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(time)).to_string())
+    tallow_time::format(time)
 }
 
 /// Until when a token can be collected.

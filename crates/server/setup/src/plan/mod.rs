@@ -276,7 +276,7 @@ impl Checker<'_> {
 
     fn seconds(&mut self, given: &Option<Spanned<String>>) -> Option<u64> {
         let given = given.as_ref()?;
-        let cause = match humantime::parse_duration(given.get_ref()) {
+        let cause = match tallow_time::parse_duration(given.get_ref()) {
             Ok(time) if time.subsec_nanos() == 0 && (1..=DURATION_SECONDS_MAX).contains(&time.as_secs()) => {
                 return Some(time.as_secs());
             }

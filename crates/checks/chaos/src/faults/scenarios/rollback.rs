@@ -316,6 +316,6 @@ pub fn last_nights_backup(stage: &mut Stage) -> Result<()> {
     // The wallets' clocks have not moved, and locks are judged by them.
     clocks.set(&sequencers, 0)?;
     stage.linger();
-    stage.bank.command(&["confirm-time", &humantime::format_rfc3339(SystemTime::now()).to_string()])?;
+    stage.bank.command(&["confirm-time", &tallow_time::format_millis(SystemTime::now())])?;
     stage.heal(Service::Some)
 }
