@@ -1,6 +1,6 @@
 //! The list of commands.
 
-use crate::operate::{self, apply, keys, status, vault};
+use crate::operate::{self, apply, keys, status, terms, vault};
 use crate::{demo, dev, issue, node, setup, sizing, supervisor, treasury};
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
@@ -95,7 +95,7 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
-    /// Add, remove and replace nodes of the running bank until it matches bank.toml
+    /// Change the terms and the nodes of the running bank until it matches bank.toml
     Apply(apply::Options),
     /// Write the bundles again from the vault, unless that is older than the bank
     Bundles(Folder),
@@ -114,6 +114,10 @@ enum Command {
     Freeze(Epoch),
     /// Allow spends of a frozen keyset again
     Unfreeze(Epoch),
+    /// Stop new deposits or payouts; payments and retries still work
+    Pause(terms::PauseOptions),
+    /// Allow paused deposits or payouts again
+    Resume(terms::PauseOptions),
     /// Tell a bank that doubts its clocks what time it is; locks may open and keysets expire for good
     ConfirmTime(operate::time::Options),
     /// Bring a stopped bank back from what its running nodes hold
@@ -190,6 +194,8 @@ impl Cli {
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
+            Command::Pause(options) => terms::pause(options, true)?,
+            Command::Resume(options) => terms::pause(options, false)?,
             Command::Recover(options) => return operate::recover::run(options),
             Command::VerifyArchive(options) => return operate::archive::verify(options),
             Command::ResumeMints(options) => operate::mints::resume(options)?,

@@ -1,7 +1,7 @@
 //! The commands that come before a bank runs.
 
 use crate::cli::Folder;
-use crate::operate::print;
+use crate::operate::{print, terms};
 use crate::sizing::Traffic;
 use anyhow::{Result, ensure};
 use serde_json::json;
@@ -10,10 +10,6 @@ use std::time::{Duration, SystemTime};
 use tallow_admin::Permit;
 use tallow_cashu::amount;
 use tallow_setup::{BankFolder, Plan, PlannedNode};
-
-const KEYSETS_MANY: u64 = 1000;
-/// A little over what `active = "1h"` gives with the other defaults, which is the most that has been tried.
-const KEYSETS_MAX: u64 = 20_000;
 
 #[derive(Debug, clap::Args)]
 pub struct InitOptions {
@@ -30,16 +26,12 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     if let Err(error) = plan.demand_archive(file) {
         eprintln!("warning: {error}");
     }
-    check_keysets(&plan)?;
-    check_unit(&plan)?;
-    let days = |seconds| match seconds % 86_400 {
-        0 => format!("{} days", seconds / 86_400),
-        _ => format!("{seconds} s"),
-    };
-    let schedule = plan.schedule;
-    let [active, spendable, retried] = [schedule.active, schedule.spendable, schedule.retry_window].map(days);
+    let folder = BankFolder::new(std::path::absolute(file)?.parent().unwrap_or(file))?;
+    terms::check(&plan, file, folder.known_view().as_ref())?;
+    let schedule = plan.terms.schedule;
+    let [active, spendable, retried] = [schedule.active, schedule.spendable, schedule.retry_window].map(terms::span);
     let urls = plan.urls.iter().map(|url| tallow_client::public_url(url)).collect::<Vec<_>>().join(" ");
-    print(format_args!("{}: unit {}, fee {} ppk, at {urls}", plan.name, plan.unit, plan.fee_ppk))?;
+    print(format_args!("{}: unit {}, fee {} ppk, at {urls}", plan.terms.name, plan.unit, plan.terms.fee_ppk))?;
     if amount::decimals(&plan.unit) > 0 {
         print(format_args!("Amounts count the minor unit: 150 is {}.", amount::show(150u8, &plan.unit)))?;
     }
@@ -52,28 +44,6 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
         print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
     }
     traffic.print_needs(&plan)
-}
-
-/// The unit never changes, so this too is a mistake only for a new bank.
-fn check_unit(plan: &Plan) -> Result<()> {
-    ensure!(plan.unit != "auth", "Cashu reserves the unit \"auth\" for its logins, so no wallet takes it for money");
-    Ok(())
-}
-
-/// Every change of keysets sends all their keys to every gateway, and a signer derives them all when it starts.
-///
-/// The epochs never change, so this is no mistake of the plan's for a bank that exists, whose commands must go on working.
-fn check_keysets(Plan { schedule, dev, .. }: &Plan) -> Result<()> {
-    let count = (schedule.active + schedule.spendable + schedule.retry_window) / schedule.active;
-    let cause = format!("these epochs keep {count} keysets live, and each change of keysets then holds payments up");
-    ensure!(
-        *dev || count <= KEYSETS_MAX,
-        "{cause}; a new bank may have at most {KEYSETS_MAX}, so make `active` longer or `spendable` shorter"
-    );
-    if count > KEYSETS_MANY {
-        eprintln!("warning: {cause}; see docs/sizing.md");
-    }
-    Ok(())
 }
 
 pub fn targets(folder: &BankFolder) -> Result<()> {
@@ -90,8 +60,7 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
         "--start-within can be at most 30days, since a machine may remember no longer that it has created the bank"
     );
     let folder = bank.open()?;
-    check_keysets(&folder.plan()?)?;
-    check_unit(&folder.plan()?)?;
+    terms::check(&folder.plan()?, &folder.plan_path(), None)?;
     create_bank(&folder, start_within)?;
     let start_within = tallow_time::format_duration(start_within);
     print(format_args!(

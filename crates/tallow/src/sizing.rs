@@ -126,7 +126,7 @@ impl Traffic {
     pub fn print_needs(&self, plan: &Plan) -> Result<()> {
         let Some(rate) = self.rate else { return Ok(()) };
         let serials = f64::from(rate) * f64::from(self.coins);
-        let needs = Needs::new(&plan.schedule, serials, self);
+        let needs = Needs::new(&plan.terms.schedule, serials, self);
         let disk = needs.records + needs.locator;
         let memory = disk * INDEX_SHARE + needs.issuing_filters;
         print(format_args!(
@@ -136,7 +136,7 @@ impl Traffic {
              \x20 status    {} more memory for a query by serial alone to read it only once\n\
              \x20 for ever  {} more disk and {} more memory each year, once epochs are being archived",
             serials * DAY,
-            retention(&plan.schedule) as f64 / DAY,
+            retention(&plan.terms.schedule) as f64 / DAY,
             size(disk),
             size(needs.records),
             size(needs.locator),

@@ -172,13 +172,13 @@ impl Setup {
 
     /// The bank as it is created: three zones, each with every role.
     pub(crate) fn genesis(&self) -> View {
-        let View { mut charter, members, placement, time, .. } = fixture::view(self.stores_per_zone);
+        let View { mut charter, mut terms, members, placement, time, .. } = fixture::view(self.stores_per_zone);
         let secrets = self.secrets(1);
         (charter.bank, charter.receipt_key) = (secrets.bank(), secrets.receipt_key());
-        (charter.schedule, charter.fee_ppk) = (self.schedule, self.fee_ppk);
+        (terms.schedule, terms.fee_ppk) = (self.schedule, self.fee_ppk);
         let time = time.saturating_add_signed(self.genesis_error);
         let treasury = Hex(self.treasury_key(0).public());
-        View::genesis(charter, seed_fingerprint(&self.coin_seed(0)), treasury, members, placement, time)
+        View::genesis(charter, terms, seed_fingerprint(&self.coin_seed(0)), treasury, members, placement, time)
     }
 
     pub(crate) fn sync_delay(&self, zone: &str) -> Duration {

@@ -107,6 +107,10 @@ pub enum Reason {
     Frozen,
     /// The bank's totals do not allow the spend until an operator acts.
     Books,
+    /// An operator has paused deposits or payouts, and must resume them.
+    Paused,
+    /// The amount is above one of the bank's limits, which an operator may raise.
+    Limit,
     /// The records that would tell are archived, so the request will never have an answer.
     Archived,
     /// A reason that a later release has added. Treat it like [`Reason::Unavailable`].

@@ -1,8 +1,8 @@
 //! What the log holds.
 
 use crate::{
-    Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Timekeeping,
-    Timestamp,
+    Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Service,
+    Terms, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
@@ -75,4 +75,13 @@ pub enum Command {
     Reseed(Fingerprint),
     /// Replaces [`Ledger::furthest_time`](crate::Ledger::furthest_time). The view stays as it is.
     FurthestTime(Timestamp),
+    /// Replaces the bank's terms. Epochs that are open keep their fee and their dates.
+    SetTerms(Box<Terms>),
+    /// Stops or resumes deposits or payouts. Retries are still answered.
+    Pause {
+        /// Which of them.
+        service: Service,
+        /// Whether to stop them.
+        paused: bool,
+    },
 }

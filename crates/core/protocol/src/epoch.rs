@@ -3,7 +3,7 @@
 use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, is_sales};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Epochs count up from one, and [jump](crate::View::number_after_reseed) at each new seed.
+/// Epochs count up from one, and [jump](crate::View::number_after_reseed) at each new seed, fee or length.
 pub type EpochNumber = u32;
 /// Where deposits and payouts are filed. It has no keys and never expires, but its records and totals are like any
 /// epoch's: a deposit is issued into it and spent from it by minting, and a payout is issued into it for good.
@@ -44,6 +44,14 @@ impl Schedule {
     /// The shortest retry window that keeps the promise of retries until 30 days after expiry.
     pub const RETRY_WINDOW_PROMISED: u64 = 30 * DAY;
 
+    /// The longest that a stage may last. It keeps sums of times far from overflow.
+    pub const SECONDS_MAX: u64 = 100 * 366 * DAY;
+
+    /// Whether every stage has a length that a bank can work with.
+    pub fn is_sound(&self) -> bool {
+        [self.active, self.spendable, self.retry_window].iter().all(|seconds| (1..=Self::SECONDS_MAX).contains(seconds))
+    }
+
     /// How long an epoch keeps issuing once the next is active, so that wallets do not all fail at one instant.
     pub fn overlap(&self) -> u64 {
         self.active.div_ceil(10).min(self.spendable)
@@ -77,6 +85,10 @@ pub struct Epoch {
     pub number: EpochNumber,
     /// The seed from which its keys are derived.
     pub seed: Fingerprint,
+    /// The fee for each of its coins that is spent, in thousandths of the unit.
+    pub fee_ppk: u64,
+    /// When it was due to be opened, which is when the epoch before it starts.
+    pub opens_at: Timestamp,
     /// When it becomes the active one.
     pub starts_at: Timestamp,
     /// When the next becomes active.
@@ -90,8 +102,14 @@ pub struct Epoch {
 }
 
 impl Epoch {
-    /// The stage that the schedule calls for at `time`.
-    pub(crate) fn state_due(&self, schedule: &Schedule, time: Timestamp) -> EpochState {
+    /// The schedule under which it was opened, but for the retry window, which is the bank's.
+    pub fn schedule(&self, retry_window: u64) -> Schedule {
+        Schedule { active: self.ends_at - self.starts_at, spendable: self.expires_at - self.ends_at, retry_window }
+    }
+
+    /// The stage that is due at `time`.
+    pub(crate) fn state_due(&self, retry_window: u64, time: Timestamp) -> EpochState {
+        let schedule = self.schedule(retry_window);
         if time >= self.expires_at + schedule.retry_window {
             EpochState::Archived
         } else if time >= self.expires_at {

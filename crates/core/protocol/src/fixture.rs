@@ -1,7 +1,7 @@
 //! Small made-up values for the tests of every role.
 
 use crate::{
-    Charter, Claim, EpochNumber, Key, Kind, Member, NodeId, Placement, Role, Schedule, Timestamp, View, Write,
+    Charter, Claim, EpochNumber, Key, Kind, Member, NodeId, Placement, Role, Schedule, Terms, Timestamp, View, Write,
 };
 use tallow_cashu::{Denomination, Hex, SpendId};
 
@@ -24,15 +24,11 @@ pub fn view(stores_per_zone: u16) -> View {
     };
     let members = roles.zip(1..).map(member).collect();
     let stores = [10, 11, 12].map(|first| (first..).step_by(3).take(stores_per_zone.into()).map(NodeId).collect());
-    let charter = Charter {
-        bank: Hex([1; 16]),
-        name: "Test bank".into(),
-        unit: "sat".into(),
-        fee_ppk: 0,
-        schedule: Schedule { active: 10, spendable: 20, retry_window: 20 },
-        receipt_key: Hex([2; 33]),
-    };
-    View::genesis(charter, Hex([3; 16]), Hex([4; 33]), members, Placement::even(2 * stores_per_zone, &stores), START)
+    let charter = Charter { bank: Hex([1; 16]), unit: "sat".into(), receipt_key: Hex([2; 33]) };
+    let schedule = Schedule { active: 10, spendable: 20, retry_window: 20 };
+    let terms = Terms { name: "Test bank".into(), schedule, ..Terms::default() };
+    let placement = Placement::even(2 * stores_per_zone, &stores);
+    View::genesis(charter, terms, Hex([3; 16]), Hex([4; 33]), members, placement, START)
 }
 
 /// The `n`th of an endless list of uniform keys.

@@ -2,8 +2,8 @@
 
 use crate::{
     BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
-    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Timekeeping, Timestamp,
-    Turnover, View, Write, is_money, is_sales,
+    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction, Timekeeping,
+    Timestamp, Turnover, View, Write, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -65,7 +65,7 @@ impl std::ops::AddAssign for Totals {
 /// Why a claim may not be appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
 pub enum Objection {
-    /// The signer's view was behind. This is the only objection that an honest signer meets.
+    /// The signer's view was behind.
     #[error("epoch {0} does not allow it")]
     Epoch(EpochNumber),
     /// The signer is faulty.
@@ -86,6 +86,9 @@ pub enum Objection {
     /// Log time has gone back since its sale expired, and a copy of the request may have been refused for good.
     #[error("its sale had expired before log time went back")]
     HadExpired,
+    /// It meets a limit or a pause.
+    #[error(transparent)]
+    Restricted(#[from] Restriction),
 }
 
 /// Names one hold on mints. It is random, so that a resumption ends only the hold that it was meant for.
@@ -153,6 +156,12 @@ impl Ledger {
         (self.balance(BOOKS) + self.owed_correction().min(0)).max(0).cast_unsigned()
     }
 
+    /// What the bank owes its customers: the coins that can still be spent, and the deposits that are not yet minted.
+    pub fn liabilities(&self) -> u128 {
+        let live = self.view.epochs.iter().filter(|epoch| epoch.state < EpochState::Expired);
+        live.map(|epoch| self.spendable(epoch.number)).sum::<u128>() + self.deposits_owed()
+    }
+
     /// What an epoch has issued and not taken back. It is negative if the epoch is overdrawn.
     fn balance(&self, epoch: EpochNumber) -> i128 {
         let totals = self.totals.get(&epoch).copied().unwrap_or_default();
@@ -192,6 +201,7 @@ impl Ledger {
     /// Whether the claim could be the next thing applied. That its keys are unwritten is checked elsewhere.
     pub fn check(&self, claim: &Claim) -> Result<(), Objection> {
         let mut spent = SmallVec::<[(EpochNumber, u128); 4]>::new();
+        let mut is_plain_swap = true;
         for write in &claim.writes {
             if write.epoch == DEPOSIT_FEED {
                 self.is_next_deposit(claim).then_some(()).ok_or(Objection::Misnumbered)?;
@@ -211,6 +221,7 @@ impl Ledger {
             if !is_booked && !self.view.epoch(write.epoch).is_some_and(allows) {
                 return Err(Objection::Epoch(write.epoch));
             }
+            is_plain_swap &= write.kind != Kind::Note && write.epoch != BOOKS;
             if write.kind == Kind::Coin {
                 let amount = u128::from(write.denomination.amount());
                 match spent.iter_mut().find(|(epoch, _)| *epoch == write.epoch) {
@@ -223,7 +234,7 @@ impl Ledger {
             return Err(Objection::RepeatedKey);
         }
         surplus(claim).ok_or(Objection::CreatesValue)?;
-        if self.mint_hold.is_some() && is_mint(claim) {
+        if self.mint_hold.is_some() && claim.is_mint() {
             return Err(Objection::MintsHeld);
         }
         // A deposit that is recorded as cancelled spends only what it brings itself.
@@ -243,7 +254,8 @@ impl Ledger {
                 Err(Objection::CreatesValue)
             }
             Some(PayoutStep::Add(_) | PayoutStep::File) if !self.is_next_payout(claim) => Err(Objection::Misnumbered),
-            _ => Ok(()),
+            _ if is_plain_swap => Ok(()),
+            _ => Ok(self.check_limits(claim)?),
         }
     }
 
@@ -364,10 +376,12 @@ fn booked(claim: &Claim) -> u128 {
     outputs.map(|write| u128::from(write.denomination.amount())).sum()
 }
 
-/// Only a mint and a cancellation spend from the books.
-fn is_mint(claim: &Claim) -> bool {
-    claim.writes.iter().any(|write| (write.epoch, write.kind) == (BOOKS, Kind::Coin))
-        && claim.writes.iter().all(|write| write.epoch != CANCELLED)
+impl Claim {
+    /// Only a mint and a cancellation spend from the books.
+    pub(crate) fn is_mint(&self) -> bool {
+        self.writes.iter().any(|write| (write.epoch, write.kind) == (BOOKS, Kind::Coin))
+            && self.writes.iter().all(|write| write.epoch != CANCELLED)
+    }
 }
 
 fn repeats_key(writes: &[Write]) -> bool {

@@ -1,11 +1,11 @@
 //! The entry with which `tallow recover` begins a generation, and the loss that an operator may accept with it.
 
-use crate::{Epoch, Member, Placement, View};
+use crate::{Epoch, Member, Placement, Service, Terms, View};
 use crate::{
     EpochNumber, FeedGap, Generation, History, HoldId, Mark, NodeId, Position, SlotSet, Term, Timestamp, Totals,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::Point;
 
 /// The first entry of a generation. It follows the furthest copy of the log that could be found.
@@ -36,6 +36,10 @@ pub struct Amendment {
     pub members: Vec<Member>,
     /// Which stores hold which keys.
     pub placement: Placement,
+    /// The bank's terms. An amendment of format version 4 has none, and its epochs take the bank's one fee.
+    pub terms: Option<Terms>,
+    /// What is paused.
+    pub paused: BTreeSet<Service>,
 }
 
 impl Recovery {
@@ -70,12 +74,17 @@ impl std::ops::Deref for LoggedRecovery {
 impl View {
     /// The view with the changes of a recovery, if it has any.
     pub fn amended(&self, amendment: Option<&Amendment>) -> Self {
-        let Some(Amendment { treasury_keys, epochs, members, placement }) = amendment.cloned() else {
+        let Some(Amendment { treasury_keys, mut epochs, members, placement, terms, paused }) = amendment.cloned()
+        else {
             return self.clone();
         };
         let mut registry = self.registry.clone();
         registry.change_members(&self.members, &members);
-        Self { treasury_keys, epochs, members, placement, registry, ..self.clone() }
+        let terms = terms.unwrap_or_else(|| {
+            epochs.iter_mut().for_each(|epoch| epoch.fee_ppk = self.terms.fee_ppk);
+            self.terms.clone()
+        });
+        Self { treasury_keys, epochs, members, placement, registry, terms, paused, ..self.clone() }
     }
 }
 

@@ -63,16 +63,19 @@ impl View {
     /// names are deleted only once the bank has traded through a period's worth of later keysets. One that was leapt over
     /// has issued nothing.
     pub fn stages(&self, has_issued: impl Fn(EpochNumber) -> bool) -> impl Iterator<Item = (EpochNumber, EpochState)> {
-        let (active, starts) = (self.charter.schedule.active, || self.epochs.iter().map(|epoch| epoch.starts_at));
-        let reached = epoch_at(starts().max().unwrap_or(0).saturating_sub(active + GRACE));
+        let reached = epoch_at(self.epochs.iter().map(|epoch| epoch.opens_at).max().unwrap_or(0).saturating_sub(GRACE));
         // Only those that have stopped issuing count, so that no claim changes a stage.
         let traded = self.epochs.iter().filter(|epoch| epoch.state > EpochState::Issuing && has_issued(epoch.number));
-        // This counts two more than a period holds, since those on each side of a leap may have issued for a moment.
-        let outlived =
-            traded.rev().nth((PERIOD / active).max(1) as usize + 1).map_or(FIRST, |it| epoch_at(it.starts_at));
+        // This passes two more than a period holds, since those on each side of a leap may have issued for a moment.
+        let mut seconds = 0;
+        let outlived = traded.rev().skip(1).enumerate().find(|(index, epoch)| {
+            seconds += epoch.ends_at - epoch.starts_at;
+            seconds > PERIOD && *index > 0
+        });
+        let outlived = outlived.map_or(FIRST, |(_, epoch)| epoch_at(epoch.starts_at));
         let kept = outlived.min(reached - 1);
         let stage = move |epoch| (epoch, if epoch < kept { EpochState::Archived } else { EpochState::Retired });
-        let sales = (epoch_at(starts().min().unwrap_or(0))..reached).map(stage);
+        let sales = (epoch_at(self.epochs.iter().map(|epoch| epoch.starts_at).min().unwrap_or(0))..reached).map(stage);
         self.epochs.iter().map(|epoch| (epoch.number, epoch.state)).chain(sales)
     }
 }
@@ -121,9 +124,9 @@ mod tests {
     }
 
     fn bank(active: u64) -> Ledger {
-        let View { mut charter, epochs, treasury_keys, members, placement, time, .. } = crate::fixture::view(1);
-        charter.schedule = Schedule { active, ..Schedule::default() };
-        Ledger::new(View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time))
+        let View { charter, mut terms, epochs, treasury_keys, members, placement, time, .. } = crate::fixture::view(1);
+        terms.schedule = Schedule { active, ..Schedule::default() };
+        Ledger::new(View::genesis(charter, terms, epochs[0].seed, treasury_keys[0], members, placement, time))
     }
 
     /// Log time reaches `now`, and every keyset that may issue a coin does.

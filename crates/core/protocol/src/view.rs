@@ -1,15 +1,16 @@
 //! The part of the bank's state that every node follows: epochs, members and placement.
 
 use crate::{
-    Command, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role, Schedule,
-    Timestamp,
+    Command, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role, Service,
+    Terms, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use tallow_cashu::{Hex, Point};
 use twox_hash::XxHash64;
 
-/// How far the epochs' numbers jump at a new seed. Logs are replayed, so this never changes.
+/// How far the epochs' numbers jump at a new seed, fee or length. Logs are replayed, so this never changes.
 const JUMP: Range<EpochNumber> = 10_000..1_000_000;
 /// No jump goes this far, since keyless epochs begin at 2^31. That leaves room for about 4,000 seeds.
 const JUMP_END: EpochNumber = 2_000_000_000;
@@ -24,14 +25,8 @@ pub struct Charter {
     ///
     /// Reads and claims carry it: a signer with another secret would find every coin absent.
     pub bank: Fingerprint,
-    /// The name that wallets show.
-    pub name: String,
     /// The unit of every keyset.
     pub unit: String,
-    /// The fee for each input, in thousandths of the unit.
-    pub fee_ppk: u64,
-    /// The life of an epoch.
-    pub schedule: Schedule,
     /// Verifies the bank's receipts.
     pub receipt_key: Point,
 }
@@ -67,6 +62,10 @@ pub struct View {
     pub time: Timestamp,
     /// What never changes.
     pub charter: Charter,
+    /// The name, fee, lengths of epochs and limits.
+    pub terms: Terms,
+    /// What operators have paused.
+    pub paused: BTreeSet<Service>,
     /// The keys that may sign treasury notes.
     pub treasury_keys: Vec<Point>,
     /// Every epoch so far. The last has not started yet, and the one before it is active. They are in order of number,
@@ -84,6 +83,7 @@ impl View {
     /// A new bank, at position zero. Every node is given the same one.
     pub fn genesis(
         charter: Charter,
+        terms: Terms,
         seed: Fingerprint,
         treasury_key: Point,
         members: Vec<Member>,
@@ -96,6 +96,8 @@ impl View {
             version: 0,
             time,
             charter,
+            terms,
+            paused: BTreeSet::new(),
             treasury_keys,
             epochs: Vec::new(),
             members,
@@ -121,20 +123,23 @@ impl View {
         self.epochs.iter().nth_back(age).filter(is_it).or_else(|| self.epochs.iter().rfind(is_it))
     }
 
-    /// The number of the first epoch that a [`Command::Reseed`] would open now.
+    /// The number of the first epoch that a [`Command::Reseed`] would open now, on the terms of the last.
     ///
     /// Records and books are filed by number, and a recovery pools those of rival histories. So two histories must not give
-    /// one number to different keysets. They part only at a new seed, and there the numbers jump by a hash of all that
+    /// one number to different keysets. They part only at a new seed, fee or length, and there the numbers jump by a hash of all that
     /// makes the keyset differ.
     pub fn number_after_reseed(&self, seed: Fingerprint) -> EpochNumber {
-        let hash = XxHash64::oneshot(self.start_of_reseed(), &seed.0);
-        let jump = JUMP.start + (hash % u64::from(JUMP.end - JUMP.start)) as EpochNumber;
-        self.highest_epoch() + jump
+        self.highest_epoch() + jump(self.start_of_reseed(), &seed.0)
     }
 
     /// Whether the numbers have room for another seed, and for ages of epochs after it.
     pub fn has_numbers_for(&self, seed: Fingerprint) -> bool {
         self.number_after_reseed(seed) < JUMP_END
+    }
+
+    /// Whether the numbers have room for a change of the fee or of the epochs' lengths.
+    pub fn has_numbers_for_terms(&self) -> bool {
+        self.highest_epoch() + JUMP.end < JUMP_END
     }
 
     /// The highest number of any epoch.
@@ -202,6 +207,9 @@ impl View {
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             // It is kept in the ledger. The new version makes a late copy of it stale.
             Command::SetArchive(_) | Command::SetAtRisk(_) => {}
+            Command::SetTerms(terms) => self.terms.clone_from(terms),
+            Command::Pause { service, paused: true } => _ = self.paused.insert(*service),
+            Command::Pause { service, paused: false } => _ = self.paused.remove(service),
             Command::Place(placement) => self.placement.clone_from(placement),
         }
         self.version = position;
@@ -215,7 +223,7 @@ impl View {
             changed = true;
         }
         for epoch in &mut self.epochs {
-            let due = epoch.state_due(&self.charter.schedule, self.time);
+            let due = epoch.state_due(self.terms.schedule.retry_window, self.time);
             changed |= due > epoch.state;
             epoch.state = epoch.state.max(due);
         }
@@ -227,26 +235,41 @@ impl View {
             epoch.state = epoch.state.max(EpochState::Retired);
         }
         self.open_epoch(number, seed, self.start_of_reseed());
-        self.open_epoch(number + 1, seed, self.epochs[self.epochs.len() - 1].ends_at);
+        let first = self.epochs[self.epochs.len() - 1];
+        self.open_epoch(first.number + 1, seed, first.ends_at);
         self.advance_epochs();
     }
 
     fn open_epoch(&mut self, mut number: EpochNumber, seed: Fingerprint, starts_at: Timestamp) {
+        let (Terms { fee_ppk, schedule, .. }, last) = (self.terms.clone(), self.epochs.last());
+        if last.is_some_and(|last| (last.fee_ppk, last.schedule(schedule.retry_window)) != (fee_ppk, schedule)) {
+            let terms = [fee_ppk, schedule.active, schedule.spendable].map(u64::to_le_bytes);
+            number += jump(starts_at, terms.as_flattened());
+        }
+        let before = last.filter(|last| (last.seed, last.ends_at) == (seed, starts_at));
+        let opens_at = before.map_or(starts_at.saturating_sub(schedule.active), |before| before.starts_at);
         // A recovery may have added another history's epoch of that number.
         while self.epoch(number).is_some() {
             number += 1;
         }
-        let ends_at = starts_at + self.charter.schedule.active;
+        let ends_at = starts_at + schedule.active;
         self.epochs.push(Epoch {
             number,
             seed,
+            fee_ppk,
+            opens_at,
             starts_at,
             ends_at,
-            expires_at: ends_at + self.charter.schedule.spendable,
+            expires_at: ends_at + schedule.spendable,
             state: EpochState::Issuing,
             frozen: false,
         });
     }
+}
+
+/// How far the numbers jump before an epoch that starts then, and that differs from the last in `novelty`.
+fn jump(starts_at: Timestamp, novelty: &[u8]) -> EpochNumber {
+    JUMP.start + (XxHash64::oneshot(starts_at, novelty) % u64::from(JUMP.end - JUMP.start)) as EpochNumber
 }
 
 #[cfg(test)]
@@ -303,6 +326,41 @@ mod tests {
         view.apply(2, &Command::Time(START + 1));
         assert_eq!(states(&view), [Retired, Retired, Issuing, Issuing]);
         assert_eq!((view.active_epoch(), view.active_epoch().seed), (&view.epochs[2], Hex([9; 16])));
+    }
+
+    fn with_terms(view: &mut View, fee_ppk: u64, active: u64) {
+        let schedule = crate::Schedule { active, ..view.terms.schedule };
+        view.apply(1, &Command::SetTerms(Terms { fee_ppk, schedule, ..view.terms.clone() }.into()));
+    }
+
+    #[test]
+    fn new_terms_leave_the_open_epochs_as_they_are() {
+        let (mut view, before) = (fixture::view(1), fixture::view(1).epochs);
+        with_terms(&mut view, 100, 50);
+        assert_eq!((&view.epochs, view.version), (&before, 1));
+        view.apply(2, &Command::Time(START + 11));
+        let Epoch { fee_ppk, opens_at, starts_at, ends_at, .. } = view.epochs[2];
+        assert_eq!((fee_ppk, [opens_at, starts_at, ends_at]), (100, [10, 20, 70].map(|it| START + it)));
+        assert_eq!(states(&view), [Retired, Issuing, Issuing], "the overlap is a tenth of an epoch's own length");
+    }
+
+    #[test]
+    fn histories_that_part_at_new_terms_give_no_number_to_two_keysets() {
+        let mut keysets = std::collections::BTreeMap::new();
+        for (second, fee_ppk, active) in [(0, 0, 10), (0, 1, 10), (5, 1, 10), (10, 1, 10), (0, 2, 10), (0, 0, 11)] {
+            for reseeds in [false, true] {
+                let mut view = fixture::view(1);
+                view.apply(1, &Command::Time(START + second));
+                with_terms(&mut view, fee_ppk, active);
+                reseeds.then(|| view.apply(2, &Command::Reseed(Hex([9; 16]))));
+                view.apply(3, &Command::Time(START + 100));
+                for epoch in &view.epochs {
+                    let keyset = Epoch { state: Issuing, ..*epoch };
+                    assert_eq!(*keysets.entry(epoch.number).or_insert(keyset), keyset);
+                    assert_eq!(view.epoch(epoch.number), Some(epoch));
+                }
+            }
+        }
     }
 
     /// pool-4

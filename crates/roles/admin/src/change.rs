@@ -2,9 +2,9 @@
 
 use crate::{Error, Procedure, Step, Survey};
 use tallow_cashu::Point;
-use tallow_protocol::{Authorities, Command, Context, EpochNumber, Fingerprint, NoJob, Role, View};
+use tallow_protocol::{Authorities, Command, Context, EpochNumber, Fingerprint, NoJob, Role, Service, Terms, View};
 
-/// A change to the bank's keys or epochs.
+/// A change to the bank's keys, epochs or terms.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
     /// Moves to a new seed now. It waits until every signer shows that it holds the seed.
@@ -20,6 +20,15 @@ pub enum Change {
     TreasuryKeys(Vec<Point>),
     /// Replaces the certificate authorities. The leader refuses any that are not newer than its own.
     Authorities(Authorities),
+    /// Replaces the bank's terms.
+    Terms(Box<Terms>),
+    /// Stops or resumes deposits or payouts.
+    Pause {
+        /// Which of them.
+        service: Service,
+        /// Whether to stop them.
+        paused: bool,
+    },
 }
 
 impl Change {
@@ -36,6 +45,10 @@ impl Change {
                 (found.frozen != frozen).then_some(Command::Freeze { epoch, frozen })
             }
             Self::TreasuryKeys(ref keys) => (view.treasury_keys != *keys).then(|| Command::TreasuryKeys(keys.clone())),
+            Self::Terms(ref terms) => (view.terms != **terms).then(|| Command::SetTerms(terms.clone())),
+            Self::Pause { service, paused } => {
+                (view.paused.contains(&service) != paused).then_some(Command::Pause { service, paused })
+            }
             Self::Authorities(ref new) => {
                 (view.registry.access.authorities != *new).then(|| Command::Authorities(new.clone()))
             }

@@ -22,7 +22,7 @@ impl BooksAlarm {
     pub fn note(&mut self, objection: Objection, view: &View, now: Duration) -> bool {
         match objection {
             // Any customer can bring these about, and the ledger shows them.
-            Objection::MintsHeld | Objection::HadExpired => false,
+            Objection::MintsHeld | Objection::HadExpired | Objection::Restricted(_) => false,
             Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.reported.insert(epoch),
             _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
         }

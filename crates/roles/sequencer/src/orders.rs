@@ -6,7 +6,7 @@ use crate::leader::{Leader, time};
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
-use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, Timestamp, View};
+use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp, View};
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
 /// The caller has checked [`Group::may_append`].
@@ -28,14 +28,23 @@ pub(crate) fn propose(
     if let Err(reason) = check(&command, leader.view(), &group.state().membership) {
         return Some(Outcome::Refused(reason));
     }
-    // After a new seed no epoch of the old one is opened again, so coins that lost history issued in one would be dead.
-    if matches!(command, Command::Reseed(_)) && time::may_lack_epochs(leader.view(), group, cx) {
+    // No epoch of the old seed or terms would be opened again, so coins that lost history issued in one would be dead.
+    if changes_keysets(&command, leader.view()) && time::may_lack_epochs(leader.view(), group, cx) {
         let reason = "log time is behind by a keyset that lost history may have used; run `tallow confirm-time` first";
         return Some(Outcome::Refused(reason.into()));
     }
     tracing::info!(?command, "appending an operator's command");
     leader.command(command, Some(order), group);
     None
+}
+
+/// Whether the epochs that are opened after this command are other keysets than they would have been.
+fn changes_keysets(command: &Command, view: &View) -> bool {
+    let keysets = |terms: &Terms| (terms.fee_ppk, terms.schedule.active, terms.schedule.spendable);
+    match command {
+        Command::SetTerms(terms) => keysets(terms) != keysets(&view.terms),
+        _ => matches!(command, Command::Reseed(_)),
+    }
 }
 
 /// Like [`propose`], for an operator's reading of the time.
@@ -70,6 +79,12 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::ReseedInOrder(_) => Err("a new seed needs numbers of its own".into()),
         Command::Reseed(seed) if !view.has_numbers_for(*seed) => Err("the bank has had too many seeds".into()),
+        Command::SetTerms(_) if changes_keysets(command, view) && !view.has_numbers_for_terms() => {
+            Err("the bank has changed its seed, fee or epochs too often".into())
+        }
+        Command::SetTerms(terms) if !terms.schedule.is_sound() => {
+            Err("each stage of an epoch must last from 1 s to 100 years".into())
+        }
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Members(members) => check_members(members, view, membership),
@@ -80,6 +95,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::Freeze { .. }
         | Command::TreasuryKeys(_)
         | Command::Audit
+        | Command::SetTerms(_)
+        | Command::Pause { .. }
         | Command::AcceptLoss { .. }
         | Command::RaiseBooks(_)
         | Command::CorrectDeposits(_)

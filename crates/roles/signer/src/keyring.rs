@@ -79,7 +79,7 @@ impl EpochKeys {
             denominations().map(|each| secrets.signing_key(epoch.seed, epoch.number, each)).collect::<Option<_>>()?;
         let keys: Vec<_> = secret.iter().map(|key| Hex(key.public())).collect();
         let by_amount = denominations().map(Denomination::amount).zip(keys.iter().copied());
-        let id = keyset_id(by_amount, &charter.unit, charter.fee_ppk, Some(epoch.expires_at));
+        let id = keyset_id(by_amount, &charter.unit, epoch.fee_ppk, Some(epoch.expires_at));
         Some(Self { public: Keyset { epoch: epoch.number, id, keys }, secret })
     }
 }

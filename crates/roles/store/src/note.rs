@@ -169,7 +169,7 @@ mod tests {
     fn notes_of_versions_2_to_4_are_read() {
         let note = Note::genesis(&config(10));
         let Ledger { view, totals, fees, timekeeping, .. } = &note.ledger;
-        let ledger = (view, totals, fees, (0u64, 0u64, 0u32, 0u128), 0u32, timekeeping, 0u32);
+        let ledger = (&v4::View::from(view.clone()), totals, fees, (0u64, 0u64, 0u32, 0u128), 0u32, timekeeping, 0u32);
         let v2 = (note.store, &note.history, ledger, true, &note.held);
         let v3 = (v2, 0u32, 0u32, note.written);
         for bytes in [borsh::to_vec(&(2u16, v2)), borsh::to_vec(&(3u16, v3)), borsh::to_vec(&(4u16, v3, note.sealed))] {

@@ -15,12 +15,12 @@ pub fn read_access(data_dir: &Path, bank: Fingerprint) -> Result<Option<Access>,
     if !path.exists() {
         return Ok(None);
     }
-    let (_, body) = files::read_hashed(&path, MAGIC)?;
+    let (_, body) = files::read_hashed(&path, MAGIC, files::VERSION)?;
     let (owner, access): (Fingerprint, Access) = borsh::from_slice(&body).at(&path)?;
     Ok((owner == bank).then_some(access))
 }
 
 /// Saves it durably.
 pub fn write_access(data_dir: &Path, bank: Fingerprint, access: &Access) -> Result<(), Error> {
-    files::write_hashed(&data_dir.join(FILE), MAGIC, &(bank, access))
+    files::write_hashed(&data_dir.join(FILE), MAGIC, files::VERSION, &(bank, access))
 }

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
-use tallow_protocol::{Member, Role, View, old::v1};
+use tallow_protocol::{
+    Member, Role, View,
+    old::{v1, v4},
+};
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
 
 pub(crate) const SETTINGS: &str = "node.json";
@@ -14,6 +17,7 @@ pub(crate) const AUTHORITIES: &str = "authorities.pem";
 /// A certificate and its key share a file, so that they are replaced together.
 pub(crate) const IDENTITY: &str = "identity.pem";
 const GENESIS: &str = "genesis";
+const GENESIS_VERSION: u32 = 3;
 const GENESIS_MAGIC: &[u8; 8] = b"TALLOWGN";
 
 /// How one node runs.
@@ -178,13 +182,14 @@ pub(crate) fn write_keyed(path: &Path, keyed: &KeyedCertificate) -> Result<(), E
 }
 
 pub(crate) fn write_genesis(folder: &Path, genesis: &View) -> Result<(), Error> {
-    files::write_hashed(&folder.join(GENESIS), GENESIS_MAGIC, genesis)
+    files::write_hashed(&folder.join(GENESIS), GENESIS_MAGIC, GENESIS_VERSION, genesis)
 }
 
 pub(crate) fn read_genesis(folder: &Path) -> Result<View, Error> {
     let path = folder.join(GENESIS);
-    match files::read_hashed(&path, GENESIS_MAGIC)? {
+    match files::read_hashed(&path, GENESIS_MAGIC, GENESIS_VERSION)? {
         (1, view) => borsh::from_slice::<v1::View>(&view).map(View::from).at(&path),
+        (2, view) => borsh::from_slice::<v4::View>(&view).map(View::from).at(&path),
         (_, view) => borsh::from_slice(&view).at(&path),
     }
 }

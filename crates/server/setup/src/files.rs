@@ -9,13 +9,13 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use zeroize::Zeroizing;
 
-/// Of every file that this crate writes.
-const VERSION: u32 = 2;
+/// Of every file that this crate writes, but for `genesis`.
+pub(crate) const VERSION: u32 = 2;
 
-fn check_version(version: u32) -> Result<(), String> {
-    match version {
-        1..=VERSION => Ok(()),
-        _ => Err(format!("version {version} is unknown to this release, which reads 1 to {VERSION}")),
+fn check_version(version: u32, newest: u32) -> Result<(), String> {
+    match (1..=newest).contains(&version) {
+        true => Ok(()),
+        false => Err(format!("version {version} is unknown to this release, which reads 1 to {newest}")),
     }
 }
 
@@ -63,21 +63,26 @@ pub(crate) fn list(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> Result<Ve
 }
 
 /// Writes the magic, the version, the body in Borsh, and a BLAKE3 hash of all that.
-pub(crate) fn write_hashed(path: &Path, magic: &[u8; 8], body: &impl borsh::BorshSerialize) -> Result<(), Error> {
-    let mut bytes = borsh::to_vec(&(magic, VERSION, body)).at(path)?;
+pub(crate) fn write_hashed(
+    path: &Path,
+    magic: &[u8; 8],
+    version: u32,
+    body: &impl borsh::BorshSerialize,
+) -> Result<(), Error> {
+    let mut bytes = borsh::to_vec(&(magic, version, body)).at(path)?;
     bytes.extend(blake3::hash(&bytes).as_bytes());
     write_atomically(path, &bytes)
 }
 
 /// The version and the body of what [`write_hashed`] wrote.
-pub(crate) fn read_hashed(path: &Path, magic: &[u8; 8]) -> Result<(u32, Vec<u8>), Error> {
+pub(crate) fn read_hashed(path: &Path, magic: &[u8; 8], newest: u32) -> Result<(u32, Vec<u8>), Error> {
     let bytes = fs::read(path).at(path)?;
     let parts = bytes.split_last_chunk::<{ blake3::OUT_LEN }>().and_then(|(hashed, hash)| {
         let (version, body) = hashed.strip_prefix(magic)?.split_first_chunk()?;
         Some((u32::from_le_bytes(*version), body, blake3::hash(hashed) == *hash))
     });
     let (version, body, is_intact) = parts.ok_or("it is damaged, or is another kind of file").at(path)?;
-    check_version(version).at(path)?;
+    check_version(version, newest).at(path)?;
     if is_intact { Ok((version, body.into())) } else { Err(Error::file(path, "it is damaged")) }
 }
 
@@ -116,6 +121,6 @@ pub(crate) fn read_secret_json<T: DeserializeOwned>(path: &Path) -> Result<T, Er
 }
 
 fn parse_json<T: DeserializeOwned>(path: &Path, text: &str, why: fn(serde_json::Error) -> String) -> Result<T, Error> {
-    check_version(serde_json::from_str::<Versioned<()>>(text).map_err(why).at(path)?.version).at(path)?;
+    check_version(serde_json::from_str::<Versioned<()>>(text).map_err(why).at(path)?.version, VERSION).at(path)?;
     Ok(serde_json::from_str::<Versioned<T>>(text).map_err(why).at(path)?.body)
 }

@@ -87,16 +87,10 @@ impl BankFolder {
         let treasury_key = Hex(keys::create_treasury_key(&self.treasury_key_path())?.public());
         let (keys, roster) = (SignerKeys::generate(), Roster::of_founders(plan));
         let secrets = keys.secrets();
-        let charter = Charter {
-            bank: secrets.bank(),
-            name: plan.name.clone(),
-            unit: plan.unit.clone(),
-            fee_ppk: plan.fee_ppk,
-            schedule: plan.schedule,
-            receipt_key: secrets.receipt_key(),
-        };
+        let charter = Charter { bank: secrets.bank(), unit: plan.unit.clone(), receipt_key: secrets.receipt_key() };
         let (members, now) = (roster.members().to_vec(), permit.issued_at);
-        let genesis = View::genesis(charter, keys.seeds()[0], treasury_key, members, placement(&roster), now);
+        let genesis =
+            View::genesis(charter, plan.terms.clone(), keys.seeds()[0], treasury_key, members, placement(&roster), now);
         self.write_bundles(plan, &Vault::create(self.path.join(VAULT), genesis, &keys, &roster)?)?;
         let mut sequencers = plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
         sequencers.try_for_each(|node| permit::write(&self.bundle_path(node), secrets.bank(), permit))
@@ -113,17 +107,13 @@ impl BankFolder {
     pub fn vault(&self, plan: &Plan) -> Result<Vault, Error> {
         let mut vault = Vault::open(self.path.join(VAULT))?;
         vault.roster = self.newest_roster(&vault)?;
-        let Charter { name, unit, fee_ppk, schedule, .. } = &vault.genesis.charter;
-        let kept = [
-            ("name", *name == plan.name),
-            ("unit", *unit == plan.unit),
-            ("fee_ppk", *fee_ppk == plan.fee_ppk),
-            ("[epochs]", *schedule == plan.schedule),
-        ];
-        match kept.iter().find(|(_, same)| !same) {
-            Some((key, _)) => Err(Error::file(&self.plan_path(), format!("{key} cannot change once a bank exists"))),
-            None => Ok(vault),
-        }
+        plan.refuse_other_charter(&vault.genesis.charter, &self.plan_path()).map(|()| vault)
+    }
+
+    /// The latest view that any part of the folder has, if it holds a bank.
+    pub fn known_view(&self) -> Option<View> {
+        let genesis = || PARTS.iter().find_map(|part| bundle::read_genesis(&self.path.join(part)).ok());
+        self.last_view().ok().flatten().or_else(genesis)
     }
 
     /// Brings up to date the admin's bundle, and that of each member in the plan. Files that are right are not touched.

@@ -9,9 +9,11 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use tallow_cashu::Hex;
+use tallow_protocol::old::v4;
 use tallow_protocol::{Fingerprint, Generation, LastSeen, Lineage, Mark, Member, Term, View};
 
 const NAME: &str = "seen.json";
+const VIEW_FORMAT: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -30,6 +32,8 @@ struct Saved {
     checksum: Option<Hex<32>>,
     /// The view as of the mark in Borsh, and then its hash, all in hex. Release 0.3.0 wrote none.
     view: Option<String>,
+    /// The format version of that view. Release 0.4.0 wrote none.
+    view_format: Option<u32>,
     /// The members that earlier views had, in the same form. No disk may be left that knows their addresses.
     former: Option<String>,
 }
@@ -77,13 +81,18 @@ pub(crate) fn read(admin: &Path) -> Result<Option<Kept>, Error> {
         overruled,
         checksum,
         view,
+        view_format,
         former,
     } = files::read_json(&path)?;
     let generation = Generation { number: generation, nonce: generation_nonce };
     let term = Term { generation, number: term, nonce: u64::from_le_bytes(term_nonce.0) };
     let lineage = Lineage::new(generation, overruled.into_iter().map(|(number, nonce)| Generation { number, nonce }));
     let seen = LastSeen { mark: Mark { term, position, hash: hash.0 }, lineage };
-    let (view, former) = (view.map(|text| decode(&text)), former.map(|text| decode(&text)));
+    let decode_view = |text: String| match view_format {
+        None => decode::<v4::View>(&text).map(View::from),
+        Some(format) => decode(&text).filter(|_| format == VIEW_FORMAT),
+    };
+    let (view, former) = (view.map(decode_view), former.map(|text| decode(&text)));
     if checksum.is_some_and(|checksum| checksum != checksum_of(bank, &seen))
         || view == Some(None)
         || former == Some(None)
@@ -125,6 +134,7 @@ pub(crate) fn write(admin: &Path, seen: &LastSeen, view: &View, former: &[Member
         overruled: overruled.map(|it| (it.number, it.nonce)).collect(),
         checksum: Some(checksum_of(bank, seen)),
         view: Some(encode(view)),
+        view_format: Some(VIEW_FORMAT),
         former: Some(encode(&former)),
     };
     files::write_json(&admin.join(NAME), &saved)

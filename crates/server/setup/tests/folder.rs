@@ -91,8 +91,8 @@ fn a_bundle_refuses_what_is_exposed_damaged_foreign_or_from_a_later_release() {
     assert!(complaint("identity.pem", &|path| _ = fs::copy(store.join("identity.pem"), path)).contains("does not fit"));
     assert!(complaint("keys.json", &edit("\"seeds\": [", "\"seeds\": ")).ends_with("it is damaged, near line 7"));
     assert!(complaint("genesis", &flip(50, 2)).contains("damaged"));
-    assert!(complaint("genesis", &flip(8, 1)).contains("version 3 is unknown"));
-    assert!(complaint("genesis", &flip(8, 2)).contains("version 0 is unknown"));
+    assert!(complaint("genesis", &flip(8, 4)).contains("version 7 is unknown"));
+    assert!(complaint("genesis", &flip(8, 3)).contains("version 0 is unknown"));
     for file in ["keys.json", "node.json"] {
         assert!(complaint(file, &edit("\"version\": 2", "\"version\": 3")).contains("version 3 is unknown"));
     }
@@ -114,8 +114,8 @@ fn a_secret_may_be_readable_by_its_group_as_mounted_secrets_are() {
 #[test]
 fn the_charter_never_changes() {
     let (_scratch, folder, plan) = bank();
-    let changed = Plan { fee_ppk: 1, ..plan };
-    assert!(folder.vault(&changed).err().unwrap().to_string().contains("fee_ppk cannot change"));
+    let changed = Plan { unit: "usd".into(), ..plan };
+    assert!(folder.vault(&changed).err().unwrap().to_string().contains("unit cannot change"));
 }
 
 #[test]

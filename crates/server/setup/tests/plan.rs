@@ -18,7 +18,10 @@ const LAST_NODES: &str = "node = [{";
 #[test]
 fn the_example_is_sound_and_its_comments_give_the_true_defaults() {
     let plan = Plan::parse(EXAMPLE).unwrap();
-    assert_eq!((plan.nodes.len(), plan.schedule, &*plan.urls[0]), (12, Schedule::default(), "https://192.0.2.1:3338"));
+    assert_eq!(
+        (plan.nodes.len(), plan.terms.schedule, &*plan.urls[0]),
+        (12, Schedule::default(), "https://192.0.2.1:3338")
+    );
     let is_default = |line: &str| line.split(' ').nth(2) == Some("=") && !line.contains("# example:");
     let spell = |line| if is_default(line) { str::trim_start_matches(line, "# ") } else { line };
     let spelt_out = EXAMPLE.lines().map(spell).collect::<Vec<_>>().join("\n");
@@ -66,7 +69,7 @@ fn only_a_dev_bank_may_cut_the_retry_window_short() {
     refuses("# retry_window = \"30days\"", "retry_window = \"29days\"", "29days", "promised for 30 days");
     let dev =
         EXAMPLE.replace("# retry_window = \"30days\"", "retry_window = \"5s\"").replace("# dev = false", "dev = true");
-    assert_eq!(Plan::parse(&dev).unwrap().schedule.retry_window, 5);
+    assert_eq!(Plan::parse(&dev).unwrap().terms.schedule.retry_window, 5);
 }
 
 #[test]

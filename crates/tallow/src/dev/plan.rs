@@ -69,11 +69,11 @@ impl NewBank {
         let seconds = |time: Option<Duration>| time.map(|time| time.as_secs());
         let stores = plan.nodes.iter().filter(|node| node.role == Role::Store).count() as u64 / 3;
         let settings = [
-            ("epoch", seconds(self.epoch), plan.schedule.active),
-            ("spendable", seconds(self.spendable), plan.schedule.spendable),
-            ("retry-window", seconds(self.retry_window), plan.schedule.retry_window),
+            ("epoch", seconds(self.epoch), plan.terms.schedule.active),
+            ("spendable", seconds(self.spendable), plan.terms.schedule.spendable),
+            ("retry-window", seconds(self.retry_window), plan.terms.schedule.retry_window),
             ("stores", self.stores.map(u64::from), stores),
-            ("fee-ppk", self.fee_ppk.map(u64::from), plan.fee_ppk),
+            ("fee-ppk", self.fee_ppk.map(u64::from), plan.terms.fee_ppk),
         ];
         for (flag, ..) in settings.iter().filter(|(_, asked, is)| asked.is_some_and(|asked| asked != *is)) {
             eprintln!("warning: --{flag} is ignored, since the bank already exists");

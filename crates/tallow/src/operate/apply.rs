@@ -1,11 +1,11 @@
-//! Makes the running bank's members those of `bank.toml`.
+//! Makes the running bank's terms and members those of `bank.toml`.
 //!
 //! The log lists a node from before its bundle is written until it has left, and each procedure can be repeated, so
 //! after an interruption the same command carries on. Each step is therefore guarded by the state of the bank, and never by
 //! what this run has added: an earlier one may have added it.
 
 use super::vault::{self, Checked};
-use super::{Operator, archive, print, status};
+use super::{Operator, archive, print, status, terms};
 use crate::cli::Folder;
 use anyhow::{Result, anyhow, ensure};
 use std::collections::BTreeSet;
@@ -54,6 +54,7 @@ pub fn run(options: Options) -> Result<()> {
     changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
     let archive = archive::Change::work_out(&operator, &checked.vault)?;
     changes.refuse_to_move_absent_sequencers(&operator, &checked.vault, &view)?;
+    terms::describe(plan, &view)?;
     changes.describe()?;
     archive.describe()?;
     if options.dry_run {
@@ -64,6 +65,7 @@ pub fn run(options: Options) -> Result<()> {
     archive.lift_limit(&operator, &checked.vault)?;
     let running = checked.running.clone();
     let mut vault = checked.settle(&operator)?;
+    terms::apply(&operator)?;
     let wanted = operator.run(enrol)?;
     vault.roster.follow(&operator.run(ReadView)?, true);
     vault::publish(&operator, &vault)?;

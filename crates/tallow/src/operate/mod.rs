@@ -7,6 +7,7 @@ pub mod mints;
 mod page;
 pub mod recover;
 pub mod status;
+pub mod terms;
 pub mod time;
 pub mod trace;
 pub mod vault;

@@ -133,6 +133,8 @@ impl Checked {
         let (holdings, known_before) = (inquiry.vault.holdings(), inquiry.vault.roster.members().to_vec());
         let likely = holdings.likely_authorities(&inquiry.evidence).map_err(Error::from)?;
         let answer = inquiry.ask_log(&likely, patience)?;
+        let view = answer.as_ref().map(|(view, _)| view.clone()).or_else(|| operator.folder.known_view());
+        super::terms::check(&operator.plan, &operator.folder.plan_path(), view.as_ref())?;
         let authorities = holdings.check(&inquiry.evidence).map_err(Error::from)?;
         if let Some(node) = inquiry.unexplained.iter().find(|node| answer.is_none() && is_unexplained(node)) {
             bail!(

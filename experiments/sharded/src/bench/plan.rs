@@ -152,8 +152,8 @@ impl Plan {
     }
 
     pub fn genesis(&self) -> View {
-        let View { mut charter, treasury_keys, epochs, time, .. } = fixture::view(1);
-        charter.schedule = Default::default();
+        let View { charter, mut terms, treasury_keys, epochs, time, .. } = fixture::view(1);
+        terms.schedule = Default::default();
         let member = |id| Member {
             id,
             name: format!("node-{id}"),
@@ -163,7 +163,7 @@ impl Plan {
         };
         let zones = [0, 1, 2].map(|zone| (0..self.shards.into()).map(|shard| replica(shard, zone)).collect());
         let (members, placement) = (self.nodes().map(member).collect(), Placement::even(self.shards, &zones));
-        View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time)
+        View::genesis(charter, terms, epochs[0].seed, treasury_keys[0], members, placement, time)
     }
 
     pub fn settings(&self, id: NodeId) -> Result<Settings> {

@@ -1,7 +1,9 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
 use crate::flow::{Charge, Rooms};
-use crate::{Edition, Epoch, EpochNumber, Fingerprint, Lineage, Micros, Stoppage, Timestamp, Trace, View};
+use crate::{
+    Edition, Epoch, EpochNumber, Fingerprint, Lineage, Micros, Objection, Restriction, Stoppage, Timestamp, Trace, View,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::sync::Arc;
 use std::time::Duration;
@@ -143,6 +145,15 @@ pub enum Doubt {
     /// The answer waits for the archive, which is failing or far behind. No other signer would do better.
     #[error("the bank cannot answer now: its archive is behind; send the same request again later")]
     NotArchived,
+    /// It meets a limit or a pause, which an operator may lift.
+    #[error(transparent)]
+    Restricted(#[from] Restriction),
+}
+
+impl From<Objection> for Doubt {
+    fn from(objection: Objection) -> Self {
+        if let Objection::Restricted(restriction) = objection { restriction.into() } else { Self::Alarm }
+    }
 }
 
 impl From<Doubt> for Unanswered {
@@ -155,6 +166,8 @@ impl From<Doubt> for Unanswered {
             Doubt::TooOld => Reason::Archived,
             Doubt::Frozen => Reason::Frozen,
             Doubt::Alarm => Reason::Books,
+            Doubt::Restricted(Restriction::Paused(_)) => Reason::Paused,
+            Doubt::Restricted(_) => Reason::Limit,
         };
         let opens_at = if let Doubt::NotYet(time) = doubt { Some(time) } else { None };
         Self { detail: doubt.to_string(), reason, opens_at }

@@ -7,3 +7,4 @@
 pub(crate) mod payouts;
 pub mod v1;
 pub mod v4;
+mod view;

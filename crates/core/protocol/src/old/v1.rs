@@ -1,37 +1,10 @@
 //! Stored types as release 0.1.0 encoded them, and their conversion to today's.
 
-use crate::{Charter, Epoch, EpochNumber, Member, Placement, Position, Timestamp, Totals};
+pub use super::view::V1 as View;
+use crate::{EpochNumber, Totals};
 use borsh::BorshDeserialize;
 use std::collections::{BTreeMap, VecDeque};
-use tallow_cashu::{Point, treasury::MeltQuote};
-
-/// A [`View`](crate::View) in format version 1.
-#[derive(Debug, BorshDeserialize)]
-pub struct View {
-    version: Position,
-    time: Timestamp,
-    charter: Charter,
-    treasury_keys: Vec<Point>,
-    epochs: Vec<Epoch>,
-    members: Vec<Member>,
-    placement: Placement,
-}
-
-impl From<View> for crate::View {
-    fn from(View { version, time, charter, treasury_keys, epochs, members, placement }: View) -> Self {
-        Self {
-            generation: Default::default(),
-            version,
-            time,
-            charter,
-            treasury_keys,
-            epochs,
-            members,
-            placement,
-            registry: Default::default(),
-        }
-    }
-}
+use tallow_cashu::treasury::MeltQuote;
 
 /// A [`Ledger`](crate::Ledger) in format version 1.
 #[derive(Debug, BorshDeserialize)]

@@ -3,8 +3,10 @@
 //! Each of those releases added fields behind a bit that the one before never set, so one reader serves all three.
 
 use super::payouts::{self, Payouts};
-use crate::{Amendment, Epoch, EpochNumber, FeedGap, Generation, History, HoldId, Mark, Member, NodeId, Placement};
-use crate::{Position, SlotSet, Term, Timekeeping, Totals, View};
+use super::view::Epoch;
+pub use super::view::V4 as View;
+use crate::{Amendment, EpochNumber, FeedGap, Generation, History, HoldId, Mark, Member, NodeId, Placement};
+use crate::{Position, SlotSet, Term, Timekeeping, Totals};
 use borsh::BorshDeserialize;
 use std::collections::BTreeMap;
 use std::io;
@@ -47,7 +49,7 @@ impl BorshDeserialize for Ledger {
             timekeeping,
             refused_overdrafts: read_if(fees & REFUSALS_FOLLOW != 0, reader)?.unwrap_or_default(),
             mint_hold: read_if(fees & HOLD_FOLLOWS != 0, reader)?.map(hold_of),
-            ..crate::Ledger::new(view)
+            ..crate::Ledger::new(view.into())
         };
         losses.into_iter().for_each(|loss| ledger.add_loss(loss.0));
         Ok(Self(ledger))
@@ -132,9 +134,11 @@ pub(crate) fn read_recovery(reader: &mut impl io::Read) -> io::Result<(crate::Re
         loss: loss.map(|loss| loss.0),
         amendment: amendment.map(|(treasury_keys, epochs, members, placement)| Amendment {
             treasury_keys,
-            epochs,
+            epochs: epochs.into_iter().map(|epoch| epoch.with_fee(0)).collect(),
             members,
             placement,
+            terms: None,
+            paused: Default::default(),
         }),
         mint_hold: (follows & HOLDS_MINTS != 0).then(|| hold_of(term.generation)),
         ..crate::Recovery::new(term, voters)
@@ -174,7 +178,8 @@ mod tests {
     fn every_bit_that_a_release_hid_in_a_ledger_is_read() {
         let ledger = |fees: u128, gap: &[u8], tail: &[u8]| {
             let payouts = (1u64, 1u64, 0u32, 8u128);
-            let head = to_vec(&(fixture::view(1), 0u32, fees, payouts, 0u32, Timekeeping::default(), 1u32)).unwrap();
+            let head = to_vec(&(View::from(fixture::view(1)), 0u32, fees, payouts, 0u32, Timekeeping::default(), 1u32))
+                .unwrap();
             borsh::from_slice::<Ledger>(&[&head, &loss_head(), gap, tail].concat()).unwrap().0
         };
         let oldest = ledger(7, &4u64.to_le_bytes(), &[]);

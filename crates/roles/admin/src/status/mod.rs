@@ -86,7 +86,7 @@ impl Look<'_> {
         let members = view.members.iter().filter(|member| self.unlisted_address(member).is_none()).cloned().collect();
         let reachable = Look { view: &View { members, ..view.clone() }, ..*self };
         StatusReport {
-            name: view.charter.name.clone(),
+            name: view.terms.name.clone(),
             leader: bank.leader().map(|(id, _)| bank.name(id)),
             position: self.position,
             time: view.time,

@@ -20,13 +20,14 @@ pub struct Bank {
 
 impl Bank {
     pub fn genesis(&self) -> View {
-        let View { mut charter, mut members, placement, treasury_keys, epochs, time, .. } = fixture::view(self.stores);
-        charter.schedule = Default::default();
+        let View { charter, mut terms, mut members, placement, treasury_keys, epochs, time, .. } =
+            fixture::view(self.stores);
+        terms.schedule = Default::default();
         members.iter_mut().zip(&self.sequencers).for_each(|(member, address)| member.address.clone_from(address));
         members.retain(|member| matches!(member.role, Role::Sequencer | Role::Store));
         let signer = Member { role: Role::Signer, ..members[0].clone() };
         members.extend((1000..1256).map(|id| Member { id: NodeId(id), ..signer.clone() }));
-        View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time)
+        View::genesis(charter, terms, epochs[0].seed, treasury_keys[0], members, placement, time)
     }
 
     pub fn id(&self, role: Role, index: usize) -> Result<NodeId> {

@@ -95,7 +95,7 @@ impl Pace {
 
 /// The furthest that one step may go. It counts from the epochs, because after a rewind they are open already.
 fn step_end(view: &View) -> Timestamp {
-    view.active_epoch().ends_at.saturating_add(view.charter.schedule.active.saturating_mul(STEP_EPOCHS_MAX - 1))
+    view.active_epoch().ends_at.saturating_add(view.terms.schedule.active.saturating_mul(STEP_EPOCHS_MAX - 1))
 }
 
 /// The command that makes an operator's reading the measured time, if the wall clocks agree with it. Log time then passes

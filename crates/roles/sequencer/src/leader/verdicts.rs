@@ -24,6 +24,7 @@ impl Outbox {
             Verdict::ReadAgain(_) => "read_again",
             Verdict::NotLeader => "not_leader",
             Verdict::Busy => "busy",
+            Verdict::Alarm(Objection::Restricted(_)) => "restricted",
             Verdict::Alarm(objection) => {
                 self.objections.push((to.node, objection));
                 "alarm"

@@ -118,9 +118,9 @@ impl Rig {
 
     /// The same, with this life for epochs, and created on a computer whose clock showed `time`.
     pub fn created_at(seed: u64, schedule: Schedule, time: u64) -> Self {
-        let View { mut charter, members, placement, treasury_keys, epochs, .. } = fixture::view(1);
-        charter.schedule = schedule;
-        let genesis = View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time);
+        let View { charter, mut terms, members, placement, treasury_keys, epochs, .. } = fixture::view(1);
+        terms.schedule = schedule;
+        let genesis = View::genesis(charter, terms, epochs[0].seed, treasury_keys[0], members, placement, time);
         let mut rig = Self {
             now: Duration::ZERO,
             random: fastrand::Rng::with_seed(seed),

@@ -117,7 +117,7 @@ impl Claims {
                     (self.distance, self.floor) = (Some((self.sent_to, least)), least + Duration::from(floor));
                     Claimed::Committed
                 }
-                Verdict::Alarm(_) => Claimed::Alarm,
+                Verdict::Alarm(objection) => Claimed::Barred(objection.into()),
                 Verdict::ReadAgain(position) => {
                     // The cause may be a change of view that we have missed.
                     follower.prompt();

@@ -61,7 +61,7 @@ impl Cancel {
                 (self.survey, need) = Survey::start(Traces::lookups(request, known), None);
                 Ok(need)
             }
-            Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
+            Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             progress => {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since it may have expired or its key may have been replaced.

@@ -33,7 +33,9 @@ impl Change {
             return Ok(None);
         }
         let is_payable = |amount: &u64| (1..=blanks.len()).contains(&(amount.count_ones() as usize));
-        let Some(amount) = terms::excess(deal, known).filter(is_payable) else { return Ok(None) };
+        let inputs = deal.inputs().iter().map(|input| known.epoch_of(&input.id)).collect::<Result<Vec<_>, _>>()?;
+        let fee = terms::fee_of(deal, inputs, known);
+        let Some(amount) = terms::excess(deal, fee).filter(is_payable) else { return Ok(None) };
         within_limit(blanks.len(), Code::TooManyOutputs, "outputs")?;
         terms::distinct_outputs(blanks)?;
         let epochs = blanks.iter().map(|blank| known.epoch_of(&blank.id)).collect::<Result<Vec<_>, _>>()?;

@@ -16,7 +16,6 @@ use crate::work::Check;
 use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
-use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::{Claim, Position, deposits};
 
@@ -92,7 +91,7 @@ impl Deposit {
                 (self.survey, need) = look_up(report, None, known);
                 Ok(need)
             }
-            Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
+            Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             progress => {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since its key may have been replaced.

@@ -111,8 +111,8 @@ pub(crate) enum Claimed {
     Committed,
     /// It may or may not have committed. The stores will tell, from this position if the log ever reaches it.
     ReadAgain(Position),
-    /// The books do not allow it.
-    Alarm,
+    /// The books do not allow it at present.
+    Barred(Doubt),
 }
 
 /// What the signer knows of the bank.

@@ -93,7 +93,7 @@ impl Reject {
                 (*self, need) = Self::start(order, &Setting { refreshed: Some(position), ..*setting })?;
                 Ok(need)
             }
-            Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
+            Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             Progress::Attested(signatures) => {
                 Ok(treasury::reply(api::Answer::Rejected(Rejected { request: self.refund, signature: signatures[0] })))
             }

@@ -111,7 +111,7 @@ impl Spend {
             },
             Progress::Claimed(Claimed::Committed) => Ok(Need::Sign(self.to_sign(deal))),
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
-            Progress::Claimed(Claimed::Alarm) => Err(Doubt::Alarm.into()),
+            Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             Progress::Signed(signed) => {
                 let change = self.change.as_ref().map(|change| change.outputs(deal));
                 let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);

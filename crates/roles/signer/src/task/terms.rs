@@ -8,6 +8,7 @@ use smallvec::SmallVec;
 use tallow_cashu::limits::SECRET_BYTES_MAX;
 use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote};
 use tallow_cashu::{Backing, BlindedMessage, Code, Denomination, KeysetId, Refusal, fee};
+use tallow_protocol::EpochNumber;
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
 pub(super) fn key_names(deal: Deal, change: u64, known: &Known) -> Result<Few<KeyName>, Stop> {
@@ -21,7 +22,7 @@ pub(super) fn key_names(deal: Deal, change: u64, known: &Known) -> Result<Few<Ke
     };
     let names = inputs.chain(deal.outputs().iter().map(|output| (&output.id, output.amount))).map(name);
     let names = try_collect::<_, Stop>(deal.inputs().len() + deal.outputs().len(), names)?;
-    balanced(deal, change, known)?;
+    balanced(deal, change, fee_of(deal, names.iter().map(|name| name.epoch), known))?;
     Ok(names)
 }
 
@@ -81,11 +82,11 @@ fn repeats<T: Ord>(items: impl ExactSizeIterator<Item = T>) -> bool {
     }
 }
 
-fn balanced(deal: Deal, change: u64, known: &Known) -> Result<(), Refusal> {
-    let (inputs, outputs, fee) = sums(deal, known)?;
+fn balanced(deal: Deal, change: u64, fee: u128) -> Result<(), Refusal> {
+    let (inputs, outputs) = sums(deal)?;
     if u128::from(inputs) != u128::from(outputs) + u128::from(change) + fee {
         let mut detail = format!("inputs of {inputs} do not equal outputs of {outputs} plus a fee of {fee}");
-        if let (Deal::Melt(_), Some(excess)) = (deal, excess(deal, known)) {
+        if let (Deal::Melt(_), Some(excess)) = (deal, excess(deal, fee)) {
             detail += &format!(", and change of {excess} needs {} blank outputs", excess.count_ones());
         }
         return Err(Refusal::new(Code::Unbalanced, detail));
@@ -94,13 +95,19 @@ fn balanced(deal: Deal, change: u64, known: &Known) -> Result<(), Refusal> {
 }
 
 /// What the inputs are worth beyond the outputs and the fee, unless they are worth less.
-pub(super) fn excess(deal: Deal, known: &Known) -> Option<u64> {
-    let (inputs, outputs, fee) = sums(deal, known).ok()?;
+pub(super) fn excess(deal: Deal, fee: u128) -> Option<u64> {
+    let (inputs, outputs) = sums(deal).ok()?;
     inputs.checked_sub(outputs)?.checked_sub(fee.try_into().ok()?)
 }
 
-/// The worth of the inputs, that of the outputs without change, and the fee.
-fn sums(deal: Deal, known: &Known) -> Result<(u64, u64, u128), Refusal> {
+/// What its coins pay, given the epoch of each input. Notes pay nothing.
+pub(super) fn fee_of(deal: Deal, epochs: impl IntoIterator<Item = EpochNumber>, known: &Known) -> u128 {
+    let coins = deal.inputs().iter().zip(epochs).filter(|(input, _)| matches!(input.backing, Backing::Coin(_)));
+    fee(coins.filter_map(|(_, epoch)| known.view.epoch(epoch)).map(|epoch| epoch.fee_ppk))
+}
+
+/// The worth of the inputs, and that of the outputs without change.
+fn sums(deal: Deal) -> Result<(u64, u64), Refusal> {
     fn sum(mut amounts: impl Iterator<Item = u64>) -> Result<u64, Refusal> {
         let overflow = || Refusal::new(Code::AmountOutOfRange, "the amounts add up to more than 64 bits");
         amounts.try_fold(0, u64::checked_add).ok_or_else(overflow)
@@ -108,6 +115,5 @@ fn sums(deal: Deal, known: &Known) -> Result<(u64, u64, u128), Refusal> {
     let booked = |booking: Option<Booking>| booking.map(|booking| booking.amount);
     let inputs = sum(deal.inputs().iter().map(|input| input.amount).chain(booked(deal.booked_input())))?;
     let outputs = sum(deal.outputs().iter().map(|output| output.amount).chain(booked(deal.booked_output())))?;
-    let coins = deal.inputs().iter().filter(|input| matches!(input.backing, Backing::Coin(_)));
-    Ok((inputs, outputs, fee(coins.map(|_| known.view.charter.fee_ppk))))
+    Ok((inputs, outputs))
 }

@@ -13,7 +13,7 @@ use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::message::read;
-use tallow_protocol::{Claim, PayoutStep, Position, Timestamp, View};
+use tallow_protocol::{Claim, PayoutStep, Position, Service, Timestamp, View};
 
 #[derive(Default)]
 pub(super) struct Treasury {
@@ -38,6 +38,7 @@ impl Treasury {
                 if request.pubkey.is_some_and(|key| tallow_curve::Point::parse(&key.0).is_none()) {
                     return Err(Refusal::new(Code::PubkeyInvalid, "the public key is not on the curve").into());
                 }
+                known.view.allows(Service::Deposits, request.amount.into()).map_err(Doubt::from)?;
                 let (version, nonce) = (QuoteVersion::V2, known.secrets.nonce(unique));
                 let quote = MintQuote { version, amount: request.amount, nonce, pubkey: request.pubkey };
                 reply(Answer::MintQuote(MintQuoteResponse::new(quote, unit, QuoteState::Unpaid)))
@@ -45,6 +46,7 @@ impl Treasury {
             Call::NewMeltQuote(request) => {
                 quotable(request.amount, &request.unit, unit)?;
                 terms::destination(&request.request)?;
+                known.view.allows(Service::Payouts, request.amount.into()).map_err(Doubt::from)?;
                 let nonce = known.secrets.nonce(unique);
                 let quote = MeltQuote { amount: request.amount, nonce, destination: request.request.clone() };
                 reply(Answer::MeltQuote(MeltQuoteResponse::new(quote, unit, QuoteState::Unpaid)))
@@ -117,7 +119,7 @@ impl Treasury {
                 Ok(reply(Answer::Recorded { signature: signatures[0] }))
             }
             (_, Progress::Claimed(Claimed::ReadAgain(_))) => Ok(Need::Refresh),
-            (_, Progress::Claimed(Claimed::Alarm)) => Err(Doubt::Alarm.into()),
+            (_, Progress::Claimed(Claimed::Barred(doubt))) => Err(doubt.into()),
             (_, progress) => unexpected(&progress),
         }
     }

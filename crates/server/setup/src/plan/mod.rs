@@ -3,6 +3,7 @@
 mod archive;
 mod nodes;
 mod syntax;
+mod terms;
 mod topology;
 
 pub use archive::{PlannedArchive, PlannedS3};
@@ -16,11 +17,8 @@ use std::net::SocketAddr;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use tallow_admin::Applicant;
-use tallow_protocol::{Role, Schedule};
+use tallow_protocol::{Role, Schedule, Terms};
 use toml::Spanned;
-
-/// Keeps sums of times far from overflow.
-const DURATION_SECONDS_MAX: u64 = 100 * 366 * 24 * 60 * 60;
 
 /// Something wrong in a plan.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -34,14 +32,10 @@ pub struct Mistake {
 /// What a bank is to be like.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Plan {
-    /// The name that wallets show.
-    pub name: String,
     /// The unit of its money.
     pub unit: String,
-    /// The fee for each input, in thousandths of the unit.
-    pub fee_ppk: u64,
-    /// The life of an epoch.
-    pub schedule: Schedule,
+    /// Its name, fee, epochs and limits.
+    pub terms: Terms,
     /// Whether it is only for trials.
     pub dev: bool,
     /// `None` if a proxy ends TLS.
@@ -192,10 +186,7 @@ impl Checker<'_> {
     }
 
     fn plan(&mut self, file: &syntax::File) -> Plan {
-        let syntax::Bank { name, unit, fee_ppk, dev, .. } = &file.bank;
-        if !(1..=100).contains(&name.get_ref().trim().chars().count()) || name.get_ref().contains(char::is_control) {
-            self.refuse(name.span(), "the bank's name must be 1 to 100 printable characters");
-        }
+        let syntax::Bank { unit, dev, .. } = &file.bank;
         let is_unit = |unit: &str| unit.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit());
         if let Some(unit) = unit.as_ref().filter(|u| !(1..=16).contains(&u.get_ref().len()) || !is_unit(u.get_ref())) {
             self.refuse(unit.span(), "a unit is 1 to 16 lower-case letters or digits, such as \"sat\" or \"usd\"");
@@ -209,10 +200,8 @@ impl Checker<'_> {
         }
         let front = public.url.as_ref().map(|url| self.url(url));
         Plan {
-            name: name.get_ref().clone(),
             unit: unit.as_ref().map_or("sat", |unit| unit.get_ref()).into(),
-            fee_ppk: (*fee_ppk).into(),
-            schedule: self.schedule(&file.epochs, *dev),
+            terms: self.terms(file),
             dev: *dev,
             public_tls,
             trusted_proxies: public.trusted_proxies.iter().filter_map(|proxy| self.trusted_proxy(proxy)).collect(),
@@ -257,27 +246,10 @@ impl Checker<'_> {
         url.get_ref().trim_end_matches('/').to_owned()
     }
 
-    fn schedule(&mut self, epochs: &syntax::Epochs, dev: bool) -> Schedule {
-        let usual = Schedule::default();
-        let schedule = Schedule {
-            active: self.seconds(&epochs.active).unwrap_or(usual.active),
-            spendable: self.seconds(&epochs.spendable).unwrap_or(usual.spendable),
-            retry_window: self.seconds(&epochs.retry_window).unwrap_or(usual.retry_window),
-        };
-        if let Some(given) = &epochs.retry_window
-            && schedule.retry_window < Schedule::RETRY_WINDOW_PROMISED
-            && !dev
-        {
-            let cause = "retries are promised for 30 days after expiry; only a bank with `dev = true` may go below";
-            self.refuse(given.span(), cause);
-        }
-        schedule
-    }
-
     fn seconds(&mut self, given: &Option<Spanned<String>>) -> Option<u64> {
         let given = given.as_ref()?;
         let cause = match tallow_time::parse_duration(given.get_ref()) {
-            Ok(time) if time.subsec_nanos() == 0 && (1..=DURATION_SECONDS_MAX).contains(&time.as_secs()) => {
+            Ok(time) if time.subsec_nanos() == 0 && (1..=Schedule::SECONDS_MAX).contains(&time.as_secs()) => {
                 return Some(time.as_secs());
             }
             Ok(_) => "it must be whole seconds, from one second to 100 years".into(),

@@ -2,6 +2,7 @@
 
 use serde::Deserialize;
 use serde::de::{self, Deserializer, MapAccess, Visitor};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::num::NonZeroU16;
 use std::ops::Range;
@@ -22,6 +23,8 @@ pub struct File {
     pub bank: Bank,
     #[serde(default)]
     pub epochs: Epochs,
+    #[serde(default)]
+    pub limits: Limits,
     pub public: Spanned<Public>,
     pub machine: Vec<Machine>,
     archive: Option<Spanned<ArchiveOrWord>>,
@@ -88,6 +91,9 @@ pub struct Bank {
     pub unit: Option<Spanned<String>>,
     #[serde(default)]
     pub fee_ppk: u32,
+    #[serde(default)]
+    pub contacts: BTreeMap<Spanned<String>, Spanned<String>>,
+    pub notice: Option<Spanned<String>>,
     // It allows short retry windows and any number of keysets, so that a trial sees epochs turn in seconds. There is no
     // gain to measure. It is off since such a bank breaks the promise of 30 days, so turn it on only for one that holds
     // no real money. See journal/setting-up.md.
@@ -102,6 +108,15 @@ pub struct Epochs {
     pub active: Option<Spanned<String>>,
     pub spendable: Option<Spanned<String>>,
     pub retry_window: Option<Spanned<String>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Limits {
+    pub deposit: Option<u64>,
+    pub payout: Option<u64>,
+    pub issue: Option<u64>,
+    pub outstanding: Option<u64>,
 }
 
 #[derive(Deserialize)]

@@ -59,9 +59,9 @@ pub fn anywhere(record: Record) -> Lookup {
 
 impl Store {
     pub fn new(engine: Engine, traffic: Traffic) -> Self {
-        let View { mut charter, epochs, treasury_keys, members, placement, time, .. } = fixture::view(1);
-        charter.schedule = Schedule { active: WEEK, spendable: 12 * WEEK, retry_window: 30 * DAY };
-        let mut view = View::genesis(charter, epochs[0].seed, treasury_keys[0], members, placement, time);
+        let View { charter, mut terms, epochs, treasury_keys, members, placement, time, .. } = fixture::view(1);
+        terms.schedule = Schedule { active: WEEK, spendable: 12 * WEEK, retry_window: 30 * DAY };
+        let mut view = View::genesis(charter, terms, epochs[0].seed, treasury_keys[0], members, placement, time);
         view.apply(1, &Command::Time(time + WEEK - 1));
         Self { engine, view, traffic, spent: 0, pauses: Vec::new() }
     }

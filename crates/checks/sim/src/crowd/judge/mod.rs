@@ -339,7 +339,7 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetExpired) {
             spend.inputs.iter().any(|input| has_come(self.world, self.expiry(&input.proof.id), exchange))
         } else if refused.is(Code::KeysetInactive) {
-            let schedule = view.charter.schedule;
+            let schedule = view.terms.schedule;
             let retires_at = |id| self.expiry(id) - schedule.spendable + schedule.overlap();
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded

@@ -168,7 +168,7 @@ fn what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone() {
 fn an_epoch_that_any_donor_has_archived_is_archived() {
     let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
     let Summary { ledger: Ledger { view, .. }, .. } = &mut fork;
-    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.charter.schedule.retry_window));
+    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.terms.schedule.retry_window));
     let epochs = view.epochs.clone();
     bank.store_on(12, fork);
     assert_eq!((epochs[0].state, bank.plan().unwrap().view().epochs), (EpochState::Archived, epochs));
@@ -180,7 +180,7 @@ fn a_keyset_is_active_though_a_fork_with_another_seed_has_archived_the_leads() {
     let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
     let view = &mut fork.ledger.view;
     view.epochs.last_mut().unwrap().seed.0[0] ^= 1;
-    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.charter.schedule.retry_window));
+    view.apply(9, &Command::Time(view.epochs[0].expires_at + view.terms.schedule.retry_window));
     bank.store_on(12, fork);
     let view = bank.plan().unwrap().view();
     assert_eq!((view.epochs[0].state, view.active_epoch().state), (EpochState::Archived, EpochState::Issuing));

@@ -97,7 +97,7 @@ fn a_melt_whose_change_cannot_be_given_spends_nothing() {
 #[test]
 fn the_fee_is_no_change_and_without_change_the_blanks_are_no_part_of_the_spend() {
     let mut rig = Rig::new();
-    rig.view.charter.fee_ppk = 1500;
+    rig.view.epochs[0].fee_ppk = 1500;
     assert_eq!(change(rig.run(melt(&rig, 14, &["b", "b"]))), []);
     assert_eq!(change(rig.run(melt(&rig, 14, &[]))), []);
     rig.records.clear();

@@ -1,0 +1,126 @@
+//! Changes to a running bank's terms, and pauses.
+
+use super::{Operator, print};
+use crate::cli::Folder;
+use anyhow::{Result, ensure};
+use std::path::Path;
+use tallow_admin::{Change, ReadView};
+use tallow_cashu::amount;
+use tallow_protocol::{Schedule, Service, Terms, View, format_time};
+use tallow_setup::Plan;
+
+const KEYSETS_MANY: u64 = 1000;
+/// A little over what `active = "1h"` gives with the other defaults, which is the most that has been tried.
+const KEYSETS_MAX: u64 = 20_000;
+
+/// Refuses a plan for a new bank, or for the one with this view. `check`, `init`, `bundles` and `apply` all call it.
+pub fn check(plan: &Plan, path: &Path, view: Option<&View>) -> Result<()> {
+    let Some(view) = view else {
+        ensure!(
+            plan.unit != "auth",
+            "Cashu reserves the unit \"auth\" for its logins, so no wallet takes it for money"
+        );
+        return check_keysets(plan);
+    };
+    plan.refuse_other_charter(&view.charter, path)?;
+    // Earlier releases allowed any number, and the commands of such a bank must go on working.
+    if plan.terms.schedule == view.terms.schedule { Ok(()) } else { check_keysets(plan) }
+}
+
+/// Every change of keysets sends all their keys to every gateway, and a signer derives them all when it starts.
+fn check_keysets(Plan { terms: Terms { schedule, .. }, dev, .. }: &Plan) -> Result<()> {
+    let count = (schedule.active + schedule.spendable + schedule.retry_window) / schedule.active;
+    let cause = format!("these epochs keep {count} keysets live, and each change of keysets then holds payments up");
+    ensure!(
+        *dev || count <= KEYSETS_MAX,
+        "{cause}; a new bank may have at most {KEYSETS_MAX}, as may a new schedule, so make `active` longer or `spendable` shorter"
+    );
+    if count > KEYSETS_MANY {
+        eprintln!("warning: {cause}; see docs/sizing.md");
+    }
+    Ok(())
+}
+
+/// A length of time, in days if they are whole.
+pub fn span(seconds: u64) -> String {
+    match seconds % 86_400 {
+        0 => format!("{} days", seconds / 86_400),
+        _ => format!("{seconds} s"),
+    }
+}
+
+/// Each key of `bank.toml` that the terms hold, with its value.
+fn settings(
+    Terms { name, contacts, notice, fee_ppk, schedule, limits }: &Terms,
+    unit: &str,
+) -> [(&'static str, String); 11] {
+    let limit = |limit: Option<u64>| limit.map_or("none".into(), |limit| amount::show(limit, unit));
+    let Schedule { active, spendable, retry_window } = *schedule;
+    [
+        ("name", format!("{name:?}")),
+        ("contacts", format!("{contacts:?}")),
+        ("notice", notice.as_ref().map_or("none".into(), |notice| format!("{notice:?}"))),
+        ("fee_ppk", fee_ppk.to_string()),
+        ("epochs.active", span(active)),
+        ("epochs.spendable", span(spendable)),
+        ("epochs.retry_window", span(retry_window)),
+        ("limits.deposit", limit(limits.deposit)),
+        ("limits.payout", limit(limits.payout)),
+        ("limits.issue", limit(limits.issue)),
+        ("limits.outstanding", limit(limits.outstanding)),
+    ]
+}
+
+/// Says what [`apply`] would change.
+pub fn describe(plan: &Plan, view: &View) -> Result<()> {
+    let pairs = settings(&view.terms, &plan.unit).into_iter().zip(settings(&plan.terms, &plan.unit));
+    pairs
+        .filter(|(old, new)| old != new)
+        .try_for_each(|((key, old), (_, new))| print(format_args!("change {key}: from {old} to {new}")))
+}
+
+/// Gives the bank the plan's terms.
+pub fn apply(operator: &Operator) -> Result<()> {
+    operator.run(Change::Terms(operator.plan.terms.clone().into()))?;
+    let View { terms, epochs, .. } = operator.run(ReadView)?;
+    if let Some(last) = epochs.last()
+        && (last.fee_ppk, last.schedule(terms.schedule.retry_window)) != (terms.fee_ppk, terms.schedule)
+    {
+        print(format_args!(
+            "Open keysets keep their fee and dates. The first on the new terms is active from {}, or from the next `tallow rotate seed`.",
+            format_time(last.ends_at)
+        ))?;
+    }
+    Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+pub struct PauseOptions {
+    #[command(flatten)]
+    bank: Folder,
+    /// What to act on
+    #[arg(required = true)]
+    what: Vec<Pausable>,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+enum Pausable {
+    /// Quotes for deposits, their reports and their mints
+    Deposits,
+    /// Quotes for payouts, and melts
+    Payouts,
+}
+
+/// `tallow pause` and `tallow resume`.
+pub fn pause(PauseOptions { bank, what }: PauseOptions, paused: bool) -> Result<()> {
+    let operator = Operator::open(bank.open()?)?;
+    for each in what {
+        let service = match each {
+            Pausable::Deposits => Service::Deposits,
+            Pausable::Payouts => Service::Payouts,
+        };
+        operator.change(Change::Pause { service, paused })?;
+        print(format_args!("The bank has {} {}.", if paused { "paused" } else { "resumed" }, service.name()))?;
+    }
+    Ok(())
+}
