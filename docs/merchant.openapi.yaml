@@ -234,6 +234,69 @@ paths:
           content: { image/svg+xml: { schema: { type: string } } }
         default: { $ref: "#/components/responses/Problem" }
 
+  /teller/{shop}/terms:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop"]
+    get:
+      operationId: getTeller
+      summary: Where a teller's customers send their transfers
+      security: []
+      responses:
+        "200":
+          description: The teller.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Teller" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /teller/{shop}/top-up:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop"]
+    post:
+      operationId: topUp
+      summary: Get the reference for a transfer, and by the same request its token once that has arrived
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [ticket]
+              oneOf: [required: [amount], required: [refund]]
+              additionalProperties: false
+              properties:
+                ticket: { type: string, pattern: "^[0-9a-f]{64}$", description: Random bytes of the customer's. Whoever has them gets the token. }
+                amount: { $ref: "#/components/schemas/Amount" }
+                refund: { type: string, description: What a payout gave. It is `ready` if the bank rejects that. }
+      responses:
+        "200":
+          description: Where the top-up stands.
+          content: { application/json: { schema: { $ref: "#/components/schemas/TopUp" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
+  /teller/{shop}/payout:
+    servers: [url: "http://127.0.0.1:8339"]
+    parameters: [$ref: "#/components/parameters/shop"]
+    post:
+      operationId: payOut
+      summary: Have the bank pay a token's value, less its fee, to an account
+      security: []
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [token, destination]
+              additionalProperties: false
+              properties:
+                token: { $ref: "#/components/schemas/Token" }
+                destination: { $ref: "#/components/schemas/Destination" }
+      responses:
+        "200":
+          description: The token is spent, and the payout is with the bank.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Payout" } } }
+        default: { $ref: "#/components/responses/Problem" }
+
 webhooks:
   events:
     post:
@@ -368,6 +431,29 @@ components:
         amount: { $ref: "#/components/schemas/Amount" }
         destination: { type: [string, "null"] }
         created_at: { type: integer }
+
+    Teller:
+      type: object
+      additionalProperties: false
+      required: [shop, unit, decimals, instructions]
+      properties: { shop: { type: string }, unit: { type: string }, decimals: { type: integer }, instructions: { type: string } }
+
+    TopUp:
+      type: object
+      additionalProperties: false
+      required: [state, price]
+      properties:
+        state: { enum: [waiting, ready, cancelled] }
+        price: { type: string }
+        reference: { type: string, description: "What the transfer must cite, while it is `waiting`." }
+        token: { type: string, description: Once it is `ready`. }
+        qr: { type: [string, "null"], description: "The token as an SVG picture, if it fits one." }
+
+    Payout:
+      type: object
+      additionalProperties: false
+      required: [amount, price, refund]
+      properties: { amount: { $ref: "#/components/schemas/Amount" }, price: { type: string }, refund: { type: [string, "null"] } }
 
     Events:
       type: object

@@ -12,16 +12,26 @@ const { SHOP_URL = "", SHOP_KEY = "", WEBHOOK_SECRET, PORT = "8000" } = process.
 if (!SHOP_URL || !SHOP_KEY || !WEBHOOK_SECRET) throw new Error("set SHOP_URL, SHOP_KEY and WEBHOOK_SECRET");
 const secret = Buffer.from(WEBHOOK_SECRET.replace("whsec_", ""), "base64");
 const books = new DatabaseSync("shop.db");
-books.exec("CREATE TABLE IF NOT EXISTS sold (id PRIMARY KEY)");
+books.exec("CREATE TABLE IF NOT EXISTS orders (id PRIMARY KEY, terms, state)");
 
-async function checkoutUrl(): Promise<string> {
-  const reply = await fetch(`${SHOP_URL}/orders/${randomUUID()}`, {
-    method: "PUT",
-    headers: { authorization: `Bearer ${SHOP_KEY}` },
-    body: JSON.stringify({ amount: 21, memo: "One tea", return_url: `http://127.0.0.1:${PORT}/` }),
-  });
+async function put(id: string, body: string): Promise<string> {
+  const reply = await fetch(`${SHOP_URL}/orders/${id}`, { method: "PUT", headers: { authorization: `Bearer ${SHOP_KEY}` }, body });
   if (!reply.ok) throw new Error(await reply.text());
   return ((await reply.json()) as { checkout_url: string }).checkout_url;
+}
+
+function checkoutUrl(): Promise<string> {
+  const [id, expires_at] = [randomUUID(), Math.floor(Date.now() / 1000) + 3600];
+  const terms = JSON.stringify({ amount: 21, memo: "One tea", expires_at, return_url: `http://127.0.0.1:${PORT}/` });
+  books.prepare("INSERT INTO orders VALUES (?, ?, 'open')").run(id, terms);
+  return put(id, terms);
+}
+
+// A server that runs from a backup lacks the latest orders. Each comes back with its outcome.
+async function repeatOpenOrders(): Promise<void> {
+  const open = books.prepare("SELECT id, terms FROM orders WHERE state = 'open'").all() as { id: string; terms: string }[];
+  for (const { id, terms } of open) await put(id, terms).catch(console.error);
+  setTimeout(() => void repeatOpenOrders(), 10_000);
 }
 
 function isGenuine({ headers }: IncomingMessage, body: string): boolean {
@@ -41,13 +51,14 @@ async function handle(request: IncomingMessage, response: ServerResponse): Promi
   if (!isGenuine(request, body)) return response.writeHead(401).end();
   for (const { kind, order } of (JSON.parse(body) as { events: { kind: string; order: string }[] }).events) {
     // An order that is reported again is not sold again.
-    if (kind === "paid" && books.prepare("INSERT OR IGNORE INTO sold VALUES (?)").run(order).changes) {
-      console.log(`sold ${order}`);
-    }
+    if (kind !== "paid" && kind !== "expired") continue;
+    const { changes } = books.prepare("UPDATE orders SET state = ? WHERE id = ? AND state = 'open'").run(kind, order);
+    if (changes && kind === "paid") console.log(`sold ${order}`);
   }
   return response.writeHead(204).end();
 }
 
+void repeatOpenOrders();
 createServer((request, response) => {
   handle(request, response).catch((error: unknown) => {
     console.error(error);

@@ -11,6 +11,7 @@ import sys
 import threading
 import time
 import uuid
+from contextlib import closing
 from http.client import HTTPException
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
@@ -28,6 +29,18 @@ def call(method: str, path: str, body: object = None) -> dict[str, Any]:
         return dict(json.load(reply))
 
 
+def sql(statement: str, *values: object) -> list[Any]:
+    with closing(sqlite3.connect("shop.db", timeout=60)) as books, books:
+        return books.execute(statement, values).fetchall()
+
+
+def note(order: str, state: str) -> None:
+    """An order that is reported again is not sold again."""
+    is_news = sql("UPDATE orders SET state = ? WHERE id = ? AND state = 'open' RETURNING id", state, order)
+    if is_news and state == "paid":
+        print(f"sold {order}", flush=True)
+
+
 class Storefront(BaseHTTPRequestHandler):
     def do_GET(self) -> None:
         self.send_response(200)
@@ -36,36 +49,39 @@ class Storefront(BaseHTTPRequestHandler):
         self.wfile.write(b"<form method=post><button>Buy a tea for 21</button></form>")
 
     def do_POST(self) -> None:
-        terms = {"amount": 21, "memo": "One tea", "return_url": f"http://127.0.0.1:{PORT}/"}
-        order = call("PUT", f"orders/{uuid.uuid4()}", terms)
+        order, home = str(uuid.uuid4()), f"http://127.0.0.1:{PORT}/"
+        terms = {"amount": 21, "memo": "One tea", "expires_at": int(time.time()) + 3600, "return_url": home}
+        sql("INSERT INTO orders VALUES (?, ?, 'open')", order, json.dumps(terms))
+        checkout_url = call("PUT", f"orders/{order}", terms)["checkout_url"]
         self.send_response(303)
-        self.send_header("Location", order["checkout_url"])
+        self.send_header("Location", checkout_url)
         self.end_headers()
 
 
 def follow_feed() -> None:
-    books = sqlite3.connect("shop.db")
-    books.executescript("CREATE TABLE IF NOT EXISTS sold (id PRIMARY KEY); CREATE TABLE IF NOT EXISTS feed (cursor)")
-    (cursor,) = books.execute("SELECT cursor FROM feed").fetchone() or ("",)
+    [(cursor,)], may_be_restored = sql("SELECT cursor FROM feed"), True
     while True:
         try:
-            page = call("GET", f"events?after={cursor}&wait=30")
+            if may_be_restored:  # A backup lacks the latest orders. Each comes back with its outcome.
+                for order, terms in sql("SELECT id, terms FROM orders WHERE state = 'open'"):
+                    call("PUT", f"orders/{order}", json.loads(terms))
+            page, may_be_restored = call("GET", f"events?after={cursor}&wait=30"), False
         except (OSError, HTTPException) as error:
             print(f"cannot read the feed: {error}", file=sys.stderr)
             if isinstance(error, HTTPError) and error.code == 410:
                 cursor = ""  # The server runs from a backup, and has not got this event.
+            may_be_restored = True
             time.sleep(1)
             continue
-        cursor = page["cursor"]
-        paid = [event["order"] for event in page["events"] if event["kind"] == "paid"]
-        with books:  # An order that is reported again is not sold again.
-            new = [order for order in paid if books.execute("INSERT OR IGNORE INTO sold VALUES (?)", [order]).rowcount]
-            books.execute("REPLACE INTO feed (rowid, cursor) VALUES (1, ?)", [cursor])
-        for order in new:
-            print(f"sold {order}", flush=True)
+        for event in page["events"]:
+            if event["kind"] in ("paid", "expired"):
+                note(event["order"], event["kind"])
+        sql("UPDATE feed SET cursor = ?", cursor := page["cursor"])
 
 
 if __name__ == "__main__":
+    sql("CREATE TABLE IF NOT EXISTS orders (id PRIMARY KEY, terms, state)")
+    sql("CREATE TABLE IF NOT EXISTS feed AS SELECT '' AS cursor")
     threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", PORT), Storefront).serve_forever, daemon=True).start()
     print(f"open at http://127.0.0.1:{PORT}/", flush=True)
     follow_feed()

@@ -45,12 +45,14 @@ def test_sells_each_tea_once_though_the_server_is_restored(bank: Bank, language:
     def tallow(*arguments: str) -> str:
         return subprocess.check_output([TALLOW, *arguments], cwd=tmp_path, text=True)
 
-    def buy() -> None:
-        checkout = fetch(storefront, b"").url
-        tallow("wallet", "--wallet=customer", "pay", json.load(fetch(f"{checkout}/state"))["request"])
+    def order() -> str:
+        return str(json.load(fetch(f"{fetch(storefront, b'').url}/state"))["request"])
+
+    def pay(request: str) -> None:
+        tallow("wallet", "--wallet=customer", "pay", request)
 
     def sales() -> list[str]:
-        return (tmp_path / "shop.log").read_text().splitlines()[1:]
+        return [line for log in tmp_path.glob("shop-*.log") for line in log.read_text().splitlines()[1:]]
 
     port, api = free_ports()
     storefront = f"http://127.0.0.1:{port}"
@@ -61,17 +63,23 @@ def test_sells_each_tea_once_though_the_server_is_restored(bank: Bank, language:
     serve = [str(TALLOW), "merchant", "serve", f"--listen=127.0.0.1:{api}", "--public=127.0.0.1:0"]
     variables = {"SHOP_URL": f"http://127.0.0.1:{api}/shops/cafe", "SHOP_KEY": key, "WEBHOOK_SECRET": secret}
 
-    with running(SHOPS[language], tmp_path / "shop.log", PORT=port, **variables):
-        with running(serve, tmp_path / "merchant.log"):
-            unpaid = json.load(fetch(f"{fetch(storefront, b'').url}/state"))
+    with running(serve, tmp_path / "merchant.log"):
+        with running(SHOPS[language], tmp_path / "shop-1.log", PORT=port, **variables):
+            first = order()
             tallow("merchant", "backup", "backup")
-            tallow("wallet", "--wallet=customer", "pay", unpaid["request"])
+            pay(first)
             wait_until(lambda: len(sales()) == 1, "the first sale")
-        with running([*serve, "--dir=backup"], tmp_path / "merchant.log"):
-            buy()
-            wait_until(lambda: len(set(sales())) == 2, "the second sale")
+            lost = order()
+        pay(lost)
+    with (
+        running([*serve, "--dir=backup"], tmp_path / "merchant.log"),
+        running(SHOPS[language], tmp_path / "shop-2.log", PORT=port, **variables),
+    ):
+        wait_until(lambda: len(set(sales())) == 2, "the sale that the backup lacks, and the shop never heard of")
+        pay(order())
+        wait_until(lambda: len(set(sales())) == 3, "the third sale")
         if language == "typescript":
             with pytest.raises(HTTPError, match="401"):
                 fetch(f"{storefront}/webhook", b'{"events": [{"kind": "paid", "order": "unsigned"}]}')
-    assert len(sales()) == 2
-    assert tallow("wallet", "--wallet=customer", "balance").strip() == "58 sat"
+    assert len(sales()) == 3
+    assert tallow("wallet", "--wallet=customer", "balance").strip() == "37 sat"

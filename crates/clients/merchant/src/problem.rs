@@ -90,8 +90,8 @@ impl Problem {
 
     pub fn of_obstacle(obstacle: &Obstacle, unit: &str) -> Self {
         let code = match obstacle {
+            _ if obstacle.ends_with_a_thaw() => Code::Frozen,
             Obstacle::Funds { .. } => Code::InsufficientFunds,
-            Obstacle::Frozen => Code::Frozen,
             Obstacle::ForgottenRefund => Code::NotRefundable,
             _ => Code::InvalidRequest,
         };

@@ -77,6 +77,14 @@ fn every_operation_that_is_described_succeeds() {
     market.run(&["wallet", "--wallet=customer", "receive", text(&refund["token"])]);
     call("DELETE", "orders/1/refunds/1", Value::Null);
     call("PUT", "withdrawals/1", json!({ "amount": 3, "destination": "an account" }));
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    call("GET", "/teller/cafe/terms", Value::Null);
+    let ticket = "07".repeat(32);
+    let waiting = call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "amount": 5 }));
+    market.run(&["treasury", "--dir=bank", "deposit", text(&waiting["reference"]), "1"]);
+    let ready = call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "amount": 5 }));
+    let payout = call("POST", "/teller/cafe/payout", json!({ "token": ready["token"], "destination": "an account" }));
+    call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "refund": payout["refund"] }));
     let private = [
         "",
         "orders/1",

@@ -67,6 +67,21 @@ fn a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected() {
     assert_eq!((till.events()[2]["withdrawal"].take(), till.balance()), (json!("1"), 100));
 }
 
+#[test]
+fn a_withdrawal_that_only_a_freeze_stops_says_so() {
+    let (market, till) = Market::with_shop(&[]);
+    till.sell("1", 100, &market.issue(100));
+    market.run(&["freeze", "1", "--dir=bank"]);
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    until("the freeze", || till.get("")["balance"]["frozen"] == 100);
+    let terms = |amount: u64| json!({ "amount": amount, "destination": "an account" });
+    till.refused("PUT", "withdrawals/1", terms(70), "frozen");
+    till.refused("PUT", "withdrawals/2", terms(101), "insufficient_funds");
+    market.run(&["unfreeze", "1", "--dir=bank"]);
+    until("the thaw", || till.balance() == 100);
+    assert_eq!(till.ok("PUT", "withdrawals/1", terms(70))["state"], "sent");
+}
+
 /// feed-1
 #[test]
 fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {

@@ -46,6 +46,9 @@ pub fn reason(reason: &Reason) -> String {
 /// Why an order was not started.
 pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
     match obstacle {
+        Obstacle::Funds { frozen, .. } if obstacle.ends_with_a_thaw() => {
+            format!("nothing was started, since the bank has frozen {}", show(*frozen, unit))
+        }
         Obstacle::Funds { needed, available, .. } => {
             format!(
                 "this needs {}, fees included, and the wallet has {} to spend",
@@ -53,7 +56,7 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
                 show(*available, unit)
             )
         }
-        Obstacle::Frozen => "the bank has frozen the token's coins".into(),
+        Obstacle::Frozen => "the bank has frozen the token's coins, so give it again after a thaw".into(),
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
         Obstacle::Unpriced => {
             "a token of another amount may have paid this order, so write its invoice again first".into()
