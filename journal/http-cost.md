@@ -86,6 +86,20 @@ P-256. A new connection then costs 215 µs with its first payment, and holds 31 
 
 Sessions are not resumed. That would be cheaper, but a ticket links one wallet's connections.
 
+## One TLS provider
+
+The public port used aws-lc, and nodes and clients used ring, since that needs only a C compiler. So does aws-lc by now, and the S3 and webhook clients bring it in anyway.
+These are µs of processor time for TLS 1.3 with X25519 and AES-128, in memory, in three alternating runs on a busy machine with AVX-512.
+
+| | ring | aws-lc |
+|---|---|---|
+| The server's handshake, P-256 | 113, 105, 113 | 86, 81, 81 |
+| The same, RSA-2048 | 778, 793, 818 | 388, 384, 381 |
+| The client's handshake, P-256 | 208, 195, 210 | 190, 175, 180 |
+| Sealing and opening 4,000 bytes | 3.1, 2.4, 2.1 | 2.0, 1.7, 1.5 |
+
+So ring went. One thing got dearer: aws-lc gathers processor jitter before its first random byte, which took 43 ms in each process that uses TLS.
+
 ## Threads
 
 Each thread has its own gateway, its own links to signers, and no lock. One more thread accepts connections and gives each to the

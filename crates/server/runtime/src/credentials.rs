@@ -139,10 +139,9 @@ impl Tls {
         let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes())
             .map_err(|_| CredentialsError::Pem("private key", pem::Error::NoItemsFound))?;
 
-        #[allow(deprecated, reason = "ring has no post-quantum key exchange, but needs only a C compiler")]
-        let mut provider = rustls::crypto::ring::default_provider();
-        provider.cipher_suites = vec![rustls::crypto::ring::cipher_suite::TLS13_AES_128_GCM_SHA256];
-        provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+        let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+        provider.cipher_suites = vec![rustls::crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256];
+        provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
         let provider = Arc::new(provider);
         let verifier = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone()).build()?;
         let mut verifiers = Vec::new();

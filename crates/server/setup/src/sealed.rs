@@ -6,7 +6,7 @@
 
 use crate::error::{At, Error};
 use crate::files;
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use tallow_cashu::Hex;
@@ -47,7 +47,7 @@ impl Seal {
     pub fn read(&self, path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
         let SealedFile { nonce, ciphertext, tag } = files::read_json(path)?;
         let (nonce, mut seed) = (Nonce::assume_unique_for_key(nonce.0), Zeroizing::new(ciphertext.0));
-        let opened = self.0.open_in_place_separate_tag(nonce, Aad::empty(), tag.0.into(), &mut *seed, 0..);
+        let opened = self.0.open_in_place_separate_tag(nonce, Aad::empty(), &tag.0, &mut *seed);
         opened.map_err(|_| "it is damaged, or belongs to another bank").at(path)?;
         Ok(seed)
     }

@@ -7,9 +7,9 @@
 //! image of its memory, which is one of the faults that the archive is there for.
 
 use crate::Error;
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use std::fmt;
 use tallow_cashu::Hex;
 use tallow_protocol::Fingerprint;

@@ -34,9 +34,9 @@ impl Receiver {
         write!(reader.get_mut(), "HTTP/1.1 {answer}\r\nconnection: close\r\ncontent-length: 0\r\n\r\n").unwrap();
 
         let decode = |text: &str, prefix| BASE64_STANDARD.decode(text.strip_prefix(prefix).unwrap()).unwrap();
-        let key = ring::hmac::Key::new(ring::hmac::HMAC_SHA256, &decode(secret, "whsec_"));
+        let key = aws_lc_rs::hmac::Key::new(aws_lc_rs::hmac::HMAC_SHA256, &decode(secret, "whsec_"));
         let signed = [format!("{}.{}.", head["webhook-id"], head["webhook-timestamp"]).as_bytes(), &body].concat();
-        ring::hmac::verify(&key, &signed, &decode(&head["webhook-signature"], "v1,")).unwrap();
+        aws_lc_rs::hmac::verify(&key, &signed, &decode(&head["webhook-signature"], "v1,")).unwrap();
         let page: Value = serde_json::from_slice(&body).unwrap();
         described::check_body("/webhooks/events/post/requestBody", &head["content-type"], &page);
         page["events"].as_array().unwrap().iter().map(|event| text(&event["order"]).into()).collect()

@@ -170,9 +170,8 @@ impl<S: AsyncRead + AsyncWrite + Unpin> Stream for S {}
 fn connector(path: &str) -> TlsConnector {
     let mut roots = rustls::RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(path).expect("a PEM file")).expect("a certificate");
-    #[allow(deprecated, reason = "ring is the only provider in the build")]
-    let mut provider = rustls::crypto::ring::default_provider();
-    provider.kx_groups = vec![rustls::crypto::ring::kx_group::X25519];
+    let mut provider = rustls::crypto::aws_lc_rs::default_provider();
+    provider.kx_groups = vec![rustls::crypto::aws_lc_rs::kx_group::X25519];
     let builder = rustls::ClientConfig::builder_with_provider(provider.into()).with_safe_default_protocol_versions();
     let config = builder.expect("the provider is complete").with_root_certificates(roots).with_no_client_auth();
     std::sync::Arc::new(config).into()

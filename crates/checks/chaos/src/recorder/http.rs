@@ -21,8 +21,7 @@ impl Http {
         let read = |path: &Path| -> Result<_> { Ok(Certificate::from_pem(&std::fs::read(path)?)?) };
         let authority = authority.map(read).transpose().context("cannot read the authority's certificate")?;
         let roots = authority.map_or(RootCerts::WebPki, |certificate| [certificate].into());
-        #[expect(deprecated, reason = "ring builds with a C compiler alone")]
-        let provider = Arc::new(rustls::crypto::ring::default_provider());
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
         let config = ureq::Agent::config_builder()
             .http_status_as_error(false)
             .max_redirects(0)

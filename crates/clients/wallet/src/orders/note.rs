@@ -6,7 +6,7 @@
 
 use super::{Error, Note};
 use crate::{Id, Output, Seed, Source};
-use ring::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use tallow_cashu::lock::{Condition, Witness, bind_nonce};
 use tallow_cashu::{Hex, KeysetId};
 
