@@ -24,9 +24,11 @@ pub struct Credits(Map<u64, Record>);
 struct Record {
     credit: i32,
     payments: u8,
+    /// Whether a lane other than the payments' has turned it away since it last had an answer.
+    is_shed: bool,
 }
 
-const NEWCOMER: Record = Record { credit: GRANT, payments: 0 };
+const NEWCOMER: Record = Record { credit: GRANT, payments: 0, is_shed: false };
 
 impl Credits {
     /// Whether the client has any credit left.
@@ -44,6 +46,11 @@ impl Credits {
         self.0.get(&caller.connection).is_some_and(|record| record.payments > 1)
     }
 
+    /// Whether it has no credit, and was last asking for bulk work for which there was no room.
+    pub fn is_flooding(&self, caller: Caller) -> bool {
+        self.0.get(&caller.connection).is_some_and(|record| record.is_shed && record.credit <= 0)
+    }
+
     /// Charges the client for bytes that were read from it or made for it.
     pub fn charge(&mut self, caller: Caller, bytes: usize) {
         let bytes = bytes.min(CREDIT_MAX as usize) as i32;
@@ -59,8 +66,13 @@ impl Credits {
         self.of(caller) <= -DEBT_MAX
     }
 
+    pub(crate) fn record_shed(&mut self, caller: Caller) {
+        self.record(caller).is_shed = true;
+    }
+
     /// Charges for any response but that to a new payment.
     pub(crate) fn record_response(&mut self, caller: Caller, response: &Response) {
+        self.record(caller).is_shed &= response.status == 503;
         let is_refusal = (400..500).contains(&response.status);
         self.charge(caller, if is_refusal { GRANT as usize } else { response.body.len() });
     }
@@ -70,7 +82,7 @@ impl Credits {
         let earned = GRANT + response.body.len().min(CREDIT_MAX as usize) as i32;
         let record = self.record(caller);
         record.credit = (record.credit.max(0) + earned).min(CREDIT_MAX);
-        record.payments = record.payments.saturating_add(1);
+        (record.payments, record.is_shed) = (record.payments.saturating_add(1), false);
     }
 
     /// Charges for a spend that a signer worked on, and that paid nobody.

@@ -58,9 +58,10 @@ impl<T> FairQueue<T> {
         self.work
     }
 
-    /// The part of the waiting work that an item of the mean size from this caller would wait for.
-    pub fn share_ahead_of(&self, caller: Caller) -> f64 {
-        let mean = self.work.checked_div(self.items.len() as u64).unwrap_or(1);
+    /// The part of the waiting work that an item from this caller would wait for. It counts as one of the mean size, or as
+    /// `work_max` if that is less.
+    pub fn share_ahead_of(&self, caller: Caller, work_max: u64) -> f64 {
+        let mean = self.work.checked_div(self.items.len() as u64).unwrap_or(1).min(work_max.max(1));
         let (own, network) = (self.callers.get(&caller), self.networks.get(&caller.network));
         let (own, mut network) = (own.copied().unwrap_or(0), network.copied().unwrap_or_default());
         let networks = self.networks.len() as u64 + u64::from(network.callers == 0);
@@ -173,7 +174,7 @@ mod tests {
         let mut queue = FairQueue::default();
         (0..10_000).for_each(|n| _ = queue.push(caller(1, n % 10), 2, "flood"));
         (0..5000).for_each(|_| _ = queue.pop());
-        assert!(queue.share_ahead_of(caller(1, 0)) > 0.99 && queue.share_ahead_of(caller(1, 10)) < 0.01);
+        assert!(queue.share_ahead_of(caller(1, 0), 2) > 0.99 && queue.share_ahead_of(caller(1, 10), 2) < 0.01);
         queue.push(caller(1, 10), 2, "neighbour");
         queue.push(caller(2, 11), 2, "stranger");
         let order: Vec<_> = std::iter::from_fn(|| queue.pop()).collect();
@@ -186,7 +187,7 @@ mod tests {
     fn a_crowd_with_one_item_each_is_served_in_order_and_waits_for_everything() {
         let mut queue = FairQueue::default();
         (0..1000).for_each(|n| _ = queue.push(caller(n, n), 2, n));
-        assert_eq!(queue.share_ahead_of(caller(1000, 1000)), 1.0);
+        assert_eq!(queue.share_ahead_of(caller(1000, 1000), 2), 1.0);
         assert!(std::iter::from_fn(|| queue.pop()).eq(0..1000));
     }
 

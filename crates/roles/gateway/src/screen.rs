@@ -48,7 +48,11 @@ impl Screen {
     }
 
     pub(crate) fn is_suspect(&self, caller: Caller, spend: Option<Fingerprint>) -> bool {
-        self.credits.is_suspect(caller) || spend.is_some_and(|spend| self.successes(spend) >= SUCCESSES_MAX)
+        self.credits.is_suspect(caller) || self.is_replay(spend)
+    }
+
+    pub(crate) fn is_replay(&self, spend: Option<Fingerprint>) -> bool {
+        spend.is_some_and(|spend| self.successes(spend) >= SUCCESSES_MAX)
     }
 
     /// Records that a spend succeeded, and says whether it had not done so before.

@@ -101,10 +101,12 @@ impl Account {
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {
+        let has_credit = credits.has_credit(self.caller);
         match self.kind {
             Kind::Proxy => Line::Front,
             _ if self.has_long_head() => Line::Last,
-            _ if !credits.has_credit(self.caller) => Line::Back,
+            _ if !has_credit && credits.is_flooding(self.caller) => Line::Last,
+            _ if !has_credit => Line::Back,
             // A crowd that vanished together is told to close together, and nobody waits for that.
             _ if self.is_closing && !self.is_midway() => Line::Back,
             Kind::Newcomer if !self.meter.has_sent_certificate() => Line::Door,

@@ -14,6 +14,11 @@ const DOOR_NETWORKS_MAX: usize = 128;
 const BEHIND_AFTER: Duration = Duration::from_millis(250);
 /// It then still takes one in so many in order of arrival, so that nobody waits for ever.
 const BY_ARRIVAL_EVERY: u64 = 16;
+/// The last line rests so many times as long as it was served. A client that sends again at each 503 would otherwise keep a
+/// core busy, which the bank's other roles may need.
+const LAST_REST_TIMES: u32 = 19;
+/// The thread may have been paused in the middle of that line's time.
+const LAST_REST_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Line {
@@ -26,7 +31,8 @@ pub(crate) enum Line {
     Door,
     /// Clients that have used up their credit. Networks take turns.
     Back,
-    /// Clients in the middle of a long head. At the back, a flood of them would hold up large swaps. Networks take turns.
+    /// Clients that flood a lane, or are in the middle of a long head. At the back they would hold up large swaps. Networks
+    /// take turns.
     Last,
 }
 
@@ -55,16 +61,33 @@ pub(crate) struct Lines<T> {
     door: FairQueue<T>,
     back: FairQueue<T>,
     last: FairQueue<T>,
+    last_rests_until: Option<Instant>,
 }
 
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
         let (begun, door, back, last) = Default::default();
-        Self { begun, front: FrontLine::new(), door, back, last }
+        Self { begun, front: FrontLine::new(), door, back, last, last_rests_until: None }
     }
 
     pub(crate) fn begin_round(&mut self, now: Instant) {
         self.front.begin_round(now);
+        self.last_rests_until.take_if(|until| now >= *until);
+    }
+
+    /// Gives the last line its rest, after it has been served between these times.
+    pub(crate) fn rest_last(&mut self, began: Instant, now: Instant) {
+        self.last_rests_until = Some(now + (LAST_REST_TIMES * (now - began)).min(LAST_REST_MAX));
+    }
+
+    /// When the next round is due even if nothing else joins.
+    pub(crate) fn due(&self) -> Option<Instant> {
+        self.last_rests_until.filter(|_| !self.last.is_empty())
+    }
+
+    /// Whether anything waits in the last line, and may be served.
+    pub(crate) fn is_last_ready(&self) -> bool {
+        !self.last.is_empty() && self.last_rests_until.is_none()
     }
 
     /// The most that a line gets in a round, but for the step that overruns it.
@@ -117,13 +140,14 @@ impl<T> Lines<T> {
         Some((line, item?))
     }
 
+    /// Whether nothing can be served now.
     pub(crate) fn is_empty(&self) -> bool {
         self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && !self.has_any_at_back()
     }
 
-    /// Whether anything waits in the back line or the last.
+    /// Whether anything can be served in the back line or the last.
     pub(crate) fn has_any_at_back(&self) -> bool {
-        !self.back.is_empty() || !self.last.is_empty()
+        !self.back.is_empty() || self.is_last_ready()
     }
 
     /// How many wait at the door.
@@ -273,6 +297,20 @@ mod tests {
             lines.join(Line::Front, None, Waiter { opened, ..waiter(0, 1, now) });
             lines.pop(Line::Front) == Some((Line::Front, 2))
         }));
+    }
+
+    /// load-4.
+    #[test]
+    fn the_last_line_gets_a_twentieth_of_an_idle_thread() {
+        let (mut lines, began) = (Lines::new(), Instant::now());
+        let at = |millis| began + Duration::from_millis(millis);
+        lines.join(Line::Last, None, waiter(0, 0, began));
+        lines.rest_last(began, at(1));
+        assert_eq!(lines.due(), Some(at(20)));
+        for (millis, is_empty) in [(19, true), (20, false)] {
+            lines.begin_round(at(millis));
+            assert_eq!(lines.is_empty(), is_empty);
+        }
     }
 
     #[test]

@@ -240,7 +240,11 @@ impl Tasks {
     /// Waits until some task can take a step.
     pub(crate) async fn until_ready(&self) {
         while self.is_idle() {
-            self.woken.has_any.notified().await;
+            let (woken, due) = (self.woken.has_any.notified(), self.lines.borrow().due());
+            match due {
+                Some(due) => return drop(tokio::time::timeout_at(due.into(), woken).await),
+                None => woken.await,
+            }
         }
     }
 
@@ -254,7 +258,11 @@ impl Tasks {
             // hears the signers' answers in time for the next round.
             yield_now().await;
             self.serve(Line::Back, lender);
-            self.serve(Line::Last, lender);
+            if self.lines.borrow().is_last_ready() {
+                let began = self.now();
+                self.serve(Line::Last, lender);
+                self.lines.borrow_mut().rest_last(began, self.now());
+            }
             yield_now().await;
         }
     }

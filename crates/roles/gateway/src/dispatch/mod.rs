@@ -8,6 +8,7 @@
 //! holds. So the bank cannot feed its own overload.
 
 mod flight;
+mod flood;
 mod lane;
 mod queue;
 mod signer;
@@ -22,6 +23,7 @@ use crate::Caller;
 use crate::screen::Screen;
 use crate::watch::Haste;
 use flight::{Flight, Stage};
+use flood::Flood;
 use lane::{LaneRules, Size};
 use queue::Queue;
 use signer::Health;
@@ -52,6 +54,7 @@ pub(crate) struct Dispatcher {
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
     displaced: Vec<RequestId>,
+    flood: Flood,
     timings: [Timing; Lane::ALL.len()],
     /// Random, so that an answer to an earlier life matches nothing.
     id_base: u64,
@@ -76,6 +79,7 @@ impl Dispatcher {
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
             displaced: Vec::new(),
+            flood: Flood::default(),
             timings: Lane::ALL.map(|_| Timing::new()),
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
@@ -102,10 +106,12 @@ impl Dispatcher {
         path: &str,
         body_bytes: usize,
         caller: Caller,
-        screen: &Screen,
+        screen: &mut Screen,
         now: Duration,
     ) -> bool {
-        Lane::guess(path, body_bytes, screen.is_suspect(caller, None)).is_none_or(|lane| self.admits(lane, caller, now))
+        let work_max = lane::work_max(body_bytes);
+        Lane::guess(path, body_bytes, screen.is_suspect(caller, None))
+            .is_none_or(|lane| self.admits(lane, caller, work_max, screen, now))
     }
 
     /// Takes a client's operation on, if there is room. It then has an outcome, or is cancelled or displaced.
@@ -113,12 +119,12 @@ impl Dispatcher {
         &mut self,
         operation: Arc<Operation>,
         origin: Origin,
-        screen: &Screen,
+        screen: &mut Screen,
         now: Duration,
     ) -> Option<RequestId> {
         let size = Size::new(&operation);
         let lane = Lane::of(&operation, size.work, screen.is_suspect(origin.caller, origin.spend));
-        self.admits(lane, origin.caller, now).then(|| {
+        self.admits(lane, origin.caller, size.work, screen, now).then(|| {
             self.make_room(lane, size.work, now);
             self.enqueue(operation, lane, origin, size, now)
         })
@@ -191,7 +197,14 @@ impl Dispatcher {
     }
 
     /// Takes in a signer's reply, and says whether it is the operation's outcome.
-    pub(crate) fn handle_reply(&mut self, from: NodeId, id: RequestId, outcome: &Outcome, now: Duration) -> bool {
+    pub(crate) fn handle_reply(
+        &mut self,
+        from: NodeId,
+        id: RequestId,
+        outcome: &Outcome,
+        screen: &Screen,
+        now: Duration,
+    ) -> bool {
         self.signers.get_mut(from).into_iter().for_each(|signer| signer.heard());
         if let Outcome::Unknown(doubt @ (Doubt::Busy | Doubt::Unavailable | Doubt::NoLeader)) = outcome {
             self.rebuffed(from, id, *doubt, now);
@@ -203,6 +216,9 @@ impl Dispatcher {
         self.queues[flight.lane as usize].finished(flight.size.work);
         if let Some((at, _)) = sent {
             self.timings[flight.lane as usize].record(at, now);
+        }
+        if flight.lane == Lane::Suspect {
+            self.flood.record(matches!(outcome, Outcome::Refused(_)) || screen.is_replay(flight.origin.spend));
         }
         true
     }
@@ -308,9 +324,13 @@ impl Dispatcher {
         metrics.counter("gateway_hedges", "Late operations repeated to their signer.", self.hedges);
     }
 
-    fn admits(&mut self, lane: Lane, caller: Caller, now: Duration) -> bool {
+    fn admits(&mut self, lane: Lane, caller: Caller, work_max: u32, screen: &mut Screen, now: Duration) -> bool {
         let stalled = self.is_stalled(now);
-        self.queues[lane as usize].admits(caller, stalled, now)
+        let admits = self.queues[lane as usize].admits(caller, work_max, stalled, now);
+        if !admits && lane != Lane::Payment {
+            screen.credits.record_shed(caller);
+        }
+        admits
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
@@ -373,6 +393,10 @@ impl Dispatcher {
             let excess = self.queues[lane as usize].measure(period, stalled, now);
             self.make_room(lane, excess, now);
         }
+        if self.flood.has_rested(now) && self.queues[Lane::Payment as usize].is_empty() {
+            let allowance = &mut self.queues[Lane::Suspect as usize].allowance;
+            *allowance = allowance.max(0.0);
+        }
         self.timings.iter_mut().for_each(|timing| timing.update(now));
         let is_outage = self.is_outage(now);
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
@@ -433,17 +457,17 @@ impl Dispatcher {
     }
 
     fn start_queued(&mut self, lane: Lane, has_waited: bool, screen: &Screen, cx: &mut Context<NoJob>) {
-        while self.may_start(lane) {
+        while self.may_start(lane, cx.now) {
             let Some(index) = self.signers.choose(lane, &[], has_waited) else { return };
             let mut batch_work = 0;
             while batch_work < BATCH_WORK
-                && self.may_start(lane)
+                && self.may_start(lane, cx.now)
                 && self.signers[index].windows[lane as usize].has_room(lane)
             {
                 let Some(id) = self.queues[lane as usize].pop() else { break };
                 if !self.demote(id, screen, cx.now) {
                     let work = self.send(id, index, cx);
-                    self.charge(lane, work.into());
+                    self.charge(lane, work.into(), cx.now);
                     batch_work += work;
                 }
             }
@@ -455,19 +479,29 @@ impl Dispatcher {
         queue.standing(now) >= ROUND_BUSY + queue.floor
     }
 
-    fn may_start(&self, lane: Lane) -> bool {
+    fn may_start(&self, lane: Lane, now: Duration) -> bool {
         let queue = &self.queues[lane as usize];
-        !queue.is_empty() && (queue.allowance >= 0.0 || self.queues[Lane::Payment as usize].is_empty())
+        !queue.is_empty() && (queue.allowance >= 0.0 || !self.must_yield(lane, now))
     }
 
-    /// Keeps the other lanes to their shares while payments are waiting.
-    fn charge(&mut self, lane: Lane, work: f64) {
+    /// Whether a lane other than the payments' must keep to its share.
+    fn must_yield(&self, lane: Lane, now: Duration) -> bool {
+        !self.queues[Lane::Payment as usize].is_empty()
+            || lane == Lane::Suspect && self.flood.must_yield(self.queues[lane as usize].standing(now), now)
+    }
+
+    /// Counts work that has been sent against the lanes' shares.
+    fn charge(&mut self, lane: Lane, work: f64, now: Duration) {
         if lane == Lane::Payment {
+            self.flood.payment_sent_at = now;
             for (other, queue) in Lane::ALL.into_iter().zip(&mut self.queues) {
                 queue.allowance = (queue.allowance + work * other.share()).min(BATCH_WORK.into());
             }
-        } else if !self.queues[Lane::Payment as usize].is_empty() {
+        } else if self.must_yield(lane, now) {
             self.queues[lane as usize].allowance -= work;
+        }
+        if lane == Lane::Suspect {
+            self.flood.suspect_sent_at = now;
         }
     }
 

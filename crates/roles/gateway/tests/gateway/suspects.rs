@@ -41,10 +41,8 @@ impl Bank {
     }
 }
 
-/// load-4. No payment waits at the gateway here. A fix must also pass the tests of honest suspects.
+/// load-4. No payment waits at the gateway here.
 #[test]
-#[ignore = "known bug: load-4"]
-#[should_panic(expected = "forgeries were checked beside 1,000 payments")]
 fn forgeries_keep_to_their_share_while_payments_wait_at_a_signer() {
     let mut bank = Bank::new(1);
     bank.offer(1, 0);
@@ -52,6 +50,40 @@ fn forgeries_keep_to_their_share_while_payments_wait_at_a_signer() {
     assert!((25..=100).contains(&refused), "{refused} forgeries were checked beside 1,000 payments");
 
     assert!(bank.settle(0, 4) >= 2500, "with no payments, they may have it all");
+}
+
+/// load-4, queue-1. Each of the flood's swaps overdraws the lane's share by half a minute.
+#[test]
+fn a_flood_of_large_forgeries_holds_an_honest_suspect_for_about_a_second() {
+    let (mut bank, till) = (Bank::new(1), Caller { connection: 2, network: 2 });
+    for (n, caller) in (0..).zip([till, till, FLOOD, FLOOD]) {
+        let answer = bank.0.post_as(caller, "/v1/swap", swap(n, 1, FORGED));
+        assert_eq!(bank.0.wait(answer).status, 400);
+    }
+    (0..30).for_each(|n| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(n, 100, FORGED)));
+    bank.offer(1, 0);
+    for n in 0..5 {
+        (0..3).for_each(|more| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(100 + 3 * n + more, 1000, FORGED)));
+        bank.offer(1, 0);
+    }
+    let (sent, answer) = (bank.0.now(), bank.0.post_as(till, "/v1/swap", payment(1 << 40)));
+    let Answer::Later(ticket) = answer else { panic!("the till was shed") };
+    while !bank.0.responses.contains_key(&ticket) {
+        assert!(bank.0.now() - sent <= 1200, "the till is still waiting");
+        bank.0.start("/v1/swap", payment((1 << 41) + bank.0.now()));
+        bank.0.run(1);
+    }
+    assert_eq!(bank.0.responses[&ticket].1.status, 200);
+}
+
+/// load-4.
+#[test]
+fn a_client_floods_from_when_its_bulk_work_is_shed_until_it_has_an_answer() {
+    let mut bank = Bank::new(1);
+    bank.settle(1, 4);
+    assert_eq!([PAYER, FLOOD].map(|caller| bank.0.gateway.credits().is_flooding(caller)), [false, true]);
+    let answer = bank.0.post_as(FLOOD, "/v1/checkstate", r#"{"Ys":[]}"#);
+    assert!(bank.0.wait(answer).status == 200 && !bank.0.gateway.credits().is_flooding(FLOOD));
 }
 
 #[test]
