@@ -107,7 +107,7 @@ paths:
     post:
       operationId: swaps
       summary: Make many independent swaps.
-      description: Each result is what `/v1/swap` would give that swap. A 400 for the whole batch says nothing of any swap. docs/protocol.md also has a binary form.
+      description: Each result is what `/v1/swap` would give that swap. A 400 for the whole batch says nothing of any swap.
       requestBody:
         required: true
         content:
@@ -134,6 +134,36 @@ paths:
                       properties:
                         status: { type: integer, enum: [200, 400, 503] }
                         body: { description: The body of the response of `/v1/swap` with that status. }
+        "400": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
+  /v1/swaps/binary:
+    post:
+      operationId: binarySwaps
+      summary: The same as `/v1/swaps`, in about a third of the bytes.
+      description: |
+        The encoding is Borsh. Numbers are little-endian, and sizes are in bytes. A list is a count (4) and then its items.
+        Bytes, and text in UTF-8, are a list of bytes. `X?` is the byte 0, or the byte 1 and then X.
+      requestBody:
+        required: true
+        description: |
+          A list of up to 1,000 swaps, each as bytes, so that one which cannot be read spoils no other.
+
+          | Part | Is |
+          |---|---|
+          | Swap | A list of inputs, a list of outputs, sale? |
+          | Input | The byte 0, keyset id (33), amount (8), secret as text, the byte 0 and C (33) or the byte 1 and a note (64), witness as text? |
+          | Output | The byte 0, keyset id (33), amount (8), B_ (33) |
+          | Sale | Name (32), expiry (8)?, a list of more names |
+        content:
+          application/octet-stream: {}
+      responses:
+        "200":
+          description: |
+            A list of results in the order of the swaps, each a status (2) and bytes. With 200 the bytes are C_ (33), e (32) and
+            s (32) for each output. With 400 or 503 they are the JSON that `/v1/swap` would give.
+          content:
+            application/octet-stream: {}
         "400": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unknown" }
 

@@ -11,7 +11,7 @@ use tallow_cashu::treasury::{
     Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, MeltQuote, PayoutQuery, RefundQuery, Rejection,
     SignedMark,
 };
-use tallow_cashu::{Hex, SwapResponse};
+use tallow_cashu::{Hex, SwapResponse, binary};
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, Output, Swap, random, serial, unix_now};
 
@@ -88,6 +88,12 @@ fn the_bank_does_what_its_description_says() {
         api.post("/v1/swaps", json!({ "swaps": [issue.request(), Swap::exchange(&coins, id, 4, random).request()] }));
     assert_eq!(batch["results"][0], json!({ "status": 200, "body": signed }));
     assert_eq!(batch["results"][1]["status"], 400);
+    let mut body = Vec::new();
+    binary::write_count(1, &mut body);
+    binary::write_swap(&issue.request(), &mut body);
+    let (_, results) = api.client.attempt("/v1/swaps/binary", Some(&body), Duration::from_secs(60)).unwrap();
+    assert_eq!(binary::split_results(&results).unwrap(), [(200, &binary::signatures(&signed.signatures)[..])]);
+    api.called.insert("post /v1/swaps/binary".into());
     let restored = api.post("/v1/restore", json!({ "outputs": issue.request().outputs }));
     assert_eq!(restored["signatures"], json!(signed.signatures));
 

@@ -1,4 +1,4 @@
-//! The bodies of `POST /v1/swaps/binary`. `docs/protocol.md` gives their layout, which is Borsh's.
+//! The bodies of `POST /v1/swaps/binary`. `docs/openapi.yaml` gives their layout, which is Borsh's.
 //!
 //! Each swap and each result has its own length, so one that cannot be read spoils no other.
 
