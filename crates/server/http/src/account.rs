@@ -97,7 +97,14 @@ impl Account {
     }
 
     pub(crate) fn waiter<T>(&self, item: T, now: Instant) -> Waiter<T> {
-        Waiter { item, caller: self.caller, opened: self.opened, joined: now }
+        Waiter { item, caller: self.caller, joined: now }
+    }
+
+    /// Describes it for a front line that is too long, from which young connections with much to read go first.
+    pub(crate) fn claim_to_front<T>(&self, item: T, now: Instant) -> Option<Holding<T>> {
+        let age_millis = 1000 + now.saturating_duration_since(self.opened).as_millis() as u64;
+        let weight = 1_000_000 * self.meter.unread_bytes() / age_millis;
+        (self.kind != Kind::Proxy).then_some(Holding { network: self.caller.network, amount: 1, weight, item })
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {

@@ -69,7 +69,7 @@ impl Connection {
 
     /// Makes any handshake, and learns which version of HTTP follows.
     async fn greet(&self, socket: std::net::TcpStream) -> io::Result<(Box<dyn Stream>, Version)> {
-        let stream = Metered { socket: TcpStream::from_std(socket)?, tasks: self.worker.tasks.clone() };
+        let stream = Metered::new(TcpStream::from_std(socket)?, self.worker.tasks.clone());
         let version = |is_http2, socket| if is_http2 { Version::Http2(Pace::of(socket)) } else { Version::Http1 };
         // What a client sent before it gave up is not worth reading, and least of all a hello. The poller knows that already.
         let has_left = stream.socket.ready(Interest::READABLE).await?.is_read_closed();

@@ -3,7 +3,7 @@
 //! The thread works in rounds, and in each round every line gets its time. So no line starves, work that has been begun
 //! is finished faster than new work is let in, and the links to the signers are served every few milliseconds.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, FairQueue, Place};
 
@@ -12,8 +12,12 @@ use tallow_gateway::{Caller, FairQueue, Place};
 const DOOR_NETWORKS_MAX: usize = 128;
 /// A thread is behind while a client has waited this long in the front line.
 const BEHIND_AFTER: Duration = Duration::from_millis(250);
-/// It then still takes one in so many in order of arrival, so that nobody waits for ever.
-const BY_ARRIVAL_EVERY: u64 = 16;
+/// The front line has room for so many times what it served in so long. A shorter line would clear less, since each visit to a
+/// connection would find fewer requests there.
+const ROOM_TIMES: usize = 3;
+const MEASURED_OVER: Duration = Duration::from_millis(400);
+/// A thread that was paused has served none.
+const ROOM_MIN: usize = 64;
 /// The last line rests so many times as long as it was served. A client that sends again at each 503 would otherwise keep a
 /// core busy, which the bank's other roles may need.
 const LAST_REST_TIMES: u32 = 19;
@@ -22,14 +26,14 @@ const LAST_REST_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Line {
-    /// The HTTP/2 streams and the responses of clients that have credit. They go first in the front's time, or a request
+    /// The HTTP/2 streams and the responses of clients that have credit. They go first in the next lines' time, or a request
     /// that has been read would wait for every other connection to be read, at each of its steps.
     Begun,
     /// Clients that have been let in and have credit. See [`FrontLine`].
     Front,
     /// Newcomers, on whom nothing has been spent yet. Networks take turns.
     Door,
-    /// Clients that have used up their credit. Networks take turns.
+    /// Clients that have used up their credit, or for which the front had no room. Networks take turns.
     Back,
     /// Clients that flood a lane, or are in the middle of a long head. At the back they would hold up large swaps. Networks
     /// take turns.
@@ -39,8 +43,8 @@ pub(crate) enum Line {
 /// Where something waits.
 #[derive(Clone, Copy)]
 pub(crate) enum Spot {
-    Front,
-    Door,
+    /// It stays there whatever becomes of its credit.
+    Fixed,
     Back(Place),
     Last(Place),
 }
@@ -49,8 +53,6 @@ pub(crate) enum Spot {
 pub(crate) struct Waiter<T> {
     pub(crate) item: T,
     pub(crate) caller: Caller,
-    /// When its connection was opened.
-    pub(crate) opened: Instant,
     pub(crate) joined: Instant,
 }
 
@@ -67,12 +69,28 @@ pub(crate) struct Lines<T> {
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
         let (begun, door, back, last) = Default::default();
-        Self { begun, front: FrontLine::new(), door, back, last, last_rests_until: None }
+        let front = FrontLine { waiting: VecDeque::new(), served: (0, Instant::now()), is_behind: false };
+        Self { begun, front, door, back, last, last_rests_until: None }
     }
 
-    pub(crate) fn begin_round(&mut self, now: Instant) {
-        self.front.begin_round(now);
+    /// Returns how many of those in front should be set aside.
+    pub(crate) fn begin_round(&mut self, now: Instant) -> usize {
         self.last_rests_until.take_if(|until| now >= *until);
+        self.front.begin_round(now)
+    }
+
+    pub(crate) fn in_front(&self) -> impl Iterator<Item = &T> {
+        self.front.waiting.iter().map(|(item, _)| item)
+    }
+
+    /// Moves from the front to the back those for which `choose` names a client.
+    pub(crate) fn set_aside(&mut self, choose: impl Fn(&T) -> Option<Caller>) {
+        for (item, joined) in std::mem::take(&mut self.front.waiting) {
+            match choose(&item) {
+                Some(caller) => _ = self.back.push(caller, 1, item),
+                None => self.front.waiting.push_back((item, joined)),
+            }
+        }
     }
 
     /// Gives the last line its rest, after it has been served between these times.
@@ -112,15 +130,15 @@ impl<T> Lines<T> {
         match line {
             Line::Begun => {
                 self.begun.push_back(waiter.item);
-                Spot::Front
+                Spot::Fixed
             }
             Line::Front => {
-                self.front.recent.push_back(waiter);
-                Spot::Front
+                self.front.waiting.push_back((waiter.item, waiter.joined));
+                Spot::Fixed
             }
             Line::Door => {
                 self.door.push(waiter.caller, 1, waiter.item);
-                Spot::Door
+                Spot::Fixed
             }
             Line::Back => Spot::Back(self.back.push(waiter.caller, 1, waiter.item)),
             Line::Last => Spot::Last(self.last.push(waiter.caller, 1, waiter.item)),
@@ -130,7 +148,7 @@ impl<T> Lines<T> {
     /// The next to be served in a line's time, and the line in which it stood.
     pub(crate) fn pop(&mut self, line: Line) -> Option<(Line, T)> {
         let item = match line {
-            Line::Front if !self.begun.is_empty() => return self.pop(Line::Begun),
+            Line::Front | Line::Back if !self.begun.is_empty() => return self.pop(Line::Begun),
             Line::Begun => self.begun.pop_front(),
             Line::Front => self.front.pop(),
             Line::Door => self.door.pop(),
@@ -142,7 +160,7 @@ impl<T> Lines<T> {
 
     /// Whether nothing can be served now.
     pub(crate) fn is_empty(&self) -> bool {
-        self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && !self.has_any_at_back()
+        self.begun.is_empty() && self.front.waiting.is_empty() && self.door.is_empty() && !self.has_any_at_back()
     }
 
     /// Whether anything can be served in the back line or the last.
@@ -160,77 +178,34 @@ impl<T> Lines<T> {
     }
 }
 
-/// It is in order of arrival until the thread is behind.
+/// It is in order of arrival.
 ///
-/// A thread can be offered more than it can even read and refuse, and then everybody would wait for all of that. So networks
-/// take turns, and each is served from its oldest connections. Those that were there before a crowd keep their service, and
-/// the crowd's connections bring no more work while they wait.
+/// A thread can be offered more than it can even read and refuse, and then everybody would wait for all of that. So the line has
+/// room for what it has lately served, and the rest is [set aside](Lines::set_aside).
 struct FrontLine<T> {
-    /// Those that have joined since it was last behind.
-    recent: VecDeque<Waiter<T>>,
-    /// The others, by the number of their arrival.
-    earlier: BTreeMap<u64, Waiter<T>>,
-    ranks: BTreeSet<Rank>,
-    arrivals: u64,
-    next_network: u64,
+    /// Each with the time at which it joined.
+    waiting: VecDeque<(T, Instant)>,
+    /// How many it has served since a time from which it has never been empty.
+    served: (usize, Instant),
     is_behind: bool,
-    served: u64,
-    began: Instant,
-}
-
-/// Orders those that wait while the thread is behind.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    network: u64,
-    /// A pool's connections are opened together, and must rank alike. The first would otherwise be served for each single
-    /// request, which costs twice as much, and the last not at all.
-    second_opened: u64,
-    arrival: u64,
 }
 
 impl<T> FrontLine<T> {
-    fn new() -> Self {
-        let (recent, earlier, ranks, arrivals, next_network, is_behind, served) = Default::default();
-        Self { recent, earlier, ranks, arrivals, next_network, is_behind, served, began: Instant::now() }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.recent.is_empty() && self.earlier.is_empty()
-    }
-
-    fn begin_round(&mut self, now: Instant) {
-        let first = self.earlier.values().chain(&self.recent).next();
-        self.is_behind = first.is_some_and(|first| now - first.joined >= BEHIND_AFTER);
+    /// Returns how many it has no room for.
+    fn begin_round(&mut self, now: Instant) -> usize {
+        let wait = self.waiting.front().map(|&(_, joined)| now - joined);
+        self.is_behind = wait >= Some(BEHIND_AFTER);
+        if wait.is_some() && now - self.served.1 < MEASURED_OVER {
+            return 0;
+        }
+        let (served, _) = std::mem::replace(&mut self.served, (0, now));
+        self.waiting.len().saturating_sub(ROOM_MIN.max(ROOM_TIMES * served))
     }
 
     fn pop(&mut self) -> Option<T> {
-        self.served += 1;
-        let arrival = if self.is_behind && !self.served.is_multiple_of(BY_ARRIVAL_EVERY) {
-            self.next_by_rank()?
-        } else if let Some(&first) = self.earlier.keys().next() {
-            first
-        } else {
-            return Some(self.recent.pop_front()?.item);
-        };
-        let waiter = self.earlier.remove(&arrival)?;
-        self.ranks.remove(&self.rank(&waiter, arrival));
-        Some(waiter.item)
-    }
-
-    fn next_by_rank(&mut self) -> Option<u64> {
-        while let Some(waiter) = self.recent.pop_front() {
-            self.arrivals += 1;
-            self.ranks.insert(self.rank(&waiter, self.arrivals));
-            self.earlier.insert(self.arrivals, waiter);
-        }
-        let from = Rank { network: self.next_network, ..Rank::default() };
-        let next = self.ranks.range(from..).chain(&self.ranks).next()?;
-        self.next_network = next.network.wrapping_add(1);
-        Some(next.arrival)
-    }
-
-    fn rank(&self, waiter: &Waiter<T>, arrival: u64) -> Rank {
-        Rank { network: waiter.caller.network, second_opened: (waiter.opened - self.began).as_secs(), arrival }
+        let (item, _) = self.waiting.pop_front()?;
+        self.served.0 += 1;
+        Some(item)
     }
 }
 
@@ -239,7 +214,7 @@ mod tests {
     use super::*;
 
     fn waiter(network: u64, connection: u64, now: Instant) -> Waiter<u64> {
-        Waiter { item: connection, caller: Caller { network, connection }, opened: now, joined: now }
+        Waiter { item: connection, caller: Caller { network, connection }, joined: now }
     }
 
     fn empty(lines: &mut Lines<u64>, line: Line) -> Vec<u64> {
@@ -271,32 +246,18 @@ mod tests {
         assert_eq!(lines.time(Line::Door), usual);
     }
 
-    /// load-1. Connections 1 and 2 are a pool that was there before the others.
+    /// load-1.
     #[test]
-    fn a_thread_that_is_behind_serves_networks_in_turn_and_their_oldest_connections_first() {
-        let order = |wait| {
-            let (mut lines, early) = (Lines::new(), Instant::now());
-            let now = early + Duration::from_secs(2);
-            for (network, connection) in [(0, 9), (0, 8), (0, 2), (0, 1), (1, 11), (1, 10)] {
-                let opened = if connection <= 2 { early } else { now };
-                lines.join(Line::Front, None, Waiter { opened, ..waiter(network, connection, now) });
-            }
-            lines.begin_round(now + wait);
-            empty(&mut lines, Line::Front)
-        };
-        assert_eq!([BEHIND_AFTER / 2, BEHIND_AFTER].map(order), [[9, 8, 2, 1, 11, 10], [2, 11, 1, 10, 9, 8]]);
-    }
-
-    #[test]
-    fn an_old_connection_that_is_always_ready_keeps_no_younger_one_waiting_for_ever() {
-        let (mut lines, opened) = (Lines::new(), Instant::now());
-        let now = opened + Duration::from_secs(2);
-        lines.join(Line::Front, None, waiter(0, 2, now));
-        lines.begin_round(now + BEHIND_AFTER);
-        assert!((0..BY_ARRIVAL_EVERY).any(|_| {
-            lines.join(Line::Front, None, Waiter { opened, ..waiter(0, 1, now) });
-            lines.pop(Line::Front) == Some((Line::Front, 2))
-        }));
+    fn the_front_has_room_for_what_it_has_lately_served_and_the_rest_stay_aside() {
+        let (mut lines, now) = (Lines::new(), Instant::now());
+        lines.begin_round(now);
+        (0..500).for_each(|n| _ = lines.join(Line::Front, None, waiter(0, n, now)));
+        (0..100).for_each(|_| _ = lines.pop(Line::Front));
+        assert_eq!([MEASURED_OVER / 2, MEASURED_OVER].map(|time| lines.begin_round(now + time)), [0, 100]);
+        lines.set_aside(|&n| (n < 200).then(Caller::default));
+        lines.join(Line::Front, Some(Spot::Fixed), waiter(0, 100, now));
+        assert!(empty(&mut lines, Line::Front).into_iter().eq(200..500));
+        assert!(empty(&mut lines, Line::Back).into_iter().eq(100..200));
     }
 
     /// load-4.

@@ -5,10 +5,11 @@
 
 use crate::tasks::Tasks;
 use std::io::{self, IoSlice};
+use std::os::fd::AsFd;
 use std::pin::Pin;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::task::{Context, Poll, ready};
-use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
 use tokio::net::TcpStream;
 
 /// The buffers that a connection begins with are enough for this much each way. Their limits keep them within the next.
@@ -33,9 +34,16 @@ pub(crate) struct Meter {
     pub(crate) only_writes: bool,
     /// Whether the socket will still be read after our side of it has been shut.
     pub(crate) lingers: bool,
+    pub(crate) socket: Option<Weak<dyn AsFd>>,
 }
 
 impl Meter {
+    /// What waits in the kernel to be read.
+    pub(crate) fn unread_bytes(&self) -> u64 {
+        let socket = self.socket.as_ref().and_then(Weak::upgrade);
+        socket.and_then(|socket| rustix::io::ioctl_fionread(socket).ok()).unwrap_or(0)
+    }
+
     /// Returns what was read in the step.
     pub(crate) fn end_step(&mut self) -> usize {
         std::mem::take(&mut self.read_in_step)
@@ -78,22 +86,50 @@ impl Meter {
 /// A socket that keeps the meter of the task that uses it. It reads nothing while its client takes no more, since each
 /// request adds to what waits.
 pub(crate) struct Metered {
-    pub(crate) socket: TcpStream,
+    pub(crate) socket: Rc<TcpStream>,
     pub(crate) tasks: Rc<Tasks>,
 }
 
 impl Metered {
-    fn note_write(&self, offered: usize, is_blocked: bool) {
+    pub(crate) fn new(socket: TcpStream, tasks: Rc<Tasks>) -> Self {
+        let socket = Rc::new(socket);
+        tasks.own(|account| account.meter.socket = Some(Rc::<TcpStream>::downgrade(&socket)));
+        Self { socket, tasks }
+    }
+
+    fn poll_send(
+        &self,
+        cx: &mut Context,
+        offered: usize,
+        send: impl Fn() -> io::Result<usize>,
+    ) -> Poll<io::Result<usize>> {
+        let sent = when_ready(|| self.socket.poll_write_ready(cx), send);
+        let is_blocked = sent.is_pending();
         self.tasks.own(|account| {
             let meter = &mut account.meter;
             meter.written_max = meter.written_max.max(if is_blocked { PASSED_BYTES_MAX } else { offered });
             meter.is_blocked = is_blocked;
         });
+        sent
+    }
+}
+
+/// Makes a system call once the poller says that it can be made, which may be out of date.
+fn when_ready(
+    mut poll_ready: impl FnMut() -> Poll<io::Result<()>>,
+    mut call: impl FnMut() -> io::Result<usize>,
+) -> Poll<io::Result<usize>> {
+    loop {
+        ready!(poll_ready())?;
+        match call() {
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
+            result => return Poll::Ready(result),
+        }
     }
 }
 
 impl AsyncRead for Metered {
-    fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let (is_blocked, only_writes, has_read_enough) = self.tasks.peek(|account| {
             // The step that finds a head to be long was not meant for one.
             let enough = if account.has_long_head() { 1 } else { STEP_BYTES_MAX };
@@ -107,9 +143,11 @@ impl AsyncRead for Metered {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let before = buffer.filled().len();
-        ready!(Pin::new(&mut self.socket).poll_read(cx, buffer))?;
-        let bytes = buffer.filled().len() - before;
+        let bytes = ready!(when_ready(|| self.socket.poll_read_ready(cx), || self.socket.try_read_buf(buffer)))?;
+        if bytes > 0 && buffer.remaining() > 0 {
+            // A short read has emptied the socket. Telling the poller so saves the call that would find that out.
+            _ = self.socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
+        }
         self.tasks.own(|account| {
             let meter = &mut account.meter;
             meter.read_in_step += bytes;
@@ -121,16 +159,12 @@ impl AsyncRead for Metered {
 }
 
 impl AsyncWrite for Metered {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write(cx, bytes);
-        self.note_write(bytes.len(), written.is_pending());
-        written
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_send(cx, bytes.len(), || self.socket.try_write(bytes))
     }
 
-    fn poll_write_vectored(mut self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
-        let written = Pin::new(&mut self.socket).poll_write_vectored(cx, parts);
-        self.note_write(parts.iter().map(|part| part.len()).sum(), written.is_pending());
-        written
+    fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.poll_send(cx, parts.iter().map(|part| part.len()).sum(), || self.socket.try_write_vectored(parts))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -142,8 +176,12 @@ impl AsyncWrite for Metered {
     }
 
     /// Unless a body has yet to be drained, the socket is closed next, which does the same and saves a system call.
-    fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {
+    fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
         let lingers = self.tasks.peek(|account| account.meter.lingers);
-        if lingers { Pin::new(&mut self.socket).poll_shutdown(cx) } else { Poll::Ready(Ok(())) }
+        Poll::Ready(if lingers {
+            socket2::SockRef::from(&self.socket).shutdown(std::net::Shutdown::Write)
+        } else {
+            Ok(())
+        })
     }
 }

@@ -15,7 +15,8 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Instant;
-use tallow_gateway::{Caller, Credits, Response, Ticket};
+use tallow_gateway::{Caller, Credits, Response, Ticket, take_from_largest};
+use tallow_protocol::Map;
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
@@ -250,7 +251,7 @@ impl Tasks {
 
     /// Gives each line its time.
     pub(crate) async fn run_round(&self, lender: &impl Lender) {
-        self.lines.borrow_mut().begin_round(Instant::now());
+        self.begin_round(Instant::now());
         self.serve(Line::Front, lender);
         self.serve(Line::Door, lender);
         if self.lines.borrow().has_any_at_back() {
@@ -264,6 +265,17 @@ impl Tasks {
                 self.lines.borrow_mut().rest_last(began, self.now());
             }
             yield_now().await;
+        }
+    }
+
+    fn begin_round(&self, now: Instant) {
+        let (tasks, mut lines) = (self.tasks.borrow(), self.lines.borrow_mut());
+        let excess = lines.begin_round(now) as u64;
+        if excess > 0 {
+            let claim =
+                |&id| tasks.get(id).and_then(|task| task.account.claim_to_front((id, task.account.caller), now));
+            let chosen = Map::from_iter(take_from_largest(lines.in_front().filter_map(claim), excess, 1));
+            lines.set_aside(|id| chosen.get(id).copied());
         }
     }
 
@@ -341,6 +353,8 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::io::Write;
+    use std::os::fd::AsFd;
     use std::rc::Rc;
     use std::time::Duration;
 
@@ -373,10 +387,17 @@ mod tests {
     ) -> u32 {
         let (tasks, served) = (Rc::new(Tasks::new(Limits::default())), Rc::new(RefCell::new(Vec::new())));
         let crowd = (1..=connections).map(|connection| (Caller { connection, network: 0 }, requests));
+        let sockets = [requests, 1].map(|requests| {
+            let (reader, mut writer) = std::io::pipe().unwrap();
+            writer.write_all(&vec![0; 400 * requests]).unwrap();
+            Rc::new(reader) as Rc<dyn AsFd>
+        });
         for (caller, requests) in crowd.chain([(client, 1)]) {
             let (thread, served) = (tasks.clone(), served.clone());
             let opened = Instant::now() + if caller == client { Duration::ZERO } else { lead };
-            tasks.spawn(Account::new(caller, kind, 0, opened), None, async move {
+            let mut account = Account::new(caller, kind, 0, opened);
+            account.meter.socket = Some(Rc::downgrade(&sockets[usize::from(caller == client)]));
+            tasks.spawn(account, None, async move {
                 for served in std::iter::repeat_n(served, requests) {
                     thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async move {
                         std::thread::sleep(time);
@@ -413,9 +434,8 @@ mod tests {
         assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::from_secs(8));
     }
 
+    /// load-1.
     #[test]
-    #[ignore = "known bug: load-1"]
-    #[should_panic(expected = "a payment stood behind unread requests")]
     fn a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most() {
         assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::ZERO);
     }
