@@ -757,7 +757,7 @@ components:
         inputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Input" } }
         outputs: { type: array, maxItems: 1000, items: { $ref: "#/components/schemas/Output" } }
         sale: { $ref: "#/components/schemas/Hex32", description: Only one swap with this value is ever made. Others get 90002. }
-        more_sales: { type: array, maxItems: 3, items: { $ref: "#/components/schemas/Hex32" }, description: More names like `sale`. The swap uses all or none. }
+        more_sales: { type: array, maxItems: 5, items: { $ref: "#/components/schemas/Hex32" }, description: More names like `sale`. The swap uses all or none. }
         sale_expiry: { $ref: "#/components/schemas/SaleExpiry" }
     SaleExpiry:
       type: integer

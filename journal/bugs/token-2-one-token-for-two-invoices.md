@@ -17,7 +17,6 @@ in place of the name. If it is another, the wallet makes a new swap, or says tha
 
 **Cost.** The bank keeps one more witness for each such payment. The round trips are the same. It was not timed.
 
-**Left.** The name is still all that is asked about for a swap that was saved without a witness, or whose inputs' keyset was archived before it was answered. So it is for a payee's swap.
-By reasoning, and not shown: if two running copies take one token for orders A and B, and the first also takes another token for B, the second says that this token paid B. B is then really paid, but by the other token.
+**Left.** The witness did not cover a payee's swap, or one whose inputs were archived. Both were real: [token-3](token-3-one-token-for-two-orders.md) replaced this fix.
 
 **Test.** `a_copy_does_not_hand_out_another_invoices_token_for_one_that_is_also_paid` fails without the fix. `copies_that_send_the_same_swap_for_one_invoice_both_have_its_token` guards the honest case.

@@ -4,7 +4,6 @@ use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
-use tallow_cashu::lock::Witness;
 use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, SaleId};
 use tallow_client::Source;
 use tallow_curve::Backend;
@@ -69,11 +68,9 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Payment_v1", &payment.0, &amount.to_be_bytes()]))
     }
 
-    /// The witness that says which payment a swap on counters was sent for. Without the seed it looks like a sealed note.
-    pub(crate) fn payment_label(&self, name: SaleId) -> Witness {
-        let parts = [0, 1, 2].map(|part| self.derive(&[b"Tallow_PaymentLabel_v1", &name.0, &[part]]));
-        let (preimage, signature) = borsh::from_slice(parts.as_flattened()).expect("it has 96 bytes");
-        Witness { preimage: Some(preimage), signatures: vec![signature] }
+    /// The name which says that the swap of the sale or payment called `order` spent the inputs with this digest.
+    pub(crate) fn inputs_name(&self, order: SaleId, inputs: &Digest) -> SaleId {
+        Hex(self.derive(&[b"Tallow_Inputs_v1", &order.0, &inputs.0]))
     }
 
     /// The name which says that a sale has had this many refunds and one more.

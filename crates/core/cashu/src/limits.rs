@@ -7,7 +7,7 @@ pub const ARRAY_ITEMS_MAX: usize = 1000;
 /// Swaps in one batch.
 pub const BATCH_SWAPS_MAX: usize = ARRAY_ITEMS_MAX;
 /// Names of sales on one swap.
-pub const SALE_NAMES_MAX: usize = 4;
+pub const SALE_NAMES_MAX: usize = 6;
 /// Bytes in a coin's secret.
 pub const SECRET_BYTES_MAX: usize = 1024;
 /// Bytes in a coin's witness. A signature takes under twice the room of its key, so every key in a secret can sign.

@@ -3,16 +3,17 @@
 //! | The wallet knows | Its swap has | So it is refused after |
 //! |---|---|---|
 //! | The invoice | `exact`, `whole` | A token for the sale, or one of this amount with its memo |
-//! | The order's id, and no price | `whole`, `unpriced`, and `exact` if there is room | A token for the sale, or any with its memo |
+//! | The order's id, and no price | `whole`, `unpriced`, `exact` | A token for the sale, or any with its memo |
 //! | Only the token's memo | `exact`, and `unpriced` if that is unused | A token for the sale, or one of this amount with its memo |
 //!
 //! A token of another amount with the sale's memo thus never stops the true one, once the wallet is shown the price.
+//!
+//! Those names say that a sale is paid, and not by which token. So each swap also has a last name, of the sale and its coins.
 
 use super::question::{Heard, Pause, Step};
 use super::{Receive, Shop};
 use crate::Id;
-use tallow_cashu::limits::SALE_NAMES_MAX;
-use tallow_cashu::{Sale, SaleId, SaleState};
+use tallow_cashu::{Digest, Sale, SaleId, SaleState};
 
 pub struct Names {
     /// A token of this amount has been taken.
@@ -36,6 +37,11 @@ impl Shop<'_> {
         Names { exact: seed.sale_id(id, amount), whole: seed.sale_id(id, 0), unpriced: seed.unpriced_name(id) }
     }
 
+    /// The name which says that the coins with this digest have paid the sale.
+    pub(super) fn paid_with(&self, id: Id, coins: &Digest) -> SaleId {
+        self.seed().inputs_name(self.seed().sale_id(id, 0), coins)
+    }
+
     /// The names for a token's swap. `None` if only its price could tell whether one of its sales is paid.
     pub(super) fn names_for(&mut self, receive: &Receive, heard: &Heard) -> Step<Option<Vec<SaleId>>> {
         let mut names = Vec::new();
@@ -51,9 +57,12 @@ impl Shop<'_> {
                 None => names.extend([exact, unpriced]),
             }
         }
-        // It lets a copy that is shown the invoice tell that this was its price.
-        let exact = receive.order.or(receive.invoice).map(|id| self.sale_names(id, receive.price()).exact);
-        names.extend(exact.filter(|exact| !names.contains(exact) && names.len() < SALE_NAMES_MAX));
+        if let Some(id) = receive.order.or(receive.invoice) {
+            // It lets a copy that is shown the invoice tell that this was its price.
+            let exact = self.sale_names(id, receive.price()).exact;
+            names.extend((!names.contains(&exact)).then_some(exact));
+            names.push(self.paid_with(id, &receive.digest()));
+        }
         Ok(Some(names))
     }
 

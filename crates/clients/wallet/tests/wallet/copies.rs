@@ -20,6 +20,10 @@ fn sell(bank: &mut Bank, shop: &mut User, token: &Token, invoice: &Invoice) -> E
     closed(shop.order(bank, give).unwrap())
 }
 
+fn take_for(bank: &mut Bank, shop: &mut User, token: &Token, order: &str) -> Ending {
+    closed(shop.order(bank, |shop| shop.receive(token, For::Order(&name(order)))).unwrap())
+}
+
 /// sale-1, clients-4, wallet-known-8
 #[test]
 fn every_copy_knows_the_token_that_paid_an_invoice_and_takes_no_other() {
@@ -97,6 +101,40 @@ fn copies_that_send_the_same_swap_for_two_orders_are_not_both_paid() {
     assert_eq!([first.available(), second.available()], [21; 2]);
 }
 
+/// token-3
+#[test]
+fn a_copy_does_not_credit_another_orders_token_to_one_that_is_also_paid() {
+    let (mut bank, _, mut first) = world(0);
+    let ([dear, cheap], mut second) = ([21, 1].map(|amount| bank.issue(amount)), first.copy(&mut bank));
+    let keys = [(&mut first, "a"), (&mut second, "b")].map(|(shop, order)| {
+        let key = shop.wallet.shop(|shop| shop.receive(&dear, For::Order(&name(order)))).unwrap();
+        shop.next_swap(&mut bank);
+        key
+    });
+    assert_eq!(closed(first.finish(&mut bank, keys[0]).unwrap()), cleared(21));
+    let other = bank.issue(21);
+    assert_eq!(take_for(&mut bank, &mut first, &other, "b"), cleared(21));
+    let ending = closed(second.finish(&mut bank, keys[1]).unwrap());
+    assert!(is_refused(&ending, Code::AlreadySpent), "one token paid two orders: {ending:?}");
+    assert_eq!(take_for(&mut bank, &mut second, &cheap, "b"), Ending::Refused(Reason::SalePaid));
+    assert_eq!((take_for(&mut bank, &mut second, &other, "b"), second.available()), (BY_COPY, 42));
+}
+
+/// token-3. The mark of a token that has a memo tells only that memo, which the payer chose.
+#[test]
+fn a_successor_does_not_credit_a_dear_token_to_an_order_that_a_cheap_one_paid() {
+    let (mut bank, _, _, _, with_memo) = paid(None);
+    let mut lost = User::create(&mut bank, 3);
+    let (disk, cheap) = (lost.copy_of_disk(), bank.issue(1));
+    assert_eq!(take_for(&mut bank, &mut lost, &with_memo, "a"), cleared(21));
+    assert_eq!(take_for(&mut bank, &mut lost, &cheap, "b"), cleared(1));
+    for mut copy in successors(&mut bank, &disk, 3) {
+        let ending = take_for(&mut bank, &mut copy, &with_memo, "b");
+        assert!(is_refused(&ending, Code::AlreadySpent), "one token paid two orders: {ending:?}");
+        assert_eq!((take_for(&mut bank, &mut copy, &with_memo, "a"), copy.available()), (BY_COPY, 22));
+    }
+}
+
 #[test]
 fn copies_that_send_the_same_swap_for_two_invoices_do_not_hand_out_one_token() {
     let (mut bank, mut first, mut shop) = world(0);
@@ -130,6 +168,26 @@ fn a_copy_does_not_hand_out_another_invoices_token_for_one_that_is_also_paid() {
     }
     assert_eq!(second.finish(&mut bank, invoices[1].id()).unwrap(), Standing::Ended(Ending::MadeByCopy));
     assert_eq!(second.available(), 958);
+}
+
+/// token-3. By then the bank has no record of the inputs but their tombstones.
+#[test]
+fn a_copy_that_sleeps_until_its_inputs_are_archived_does_not_hand_out_another_invoices_token() {
+    let (mut bank, mut first, mut shop) = world(0);
+    bank.now += LIFE / 3;
+    bank.rotate();
+    [&mut first, &mut shop].into_iter().for_each(|user| user.restart(&mut bank));
+    let mut second = first.copy(&mut bank);
+    let invoices = [&mut first, &mut second].map(|payer| {
+        let invoice = shop.wallet.invoice(21, None, None).unwrap();
+        payer.wallet.pay(&invoice).unwrap();
+        payer.next_swap(&mut bank);
+        invoice
+    });
+    invoices.iter().for_each(|invoice| _ = first.pay(&mut bank, invoice).unwrap());
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    second.restart(&mut bank);
+    assert_eq!(second.finish(&mut bank, invoices[1].id()).unwrap(), Standing::Ended(Ending::MadeByCopy));
 }
 
 #[test]
@@ -260,10 +318,9 @@ fn signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived() {
         User::create(&mut bank, 3).receive(&mut bank, &own).unwrap();
         (bank.now, bank.archived) = (LIFE + 2, 1);
         snapshot.restart(&mut bank);
-        assert_eq!(
-            (closed(snapshot.finish(&mut bank, key.unwrap()).unwrap()), snapshot.available()),
-            (Ending::Unproven, 21)
-        );
+        // The name of the sale and its coins shows that this token did not pay it. Taking a token back has no name.
+        let ending = if is_settling { Ending::Unproven } else { Ending::Refused(Reason::Expired) };
+        assert_eq!((closed(snapshot.finish(&mut bank, key.unwrap()).unwrap()), snapshot.available()), (ending, 21));
     }
 }
 

@@ -49,8 +49,8 @@ fn a_swap_uses_all_its_names_or_none() {
         let names = SaleNames { first, more: more.iter().map(|sale| sale.name).collect() };
         Operation::Swap(SwapRequest { sale: Some(names), ..rig.swap(coin, &format!("for {coin}")) })
     };
-    let [a, b, c, d, e] = [1, 2, 3, 4, 5].map(|name| sale(name, None));
-    for more in [&[a][..], &[b, b], &[b, c, d, e], &[Sale::of_treasury("1")]] {
+    let [a, b, c, d, e, f, g] = [1, 2, 3, 4, 5, 6, 7].map(|name| sale(name, None));
+    for more in [&[a][..], &[b, b], &[b, c, d, e, f, g], &[Sale::of_treasury("1")]] {
         assert_eq!(code(rig.run(named(&rig, "x", a, more))), Code::Malformed);
     }
     assert!(matches!(rig.run(named(&rig, "x", sale(1, Some(9)), &[b])), Outcome::Swapped(_)));
