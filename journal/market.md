@@ -158,3 +158,9 @@ Two of 5,000 seeds failed shortly before `394a177`. All 5,000 then passed at `e0
 |---|---|---|
 | 1221 | The market's | A user who never refreshes had coins expire in the 0.4 s between the count and the closing proof. Such coins now need no proof. |
 | 3451 | The wallet's | Its queries after rotations [piled up](slow-bank.md#the-query-after-a-rotation) at a slow bank. |
+
+## The searches for 0.5.0
+
+| Seed, at f30bd4bc | Whose | Cause |
+|---|---|---|
+| 243 | The market's | A wallet called a token too late, and was then restored from its words, which hold no offer. The token came again, and its swap had no expiry. The judge excused that only if the refusal came after the loss. |

@@ -19,7 +19,7 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
         let paid = is_paid(payment, &spends);
         let is_right = |report: &Report| match report {
             // An expiry binds only the wallets that have the offer. One that has lost it may take the token afterwards.
-            Report { is_informed: false, ending: Ending::Refused(Reason::TooLate), .. } if paid => {
+            Report { ending: Ending::Refused(Reason::TooLate), .. } if paid && payment.is_forgotten => {
                 spends.of(&payment.token().coins[0]).is_some_and(|sent| !sent.expires)
             }
             Report { is_informed: false, .. } => is_not_false(payment, report, paid),
