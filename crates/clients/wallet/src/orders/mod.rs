@@ -27,6 +27,7 @@ mod note;
 mod offers;
 mod online;
 mod order;
+mod pages;
 mod patience;
 mod paying;
 mod plan;

@@ -27,6 +27,8 @@ struct Lap {
     end: u64,
     /// How many rows were recent then.
     rows: usize,
+    /// The size of the entries that have been written since.
+    bytes: usize,
 }
 
 /// What a commit is to write.
@@ -55,9 +57,12 @@ impl Recent {
         let entry: Vec<_> = changed.iter().map(|key| (key, &self.rows[key])).collect();
         let entry = (self.entries.end, borsh::to_vec(&entry).expect("writing to memory cannot fail"));
         self.entries.end += 1;
-        let new = Lap { passed: Vec::new(), end: self.entries.end, rows: self.rows.len() };
+        let new = Lap { passed: Vec::new(), end: self.entries.end, rows: self.rows.len(), bytes: 0 };
         let mut lap = self.lap.take().filter(|_| entry.1.len() < lap_bytes).unwrap_or(new);
-        let count = (lap.rows.max(self.rows.len()) * entry.1.len()).div_ceil(lap_bytes);
+        // New rows may arrive ahead of a lap as fast as it moves old ones, so one that is overdue hurries.
+        lap.bytes += entry.1.len();
+        let overdue = lap.bytes.saturating_sub(3 * lap_bytes);
+        let count = (lap.rows.max(self.rows.len()) * (entry.1.len() + overdue)).div_ceil(lap_bytes);
         let ahead = self.rows.extract_if((Bound::Excluded(&lap.passed), Bound::Unbounded), |_, _| true);
         let moved: Vec<_> = ahead.take(count).collect();
         moved.last().inspect(|(key, _)| lap.passed.clone_from(key));
