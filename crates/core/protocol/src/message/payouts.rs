@@ -1,7 +1,7 @@
 //! Between a signer and the leader: which numbers the two feeds have given out. The stores hold their items.
 
 use super::view::Stamp;
-use crate::{DEPOSIT_FEED, Doubtful, History, Ledger, Numbers, Position};
+use crate::{DEPOSIT_FEED, Doubtful, EarlyRejections, History, Ledger, Numbers, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::RangeInclusive;
 use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX};
@@ -45,6 +45,8 @@ pub struct PayoutNumbers {
     pub has_rejections: bool,
     /// Whether the books may count a refund that the deposit feed has lost.
     pub may_count_unlisted: bool,
+    /// Those that the books know to be rejected. It is empty until a loss, since the stores then say the same.
+    pub rejected_early: EarlyRejections,
     /// Present once an operator has accepted a loss, since the stores may then hold payouts of other histories too.
     pub history: Option<History>,
 }
@@ -62,8 +64,14 @@ impl PayoutNumbers {
             doubtful: payouts.doubtful.clone(),
             has_rejections: payouts.rejected_value() > 0,
             may_count_unlisted: ledger.losses.iter().any(|loss| loss.unrecorded.contains_key(&DEPOSIT_FEED)),
+            rejected_early: if ledger.losses.is_empty() { Default::default() } else { payouts.rejected_early.clone() },
             history: (!ledger.losses.is_empty()).then(|| history.clone()),
         })
+    }
+
+    /// Whether there has been a loss, and the books surely count this payout of their own as owed.
+    pub fn owes_after_loss(&self, number: u64) -> bool {
+        self.has_loss() && number > self.acknowledged && self.rejected_early.lacks(number)
     }
 
     /// Whether an operator has ever accepted a loss.

@@ -3,11 +3,13 @@
 mod doubtful;
 pub mod file;
 mod numbers;
+mod rejected;
 #[cfg(test)]
 mod tests;
 
 pub use doubtful::{Doubtful, FeedGap};
 pub use numbers::Numbers;
+pub use rejected::EarlyRejections;
 
 use crate::Claim;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -44,6 +46,13 @@ pub enum PayoutStep {
         /// Its amount.
         amount: u64,
     },
+    /// A payout is owed no more, since a pooled history rejected it and the stores already list its refund.
+    RejectedElsewhere {
+        /// The payout's number.
+        number: u64,
+        /// Its amount.
+        amount: u64,
+    },
 }
 
 /// The ledger's part of the payout feed.
@@ -61,8 +70,7 @@ pub struct Payouts {
     sum: u128,
     acknowledged_sum: u128,
     rejected: u128,
-    /// The value of the rejected ones that await acknowledgement, and the highest of their numbers.
-    rejected_early: (u128, u64),
+    pub(crate) rejected_early: EarlyRejections,
     pub(crate) doubtful: Doubtful,
     /// Those that old log entries listed here, in order of number. A leader files them before it takes any claim.
     pub(crate) unfiled: VecDeque<(u64, MeltQuote)>,
@@ -114,7 +122,7 @@ impl Payouts {
     pub fn owed_value(&self) -> u128 {
         let unfiled = self.unfiled.iter().filter(|(number, _)| *number > self.acknowledged);
         let unfiled: u128 = unfiled.map(|(_, quote)| u128::from(quote.amount)).sum();
-        (self.sum - self.acknowledged_sum + unfiled).saturating_sub(self.rejected_early.0)
+        (self.sum - self.acknowledged_sum + unfiled).saturating_sub(self.rejected_early.value())
     }
 
     /// The value of those that were given back.
@@ -152,14 +160,18 @@ impl Payouts {
             },
             PayoutStep::Reject { number, amount } => {
                 self.rejected += u128::from(amount);
-                if number > self.acknowledged {
-                    let (value, highest) = self.rejected_early;
-                    self.rejected_early = (value + u128::from(amount), highest.max(number));
-                }
+                self.note_rejected(number, amount);
             }
+            PayoutStep::RejectedElsewhere { number, amount } => self.note_rejected(number, amount),
             PayoutStep::Owe(_) | PayoutStep::Forget(_) | PayoutStep::AcknowledgeListed(..) => {
                 crate::old::payouts::replay(self, step);
             }
+        }
+    }
+
+    fn note_rejected(&mut self, number: u64, amount: u64) {
+        if number > self.acknowledged {
+            self.rejected_early.insert(number, amount);
         }
     }
 
@@ -180,8 +192,6 @@ impl Payouts {
         self.acknowledged_sum = sum.clamp(self.acknowledged_sum, self.sum);
         let oldest = self.filed.through(through).iter().nth_back(Self::UNSETTLED_MAX).unwrap_or(0);
         self.settled = self.settled.max(oldest.max(settled).min(before));
-        if through >= self.rejected_early.1 {
-            self.rejected_early = (0, 0);
-        }
+        self.rejected_early.acknowledge(through);
     }
 }

@@ -102,3 +102,20 @@ fn listed_payouts_are_filed_once_each_and_stay_owed() {
     assert_eq!(all, [(2, 20, true), (3, 30, true), (1, 7, false)]);
     assert_eq!((ledger.payouts.forgotten, ledger.payouts.doubtful().len()), (1, 3));
 }
+
+/// owed-1
+#[test]
+fn a_rejected_payout_is_taken_off_what_is_owed_only_until_it_is_acknowledged() {
+    let mut payouts = owing([10, 20, 30, 40]);
+    [1, 3].into_iter().for_each(|number| payouts.apply(&PayoutStep::Reject { number, amount: number * 10 }));
+    payouts.apply(&PayoutStep::Acknowledge { through: 2, settled: 0, sum: Some(30) });
+    assert_eq!(payouts.owed_value(), 40);
+}
+
+#[test]
+fn rejections_that_nobody_acknowledges_are_counted_in_bounded_room() {
+    let mut payouts = owing((0..3 * Payouts::BACKLOG).map(|_| 2));
+    (2..=payouts.last()).for_each(|number| payouts.apply(&PayoutStep::Reject { number, amount: 2 }));
+    assert_eq!(payouts.owed_value(), 2);
+    assert!(borsh::object_length(&payouts).unwrap() < 17 * Payouts::BACKLOG as usize);
+}

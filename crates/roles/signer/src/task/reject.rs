@@ -25,6 +25,8 @@ pub(super) struct Reject {
     filing: Filing,
     /// From the [leader](PayoutNumbers::may_count_unlisted).
     may_count_unlisted: bool,
+    /// From the [leader](PayoutNumbers::owes_after_loss). If it holds, the books have not counted this rejection.
+    is_owed: bool,
     /// Follows the search. It looks up the refund's [`Traces`], and then the melt's outputs in the books.
     survey: Survey,
     trace_count: usize,
@@ -56,6 +58,7 @@ impl Reject {
             search,
             filing: Filing::Wrong,
             may_count_unlisted,
+            is_owed: false,
             survey,
             trace_count,
             checked_at,
@@ -77,7 +80,9 @@ impl Reject {
                 if let Some(need) = search.advance(progress)? {
                     return Ok(need);
                 }
-                (self.filing, self.search) = (Filing::of(order, &search.finish(feed), feed), None);
+                self.filing = Filing::of(order, &search.finish(feed), feed);
+                self.is_owed = self.filing == Filing::Own && feed.owes_after_loss(order.number);
+                self.search = None;
                 let mut lookups = Traces::lookups(&self.refund, known);
                 self.trace_count = lookups.len();
                 lookups.extend(Booking::payout(&order.quote).lookups(known));
@@ -101,7 +106,7 @@ impl Reject {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since it may have expired or its key may have been replaced.
                 if self.is_melted() && self.traces().is_listed {
-                    return Ok(attest);
+                    return Ok(if self.is_owed { self.tell_books(order) } else { attest });
                 }
                 self.checked_at = known.position;
                 let digest = order.digest(&known.view.charter.receipt_key);
@@ -123,6 +128,13 @@ impl Reject {
         Traces::read(&self.refund, &self.survey.answers[..self.trace_count])
     }
 
+    /// The stores list a refund that only a pooled history made. `resume-mints` adds it to the books' sums.
+    fn tell_books(&self, order: &Rejection) -> Need {
+        let step = PayoutStep::RejectedElsewhere { number: order.number, amount: order.quote.amount };
+        let spend = Rejection::spend_id(&order.quote);
+        Need::Claim(self.confirmed, Claim { spend, writes: Default::default(), payout: Some(step.into()) })
+    }
+
     fn claim(&self, order: &Rejection, known: &Known) -> Result<Need, Stop> {
         let (is_paid, number) = (self.traces().is_paid, if self.filing == Filing::Own { order.number } else { 0 });
         // A refusal would have to be final, but another copy of this order could still meet the payout.
@@ -133,7 +145,7 @@ impl Reject {
         let listing = deposits::listing(&self.refund, &format!("rejected {}", order.quote), payment, request);
         let writes = listing.into_iter().chain(money(&self.refund, known).filter(|_| !is_paid)).collect();
         // Pooling keeps the money of another history's refund, but neither its listing nor what it did to that ledger.
-        let is_counted = is_paid && self.may_count_unlisted;
+        let is_counted = is_paid && self.may_count_unlisted && !self.is_owed;
         let payout = (!is_counted).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));
         // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
         let read_at = self.survey.absent_at.min(self.checked_at);

@@ -171,7 +171,7 @@ impl Rig {
                     let claim = self.deposits.number_deposit(&claim).unwrap_or(claim);
                     let is_deposit =
                         |it: &Write| it.epoch == DEPOSIT_FEED || (it.epoch, it.kind) == (BOOKS, Kind::Note);
-                    if claim.writes.iter().any(is_deposit) {
+                    if claim.writes.is_empty() || claim.writes.iter().any(is_deposit) {
                         self.deposits.apply_claim(&claim);
                     }
                     self.records.extend(claim.into_records());

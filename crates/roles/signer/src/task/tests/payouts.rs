@@ -31,6 +31,13 @@ impl Rig {
         }
     }
 
+    fn reject(&mut self, number: u64, amount: u64) {
+        let mut order =
+            Rejection { number, quote: quote(amount), expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
+        order.signature = Hex(self.treasury.sign(&order.digest(&self.view.charter.receipt_key).0));
+        assert!(matches!(self.run(Operation::Treasury(Call::Reject(order).into())), Outcome::Treasury(_)));
+    }
+
     /// Accepts an unknown loss, and pools the payouts of these forks.
     fn lose(&mut self, forks: &[tallow_protocol::Payouts]) {
         self.deposits.apply_command(1, &Command::RaiseLoss(1));
@@ -73,13 +80,35 @@ fn either_copy_keeps_a_payout_and_a_page_passes_numbers_that_have_nothing_to_pay
     };
     rig.records = records.into_iter().filter(is_left).collect();
     rig.lose(&[]);
-    let mut order = Rejection { number: 1, quote: quote(1), expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
-    order.signature = Hex(rig.treasury.sign(&order.digest(&rig.view.charter.receipt_key).0));
-    assert!(matches!(rig.run(Operation::Treasury(Call::Reject(order).into())), Outcome::Treasury(_)));
+    rig.reject(1, 1);
     // Pooling keeps the money of a fork's refund, and not its listing.
     rig.records.retain(|record| record.epoch != DEPOSIT_FEED);
     let page = rig.payouts(Call::Payouts, 0);
     assert_eq!((amounts(&page), page.rejected.len()), (vec![1002, 1003, 1004], 1));
     assert_eq!(page.missing, [Gap { first: 2, last: 1001 }]);
     assert_eq!(rig.payouts(Call::Doubtful, 1001).missing, page.missing);
+}
+
+/// pool-5
+#[test]
+fn a_repeated_rejection_leaves_the_same_owed_whatever_a_loss_took_of_the_first() {
+    let losses: [fn(&Record) -> bool; 3] = [|_| false, |record| record.epoch == DEPOSIT_FEED, |_| true];
+    let mut owed = Vec::new();
+    for (is_lost, is_counted) in losses.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = Rig::new();
+        rig.records = file(&mut rig.deposits, Term::default(), [64, 16].into_iter());
+        rig.lose(&[]);
+        rig.deposits.losses[0].unrecorded.insert(DEPOSIT_FEED, Default::default());
+        let (before, filed) = (rig.deposits.payouts.clone(), rig.records.clone());
+        rig.reject(1, 64);
+        rig.records.retain(|record| filed.contains(record) || !is_lost(record));
+        if !is_counted {
+            rig.deposits.payouts = before;
+        }
+        for _ in 0..2 {
+            rig.reject(1, 64);
+            owed.push(rig.deposits.payouts.owed_value());
+        }
+    }
+    assert_eq!(owed, [16; 12]);
 }
