@@ -10,15 +10,16 @@ use ureq::Agent;
 
 pub fn check(market: &Market, tills: &[Till], deals: Vec<Deal>) {
     let paid = in_parallel(64, deals.len(), |agent, n| paid_orders(market, tills, agent, &deals[n]));
-    let mut sales = vec![BTreeMap::new(); tills.len()];
+    let (mut sales, mut refunded) = (vec![BTreeMap::new(); tills.len()], vec![0; tills.len()]);
     for (deal, paid) in deals.iter().zip(paid) {
         paid.into_iter().for_each(|(shop, id)| _ = sales[shop].insert(id, deal.amount));
+        refunded[deal.orders[0].0] += deal.refund.as_ref().map_or(0, |token| token.amount() as u64);
     }
-    in_parallel(8, tills.len(), |_, shop| check_books(&tills[shop], &sales[shop]));
+    in_parallel(8, tills.len(), |_, shop| check_books(&tills[shop], &sales[shop], refunded[shop]));
 
     let payouts = market.run(&["treasury", "--dir=bank", "payouts", "--after=0"]);
     let paid_out: u64 = payouts.lines().map(|line| line.parse::<Value>().unwrap()["amount"].as_u64().unwrap()).sum();
-    assert_eq!(paid_out, sales.iter().flat_map(BTreeMap::values).sum::<u64>());
+    assert_eq!(paid_out + refunded.iter().sum::<u64>(), sales.iter().flat_map(BTreeMap::values).sum::<u64>());
     market.run(&["status", "--dir=bank", "--wait=2min"]);
     market.run(&["audit", "--dir=bank"]);
 
@@ -49,6 +50,10 @@ fn paid_orders(market: &Market, tills: &[Till], agent: &Agent, deal: &Deal) -> V
         order["state"] == "paid"
     };
     let paid: Vec<_> = deal.orders.iter().map(is_paid).collect();
+    if let (Some(token), (shop, id)) = (&deal.refund, &deal.orders[0]) {
+        let again = super::refunds::refund(market, &tills[*shop], agent, id, &deal.terms);
+        assert_eq!(again.coins, token.coins, "a refund was made twice, in {deal:?}");
+    }
     let count = |flags: &[bool]| flags.iter().filter(|it| **it).count();
     assert_eq!(count(&paid), count(&taken), "orders {paid:?} are paid, and tokens {taken:?} taken, in {deal:?}");
 
@@ -72,14 +77,14 @@ fn paid_orders(market: &Market, tills: &[Till], agent: &Agent, deal: &Deal) -> V
     deal.orders.iter().zip(paid).filter(|(_, is_paid)| *is_paid).map(|(order, _)| order.clone()).collect()
 }
 
-/// The feed has each sale once, the balance is their sum, and the bank honours all of it.
-fn check_books(till: &Till, sales: &BTreeMap<String, u64>) {
+/// The feed has each sale once, the balance is their sum less the refunds, and the bank honours all of it.
+fn check_books(till: &Till, sales: &BTreeMap<String, u64>, refunded: u64) {
     let events = till.events().into_iter().filter(|event| event["kind"] == "paid");
     let told: Vec<_> =
         events.map(|event| (text(&event["order"]).to_owned(), event["amount"].as_u64().unwrap())).collect();
     let (count, told, sold) = (told.len(), BTreeSet::from_iter(told), BTreeSet::from_iter(sales.clone()));
     assert_eq!((count, told.symmetric_difference(&sold).next()), (sold.len(), None), "the feed of {}", till.name);
-    let total: u64 = sales.values().sum();
+    let total = sales.values().sum::<u64>() - refunded;
     assert_eq!(till.balance(), total, "the balance of {}", till.name);
     if total > 0 {
         till.ok("PUT", "withdrawals/all", json!({ "amount": total, "destination": till.name }));

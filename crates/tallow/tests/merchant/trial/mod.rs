@@ -1,12 +1,13 @@
 //! Sales under every fault at once, on real processes: lost, late and repeated messages, replayed and rival tokens, payers who
-//! settle at the same moment, `kill -9` of the server, restored backups, and bank nodes that die or freeze.
+//! settle at the same moment, `kill -9` of the server, restored backups, bank nodes that die or freeze, and partitions.
 
+mod bank;
 mod judge;
 mod payers;
+mod refunds;
 
 use crate::link;
-use crate::rig::{Market, in_parallel, until};
-use rustix::process::Signal;
+use crate::rig::{Market, in_parallel};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::{scope, sleep};
 use std::time::{Duration, Instant};
@@ -36,20 +37,21 @@ fn every_one_of_100_000_orders_is_paid_once_or_not_at_all() {
 
 fn run(size: &Size) {
     tallow_runtime::process::raise_file_limit();
-    let (market, began, done) = (Market::start(&[]), Instant::now(), AtomicUsize::new(0));
+    let (market, began, done) = (Market::start(&["--no-restart"]), Instant::now(), AtomicUsize::new(0));
+    let mut nodes = bank::Nodes::take_over(&market);
     let lossy: Vec<_> = market.client.gateways().iter().map(|gateway| link::proxy(gateway)).collect();
     let tills = in_parallel(4, size.shops, |_, n| market.add_shop(&format!("shop-{n}"), &lossy.join(","), &[]));
     market.serve();
-    let (deals, bank_faults) = scope(|scope| {
+    let (deals, [harmed, partitions]) = scope(|scope| {
         scope.spawn(|| harm_the_server(&market, size, &done));
-        let bank_faults = scope.spawn(|| harm_the_bank(&market, &done));
+        let bank_faults = scope.spawn(|| nodes.harm_until(|| done.load(Relaxed) == OVER));
         let deal = |agent: &_, number| (payers::deal(&market, &tills, agent, number), done.fetch_add(1, Relaxed)).0;
         let deals = scope.spawn(move || in_parallel(size.payers, size.sales, deal)).join();
         done.store(OVER, Relaxed);
         (deals.unwrap(), bank_faults.join().unwrap())
     });
     println!(
-        "{} sales in {:.0?}, with {} kills and {bank_faults} faults in the bank",
+        "{} sales in {:.0?}, with {} kills, {harmed} faults of the bank's nodes and {partitions} partitions",
         size.sales,
         began.elapsed(),
         size.kills
@@ -75,24 +77,4 @@ fn harm_the_server(market: &Market, size: &Size, done: &AtomicUsize) {
             _ => market.serve(),
         }
     }
-}
-
-/// Returns how many faults there were.
-fn harm_the_bank(market: &Market, done: &AtomicUsize) -> usize {
-    let (nodes, mut random, mut faults) = (|| market.bank.cluster().unwrap().nodes, seeded(), 0);
-    while done.load(Relaxed) != OVER {
-        let node = random.choice(nodes()).unwrap();
-        let signal = |signal| market.bank.signal(&node.name, signal).unwrap();
-        if random.bool() {
-            signal(Signal::KILL);
-            until("the node's restart", || nodes().iter().any(|it| it.name == node.name && it.pid != node.pid));
-        } else {
-            signal(Signal::STOP);
-            sleep(Duration::from_secs(2));
-            signal(Signal::CONT);
-        }
-        faults += 1;
-        sleep(Duration::from_millis(random.u64(1000..4000)));
-    }
-    faults
 }

@@ -24,6 +24,8 @@ pub struct Deal {
     pub answers: Vec<Answer>,
     /// Whether its payer got the first token back, if it has tried.
     pub is_taken_back: Option<bool>,
+    /// A refund of the first order, which its customer has collected.
+    pub refund: Option<Token>,
 }
 
 #[derive(Debug)]
@@ -109,5 +111,8 @@ pub fn deal(market: &Market, tills: &[Till], own_agent: &Agent, number: usize) -
         answers.extend(second.into_iter().flat_map(|thread| thread.join().unwrap()));
         (answers, settling.map(|thread| thread.join().unwrap()))
     });
-    Deal { amount, terms, is_hurried, orders, tokens, answers, is_taken_back }
+    let refund =
+        (kind == 8).then(|| super::refunds::refund(market, &tills[orders[0].0], own_agent, &orders[0].1, &terms));
+    assert!(refund.iter().all(|token| market.take_back(token)), "a refund's token was spent already");
+    Deal { amount, terms, is_hurried, orders, tokens, answers, is_taken_back, refund }
 }
