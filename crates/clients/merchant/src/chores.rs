@@ -8,6 +8,8 @@ use tallow_wallet::{Error, Turn};
 const NEWS_EVERY: Duration = Duration::from_secs(1);
 /// How long it takes to visit all shops, which then ask after their refunds and withdrawals.
 const ROUND: Duration = Duration::from_secs(10);
+/// In the first round each also asks about its open orders. They take turns, or those would fill the partition.
+const BETWEEN_FIRST_VISITS: Duration = Duration::from_millis(20);
 /// A shop waits a round for each of those that is open, so that none costs the bank more than another, but an hour at most.
 const ROUNDS_MAX: usize = 360;
 
@@ -44,10 +46,16 @@ impl Chores {
     fn visit(&mut self, turn: &mut Turn) -> Result<(), Error> {
         if self.unvisited.is_empty() {
             self.unvisited = turn.shop_names()?;
-            self.between_visits = ROUND / self.unvisited.len() as u32;
+            let is_first = self.rounds_left.is_empty();
+            self.between_visits = if is_first { BETWEEN_FIRST_VISITS } else { ROUND / self.unvisited.len() as u32 };
         }
         let name = self.unvisited.pop().expect("a partition is made with a shop");
-        let (mut shop, rounds) = (turn.shop(&name)?, self.rounds_left.entry(name).or_default());
+        let mut shop = turn.shop(&name)?;
+        let rounds = self.rounds_left.entry(name).or_insert_with(|| {
+            // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.
+            shop.check_sales();
+            0
+        });
         *rounds = rounds.saturating_sub(1);
         if *rounds == 0 {
             *rounds = shop.unsettled()?.len().min(ROUNDS_MAX);

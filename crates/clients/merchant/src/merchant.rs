@@ -119,7 +119,8 @@ impl Merchant {
         };
         let of_bank = all.iter().filter(|it| it.bank.is(settings.receipt_key, &profile.line));
         let size = |partition: &&Partition| shops.iter().filter(|it| it.partition.number == partition.number).count();
-        match of_bank.clone().min_by_key(size).filter(|_| of_bank.count() >= PARTITIONS_PER_BANK) {
+        match of_bank.clone().min_by_key(|it| (size(it), it.number)).filter(|_| of_bank.count() >= PARTITIONS_PER_BANK)
+        {
             Some(partition) => {
                 partition.errand(|store| store.wallet.turn(add)).await?;
                 self.list(ShopHandle::new(name, &settings, profile, partition.clone()));

@@ -10,6 +10,7 @@ use crate::watchers::{Watcher, Watchers};
 use anyhow::{Context, Result};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
@@ -107,13 +108,15 @@ pub struct Partition {
     pub number: u32,
     pub bank: Arc<Bank>,
     inbox: Sender<Message>,
+    working: Arc<AtomicUsize>,
 }
 
 impl Partition {
     pub fn start(number: u32, store: Store, bank: Arc<Bank>) -> Result<Self> {
         let (inbox, messages) = channel();
         let (path, courier) = (store.path.clone(), Courier::new(bank.clone(), inbox.clone()));
-        let driver = Driver { store, courier, watchers: Watchers::default(), chores: None };
+        let working = Arc::<AtomicUsize>::default();
+        let driver = Driver { store, courier, watchers: Watchers::default(), chores: None, working: working.clone() };
         let run = move || {
             // What is in memory may be ahead of the disk, and only a restart reads that again.
             if let Err(error) = driver.run(&messages) {
@@ -122,7 +125,12 @@ impl Partition {
             }
         };
         std::thread::Builder::new().name(format!("partition-{number}")).spawn(run).context("cannot start a thread")?;
-        Ok(Self { number, bank, inbox })
+        Ok(Self { number, bank, inbox, working })
+    }
+
+    /// How many orders its shops were working on after its last turn.
+    pub fn working(&self) -> usize {
+        self.working.load(Relaxed)
     }
 
     /// A partition that has stopped drops the message, and so its sender for the reply.
@@ -152,6 +160,7 @@ struct Driver {
     watchers: Watchers,
     /// `None` until the partition is online.
     chores: Option<Chores>,
+    working: Arc<AtomicUsize>,
 }
 
 impl Driver {
@@ -183,10 +192,7 @@ impl Driver {
                     Message::Retry(tickets) => tickets.into_iter().try_for_each(|ticket| turn.retry(ticket))?,
                     Message::GoOnline => {
                         self.chores = Some(Chores::new(began));
-                        // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.
-                        for name in turn.shop_names()? {
-                            turn.shop(&name)?.check_sales();
-                        }
+                        turn.shop_names()?.iter().try_for_each(|name| turn.shop(name).map(drop))?;
                     }
                     other => afterwards.push(other),
                 }
@@ -197,6 +203,7 @@ impl Driver {
             self.chores.iter_mut().try_for_each(|chores| chores.do_due(turn, began))
         })?;
         METRICS.turns.add(1);
+        self.working.store(self.store.wallet.working(), Relaxed);
         self.pass_on().map(|()| afterwards)
     }
 

@@ -16,8 +16,6 @@ use tallow_cashu::token::Token;
 use tallow_wallet::cli::{describe, evidence_file};
 use tallow_wallet::{Ending, Error, Fate, For, Invoice, Key, Order, OrderId, Shop, Standing, Task};
 
-/// A shop that is working on so many orders takes no more, as when its bank is away.
-const WORKING_MAX: usize = 10_000;
 /// Coins are checked on a thread that other shops share.
 const COINS_MAX: usize = 200;
 
@@ -87,14 +85,6 @@ pub fn untraced() -> Problem {
 fn link_of(key: Key, order: &Order) -> Option<Link> {
     let Task::Sale(sale) = &order.task else { return None };
     Some(Link { id: key.id(), amount: sale.invoice.as_ref()?.amount, expires_at: sale.expires_at() })
-}
-
-pub fn check_room(shop: &Shop) -> Reply<()> {
-    if shop.working().size_hint().0 < WORKING_MAX {
-        return Ok(());
-    }
-    METRICS.shed.add(1);
-    Err(Problem::busy())
 }
 
 /// 200 for what is done, and 202 for what is not known yet.
@@ -197,7 +187,7 @@ impl OrderRef {
     async fn offer_once(&self, token: Arc<Token>, wait: Duration) -> Reply<Tender> {
         let (this, offered) = (self.clone(), token.clone());
         let give = move |shop: &mut Shop| {
-            check_room(shop)?;
+            this.shop.check_room(shop)?;
             let name = this.record(shop, this.key(shop))?.name.ok_or_else(no_order)?;
             shop.receive(&offered, For::Order(&name)).map_err(|error| match error {
                 Error::WrongAmount { asked, worth, fee } => {

@@ -2,6 +2,7 @@
 
 use crate::link::Links;
 use crate::lock;
+use crate::metrics::METRICS;
 use crate::partition::{Message, Partition};
 use crate::problem::{Code, Problem, Reply};
 use crate::profile::{Profile, key_digest};
@@ -18,6 +19,9 @@ use tokio::task::AbortHandle;
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How soon an order is given again, if its shop had not heard from the bank.
 const NOT_READY_PAUSE: Duration = Duration::from_millis(25);
+/// Once a partition is working on so many orders, as when its bank is away, only shops that have few take more.
+const PARTITION_WORKING_MAX: usize = 4096;
+const SHOP_WORKING_MIN: usize = 8;
 
 /// What a look at a shop has found.
 pub enum Seen<T> {
@@ -68,6 +72,15 @@ impl ShopHandle {
         key_digest(key) == lock(&self.profile).key_digest
     }
 
+    /// Fails if the shop may start no more work now.
+    pub fn check_room(&self, shop: &Shop) -> Reply<()> {
+        if self.partition.working() < PARTITION_WORKING_MAX || shop.working().size_hint().0 < SHOP_WORKING_MIN {
+            return Ok(());
+        }
+        METRICS.shed.add(1);
+        Err(Problem::busy())
+    }
+
     /// Reads what is on disk.
     pub async fn read<T: Send + 'static>(&self, read: impl Fn(&mut Shop) -> Reply<T> + Send + 'static) -> Reply<T> {
         self.watch(None, Duration::ZERO, move |shop| read(shop).map(Seen::Settled)).await
@@ -96,7 +109,9 @@ impl ShopHandle {
         let attempt = || async {
             let ((reply, result), name, steps) = (oneshot::channel(), self.name.clone(), steps.clone());
             self.partition.send(Message::Work(Box::new(move |turn: &mut Turn| {
-                let given = unless_of_storage(steps.0(&mut turn.shop(&name)?))?;
+                // Clients that go away and ask again would otherwise lengthen the queue without end.
+                let given = if reply.is_closed() { Err(Problem::busy()) } else { steps.0(&mut turn.shop(&name)?) };
+                let given = unless_of_storage(given)?;
                 let key = given.as_ref().ok().copied();
                 Ok(watcher(name, key, Instant::now() + wait, move |shop| steps.1(shop, given.clone()?), reply))
             })));
@@ -138,6 +153,9 @@ fn watcher<T: Send + 'static>(
 ) -> Watcher {
     let mut reply = Some(reply);
     let look = move |shop: &mut Shop, is_late: bool| {
+        if reply.as_ref().is_none_or(oneshot::Sender::is_closed) {
+            return Ok(true);
+        }
         let result = match unless_of_storage(look(shop))? {
             Ok(Seen::SoFar(_)) if !is_late => return Ok(false),
             Ok(Seen::SoFar(value) | Seen::Settled(value)) => Ok(value),

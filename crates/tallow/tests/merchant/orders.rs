@@ -140,6 +140,26 @@ fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
 }
 
 #[test]
+fn shops_whose_bank_is_away_share_one_limit_and_none_is_shut_out() {
+    tallow_runtime::process::raise_file_limit();
+    let market = Market::start(&[]);
+    let url = proxy_with(market.url(), |path| (path == "/v1/sales").then(|| (503, Vec::new())));
+    // The fifth has the partition of the first.
+    let tills: Vec<_> = (0..5).map(|n| market.add_shop(&format!("shop-{n}"), &url, &[])).collect();
+    market.serve();
+    let taken = |till: &Till, threads, count| {
+        till.order("first", 1);
+        let put = |agent: &_, n| till.send(agent, "PUT", &format!("orders/{n}"), r#"{"amount": 1}"#).unwrap();
+        let (taken, refused): (Vec<_>, _) =
+            in_parallel(threads, count, put).into_iter().partition(|it| it.status == 200);
+        assert!(refused.iter().all(|it| it.body["code"] == "busy"), "{refused:?}");
+        taken.len() + 1
+    };
+    assert!((4096..=4096 + 500).contains(&taken(&tills[0], 500, 5000)));
+    assert_eq!(taken(&tills[4], 20, 20), 8);
+}
+
+#[test]
 fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
     let market = Market::start(&[]);
     let (till, is_away) = shop_with_outage(&market);

@@ -5,7 +5,7 @@ use crate::command::web_url;
 use crate::extract::{Input, Path, Query};
 use crate::feed::WITHDRAWAL_PREFIX;
 use crate::problem::{Code, Problem, Reply};
-use crate::sales::{Naming, OrderRef, Snapshot, State, check_room, check_size, order_lost, respond, return_url_row};
+use crate::sales::{Naming, OrderRef, Snapshot, State, check_size, order_lost, respond, return_url_row};
 use crate::serve::Server;
 use crate::shop::{PATIENCE, Seen};
 use axum::Json;
@@ -158,7 +158,7 @@ async fn checked(
     let this = order.clone();
     let give = move |shop: &mut Shop| {
         let key = this.key(shop);
-        if let Err(busy) = check_room(shop)
+        if let Err(busy) = this.shop.check_room(shop)
             && !matches!(shop.standing(key)?, Some(Standing::Ended(_) | Standing::Working))
         {
             return Err(busy);

@@ -4,7 +4,7 @@ use super::orders::{CHECK_PATIENCE, Named, parse_id};
 use super::payments::payment;
 use crate::extract::{Input, Path};
 use crate::problem::{Problem, Reply};
-use crate::sales::{check_room, no_order, respond};
+use crate::sales::{no_order, respond};
 use crate::serve::Server;
 use crate::shop::{PATIENCE, Seen, ShopHandle};
 use axum::Json;
@@ -102,7 +102,7 @@ impl Refund {
 
 pub async fn put(refund: Refund, Input(NewRefund { amount }): Input<NewRefund>) -> Reply<Response> {
     let make = move |refund: &Refund, shop: &mut Shop, _| {
-        check_room(shop)?;
+        refund.shop.check_room(shop)?;
         shop.order(Key::In(shop.id_of(&refund.order)))?.ok_or_else(no_order)?;
         Ok(shop.refund(&refund.order, &refund.id, amount).map(drop)?)
     };

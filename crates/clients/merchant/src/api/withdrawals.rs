@@ -6,7 +6,7 @@ use super::payments::payment;
 use crate::extract::{Input, Path};
 use crate::feed::WITHDRAWAL_PREFIX;
 use crate::problem::Reply;
-use crate::sales::{check_room, respond};
+use crate::sales::respond;
 use crate::shop::{PATIENCE, Seen};
 use axum::Json;
 use axum::response::Response;
@@ -72,8 +72,9 @@ pub async fn put(
     Input(terms): Input<NewWithdrawal>,
 ) -> Reply<Response> {
     let name = path.name()?;
+    let handle = caller.shop.clone();
     let give = move |shop: &mut Shop| {
-        check_room(shop)?;
+        handle.check_room(shop)?;
         Ok(shop.withdraw(Some(&name), terms.amount, &terms.destination)?)
     };
     let view =

@@ -116,6 +116,11 @@ impl Wallet {
         }
     }
 
+    /// How many orders its open shops are [working](Shop::working) on.
+    pub fn working(&self) -> usize {
+        self.shops.values().map(|memory| memory.jobs.len()).sum()
+    }
+
     /// Takes the orders that have stopped working, ended or had an event since the last call, with their shops' names.
     pub fn changes(&mut self) -> Vec<(String, Key)> {
         std::mem::take(&mut self.changes)
