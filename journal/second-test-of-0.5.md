@@ -24,7 +24,7 @@ sale-10, sale-11, feed-1, lapse-2, request-1 and bit-1 are fixed, and revive-1 a
 - The tester then had its checker count revive-1 and go on, and skip the rule on outages under `at_risk`. Nobody has reviewed either change.
 - `examples/shop.py` saves no ids of unpaid orders, so it cannot create them again after a restore.
 - A withdrawal with only frozen coins says `insufficient_funds`.
-- Seen by others: an overloaded merchant grew to 2 GB, for no known reason. A wallet whose commits each write only one ever higher key never trimmed its log, which is lap-1. By reading, a pooled keyset whose seed is lost keeps signers unready.
+- Seen by others: an overloaded merchant grew to 2 GB, for no known reason. A wallet whose commits each write only one ever higher key never trimmed its log, which is lap-1. By reading, a pooled keyset whose seed is lost keeps signers unready, which is pool-7.
 
 It did not try S3, wrong clocks, bounds on time, overload, stock wallets, the pages, power cuts of the merchant, or large stores.
 

@@ -527,6 +527,7 @@ fn known<'a>(follower: &'a Follower, tools: &'a Tools, cx: &Context) -> Known<'a
         view: &follower.view,
         position,
         clock,
+        now: cx.now,
         is_v1_bank: follower.is_v1_bank,
         v2_feed: &follower.v2_feed,
         keyring: &tools.keyring,

@@ -1,9 +1,10 @@
 //! A page of the deposit feed. The leader says how many deposits there are, and the stores hold each under its number.
 
+use super::paging::Paging;
 use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, treasury};
 use smallvec::smallvec;
-use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, SignedPage};
+use tallow_cashu::treasury::{self as api, DepositPage, DepositQuery, Gap, PAGE_ITEMS_MAX, SignedPage};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::DepositNumbers;
 use tallow_protocol::message::read::{Answer, Lookup};
@@ -14,11 +15,24 @@ pub(super) enum DepositFeed {
     Refreshing,
     /// It has a position that covers every deposit that was answered before the query arrived.
     Confirmed(Position),
-    Reading {
-        feed: DepositNumbers,
-        survey: Survey,
-    },
+    Reading(Box<Draft>, Survey),
     Signing(DepositPage),
+}
+
+/// A page, as far as it has been read.
+pub(super) struct Draft {
+    feed: DepositNumbers,
+    answers: Vec<Answer>,
+    paging: Paging,
+}
+
+impl Draft {
+    fn read_on(mut self: Box<Self>, after: u64, known: &Known) -> (DepositFeed, Need) {
+        let lookups = lookups(after, &self.feed).skip(self.answers.len()).take(self.paging.step(known));
+        // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
+        let (survey, need) = Survey::start(lookups.collect(), None);
+        (DepositFeed::Reading(self, survey), need)
+    }
 }
 
 impl DepositFeed {
@@ -34,16 +48,20 @@ impl DepositFeed {
                 (Self::Confirmed(position), Need::Feeds(position))
             }
             (Self::Confirmed(_), Progress::Feeds { deposits: feed, .. }) => {
-                // The numbers may be newer than our confirmed position, so an item is missing only as of a later one.
-                let (survey, need) = Survey::start(lookups(query.after, &feed).collect(), None);
-                (Self::Reading { feed, survey }, need)
+                Box::new(Draft { feed, answers: Vec::new(), paging: Paging::default() }).read_on(query.after, known)
             }
-            (Self::Reading { feed, mut survey }, progress) => match survey.advance(progress) {
-                Some(need) => (Self::Reading { feed, survey }, need),
+            (Self::Reading(mut draft, mut survey), progress) => match survey.advance(progress) {
+                Some(need) => (Self::Reading(draft, survey), need),
                 None => {
-                    let page = page(query.after, &feed, &survey.answers).ok_or(Doubt::Unavailable)?;
-                    let digest = page.digest(query.after, query.expiry);
-                    (Self::Signing(page), Need::Attest(smallvec![digest]))
+                    draft.answers.append(&mut survey.answers);
+                    let is_whole = draft.answers.len() == draft.feed.page_into_gap(query.after).count();
+                    if is_whole || draft.paging.is_over(known) {
+                        let page = page(query.after, &draft.feed, &draft.answers).ok_or(Doubt::Unavailable)?;
+                        let digest = page.digest(query.after, query.expiry);
+                        (Self::Signing(page), Need::Attest(smallvec![digest]))
+                    } else {
+                        draft.read_on(query.after, known)
+                    }
                 }
             },
             (Self::Signing(page), Progress::Attested(signatures)) => {
@@ -71,10 +89,11 @@ pub(super) fn page(after: u64, feed: &DepositNumbers, answers: &[Answer]) -> Opt
             (Answer::Tombstone | Answer::Archived | Answer::Unavailable, _) => return None,
         }
     }
-    // Once the items in a gap have ended, the rest of it has none.
+    // Once the items in a gap have ended, the rest of it has none. A hole in its first page's worth is not taken for their end.
     if let (Some(Answer::Absent), Some(missing), Some(gap)) =
-        (answers.last(), page.missing.last_mut(), feed.next_gap(after))
+        (answers.last(), page.missing.last_mut(), feed.gaps.iter().find(|gap| gap.last > after))
         && missing.last >= gap.first
+        && (answers.len() == PAGE_ITEMS_MAX || missing.last - gap.first >= PAGE_ITEMS_MAX as u64)
     {
         missing.last = gap.last;
     }

@@ -10,6 +10,7 @@ mod deposit;
 mod deposit_feed;
 mod deposit_sums;
 mod mark;
+mod paging;
 mod payout_feed;
 mod payout_search;
 mod reject;
@@ -122,6 +123,8 @@ pub(crate) struct Known<'a> {
     pub position: Position,
     /// The time by this machine's clock, which may be wrong.
     pub clock: Timestamp,
+    /// The time by its steady clock.
+    pub now: std::time::Duration,
     /// Whether release 0.1.0 created the bank, and so may have handed out deposit requests that have no checksum.
     pub is_v1_bank: bool,
     pub v2_feed: &'a RefCell<V2Feed>,

@@ -1,5 +1,6 @@
 //! A page of the payout feed or of the doubtful payouts. The leader says which numbers there are, and the stores hold each payout.
 
+use super::paging::Paging;
 use super::payout_search::PayoutSearch;
 use super::traces::TraceSearch;
 use super::{Known, Need, Progress, Stop, treasury, unexpected};
@@ -25,6 +26,9 @@ pub(super) struct PayoutFeed {
     unsifted: VecDeque<Payout>,
     page: PayoutPage,
     missing: Numbers,
+    paging: Paging,
+    /// Whether the next number's payouts did not fit.
+    is_full: bool,
     stage: Stage,
 }
 
@@ -37,8 +41,22 @@ enum Stage {
 impl PayoutFeed {
     /// The query is judged by the treasury keys and the time as they are now, so this begins with a refresh.
     pub fn start(list: PayoutList) -> (Self, Need) {
-        let (feed, rest, unsifted, page, missing) = Default::default();
-        (Self { list, confirmed: 0, feed, rest, unsifted, page, missing, stage: Stage::Asking }, Need::Refresh)
+        let (feed, rest, unsifted, page, missing, paging) = Default::default();
+        (
+            Self {
+                list,
+                confirmed: 0,
+                feed,
+                rest,
+                unsifted,
+                page,
+                missing,
+                paging,
+                is_full: false,
+                stage: Stage::Asking,
+            },
+            Need::Refresh,
+        )
     }
 
     pub fn advance(&mut self, progress: Progress, query: &PayoutQuery, known: &Known) -> Result<Need, Stop> {
@@ -62,7 +80,7 @@ impl PayoutFeed {
             (Stage::Asking, Progress::Checked(results)) => {
                 treasury::authorized(&results).map(|()| Need::Feeds(self.confirmed))
             }
-            (Stage::Asking, Progress::Feeds { payouts: feed, .. }) => self.begin(*feed, query.after),
+            (Stage::Asking, Progress::Feeds { payouts: feed, .. }) => self.begin(*feed, query.after, known),
             (Stage::Asking, progress) => unexpected(&progress),
             (Stage::Searching(numbers, search), progress) => match search.advance(progress)? {
                 Some(need) => Ok(need),
@@ -87,9 +105,9 @@ impl PayoutFeed {
                     return Ok(self.sift(known));
                 }
                 // A reader takes a page without payouts for the end, so numbers that have nothing to pay are passed.
-                let is_full = !self.page.payouts.is_empty() || self.page.rejected.len() >= PAGE_ITEMS_MAX;
-                if !is_full && self.rest.count() > 0 {
-                    return Ok(self.search());
+                let is_due = !self.page.payouts.is_empty() && (self.is_full || self.paging.is_over(known));
+                if !is_due && self.page.rejected.len() < PAGE_ITEMS_MAX && self.rest.count() > 0 {
+                    return Ok(self.search(known));
                 }
                 self.page.missing = take(&mut self.missing).into_runs();
                 let first = match self.list {
@@ -101,7 +119,7 @@ impl PayoutFeed {
         }
     }
 
-    fn begin(&mut self, feed: PayoutNumbers, after: u64) -> Result<Need, Stop> {
+    fn begin(&mut self, feed: PayoutNumbers, after: u64, known: &Known) -> Result<Need, Stop> {
         match self.list {
             PayoutList::Feed if after < feed.forgotten => {
                 let detail =
@@ -118,14 +136,15 @@ impl PayoutFeed {
             }
         }
         self.feed = feed;
-        Ok(self.search())
+        Ok(self.search(known))
     }
 
-    /// Looks at a page's worth of numbers: the feed's lowest, or the highest of the doubtful ones.
-    fn search(&mut self) -> Need {
+    /// Looks at some more numbers: the feed's lowest, or the highest of the doubtful ones.
+    fn search(&mut self, known: &Known) -> Need {
+        let count = self.paging.step(known);
         let numbers: Vec<_> = match self.list {
-            PayoutList::Feed => self.rest.iter().take(PAGE_ITEMS_MAX).collect(),
-            PayoutList::Doubtful => self.rest.iter().rev().take(PAGE_ITEMS_MAX).collect(),
+            PayoutList::Feed => self.rest.iter().take(count).collect(),
+            PayoutList::Doubtful => self.rest.iter().rev().take(count).collect(),
         };
         let (search, need) = PayoutSearch::start(&numbers, &self.feed);
         self.stage = Stage::Searching(numbers, search);
@@ -153,7 +172,9 @@ impl PayoutFeed {
                 PayoutList::Doubtful => !is_own || doubtful.own.contains(number) || payout.time.is_none(),
             };
             let listed: Vec<_> = all.iter().filter(belongs).collect();
-            if !payouts.is_empty() && payouts.len() + listed.len() > PAGE_ITEMS_MAX {
+            let count = self.page.payouts.len() + payouts.len();
+            self.is_full = count > 0 && count + listed.len() > PAGE_ITEMS_MAX;
+            if self.is_full {
                 break;
             }
             if all.is_empty() || listed.is_empty() && self.list == PayoutList::Feed {

@@ -253,3 +253,24 @@ fn a_cancellation_needs_the_present_key_and_expires_unless_it_is_a_retry() {
     assert!([2, 3].iter().all(|n| matches!(rig.cancel(*n), Outcome::Unauthorized(_))));
     assert!(is_cancelled(rig.cancel(1)));
 }
+
+/// page-1
+#[test]
+fn slow_stores_give_short_pages_that_miss_no_deposit_and_get_past_a_gap() {
+    let mut rig = Rig::new();
+    (1..=300).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), recorded()));
+    // A fork's items lie in the gap, behind a hole.
+    let hole = Vec::from_iter((101..=250).map(|number| deposits::item_lookup(number, 0).key));
+    rig.records.retain(|record| !hole.contains(&record.key));
+    rig.deposits.deposit_gaps.push(Gap { first: 51, last: 1 << 40 });
+    rig.lookup_time = Duration::from_millis(20);
+    let (mut after, mut numbers) = (0, Vec::new());
+    while after < 1 << 40 {
+        let (began, page) = (rig.now, rig.page(after));
+        assert!(rig.now - began < Duration::from_secs(2), "a page outlasted its request");
+        assert!(rig.now < Duration::from_secs(30), "the reader crawls through the gap");
+        numbers.extend(page.deposits.iter().map(|deposit| deposit.number));
+        after = page.end().unwrap();
+    }
+    assert!(numbers.into_iter().eq((1..=100).chain(251..=300)));
+}

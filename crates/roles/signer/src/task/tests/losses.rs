@@ -177,3 +177,14 @@ fn a_long_feed_of_version_2_is_read_once_by_one_report_at_a_time() {
     }
     assert!(size(&start(&rig).1) < 20);
 }
+
+#[test]
+#[ignore = "known bug: pool-7"]
+#[should_panic(expected = "one lost seed stops every keyset")]
+fn a_signer_serves_the_other_keysets_when_a_retired_ones_seed_is_lost() {
+    let mut rig = Rig::new();
+    rig.apply(1, &Command::Reseed(Hex([9; 16])));
+    rig.apply(2, &Command::Reseed(seed_fingerprint(&[3; 32])));
+    assert_eq!(rig.view.active_epoch().seed, seed_fingerprint(&[3; 32]));
+    assert!(rig.tools.keyring.id_of(rig.view.active_epoch().number).is_some(), "one lost seed stops every keyset");
+}

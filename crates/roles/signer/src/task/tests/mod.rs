@@ -13,6 +13,7 @@ mod twins;
 use super::*;
 use crate::work::Tools;
 use crate::{Secrets, seed_fingerprint};
+use std::time::Duration;
 use tallow_cashu::{Backing, BlindedMessage, Denomination, Proof, SwapRequest};
 use tallow_curve::{Backend, Blinded, schnorr, wallet};
 use tallow_protocol::History;
@@ -25,6 +26,8 @@ const NOW: Position = 100;
 struct Rig {
     view: View,
     clock: Timestamp,
+    now: Duration,
+    lookup_time: Duration,
     is_v1_bank: bool,
     v2_feed: RefCell<V2Feed>,
     tools: Tools,
@@ -47,6 +50,8 @@ impl Rig {
             deposits: Ledger::new(view.clone()),
             view,
             clock: fixture::START,
+            now: Duration::ZERO,
+            lookup_time: Duration::ZERO,
             is_v1_bank: false,
             v2_feed: RefCell::default(),
             tools,
@@ -74,6 +79,7 @@ impl Rig {
             view: &self.view,
             position: NOW,
             clock: self.clock,
+            now: self.now,
             is_v1_bank: self.is_v1_bank,
             v2_feed: &self.v2_feed,
             keyring,
@@ -159,6 +165,9 @@ impl Rig {
     /// Plays a healthy bank until the task is over.
     fn finish(&mut self, task: &mut Task, mut need: Need) -> Outcome {
         loop {
+            if let Need::Read(lookups, _) = &need {
+                self.now += self.lookup_time * lookups.len() as u32;
+            }
             let progress = match need {
                 Need::Reply(Outcome::Treasury(it))
                     if matches!(*it, tallow_cashu::treasury::Answer::Recorded { .. }) =>

@@ -112,3 +112,19 @@ fn a_repeated_rejection_leaves_the_same_owed_whatever_a_loss_took_of_the_first()
     }
     assert_eq!(owed, [16; 12]);
 }
+
+/// page-1
+#[test]
+fn slow_stores_give_short_pages_that_miss_no_payout() {
+    let mut rig = Rig::new();
+    rig.records = file(&mut rig.deposits, Term::default(), 1..=1100);
+    assert_eq!(rig.payouts(Call::Payouts, 0).payouts.len(), PAGE_ITEMS_MAX);
+    rig.lookup_time = Duration::from_millis(20);
+    let mut all = Vec::new();
+    while all.len() < 1100 {
+        let began = rig.now;
+        all.extend(amounts(&rig.payouts(Call::Payouts, all.len() as u64)));
+        assert!(rig.now - began < Duration::from_secs(2), "a page outlasted its request");
+    }
+    assert!(all.into_iter().eq(1..=1100));
+}
