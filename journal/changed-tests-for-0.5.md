@@ -123,3 +123,12 @@ a query of over 819 names gets a 503 however often it is retried, or one of over
 - **`a_name_that_was_deleted_under_wrong_clocks_is_not_used_again`** is stricter: the answers that it no longer accepts were the bug, and it adds a retry and a plain swap. But its rig is now told which period is deleted, so it no longer joins the rule of deletion to the signer's answer.
 - **`an_epoch_is_deleted_soon_after_the_last_look_at_it_and_stays_so`** keeps its three assertions and their bounds. Its bank now trades, so it is narrower, as the design is: an idle bank deletes nothing. It has weekly keysets only, and so does not pin the default's 140 more days.
 - **The test of the scrub's pace** has another workload and the same bounds, so that no merge finds the damage first. The other changed tests only gain assertions, or follow the new verdicts.
+
+## The tests of late tokens
+
+A model that had written neither change read d2f16e6e and 9a244459, and ran nothing.
+
+- **The market's judge was wrong.** A wallet that is restored from its words is handed a bare token or an invoice's text. Neither holds the expiry, and the bank has no record of a refusal, so no wallet could refuse it again.
+- **Its new excuse is wider than that reason.** It also holds if only the payer's wallet was lost, or if the payee was given the order's terms again. In such a run it would miss a payee that leaves the expiry out of its swap. Runs without a loss still catch that.
+- **The tests of revive-1 and revive-2 are stricter.** The first demands the refusal itself on both ports, and that the token can be taken back. The second demands `paid`, where it took anything but a 404.
+- **The merchant's trial is as strict.** Its payers now take `order_lost` as they took a 404, and also demand the same link afterwards.
