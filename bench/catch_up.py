@@ -22,6 +22,8 @@ from pathlib import Path
 ROLES = ("gateway", "signer", "sequencer", "store")
 NODES = [f"{zone}-{role}" for zone in "abc" for role in ROLES]
 ABSENT, PEERS = "c-store", ["a-store", "b-store"]
+MADE_UP = re.compile("the books have|which should have none")
+"""What an audit says of records that are made up."""
 RECORD_BYTES = 37
 """The mean of a serial and an output."""
 
@@ -70,24 +72,35 @@ class Link:
 
 
 class Bank:
-    def __init__(self, args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> None:
+    def __init__(
+        self,
+        args: argparse.Namespace,
+        folder: Path,
+        stack: contextlib.ExitStack,
+        tables: str = "",
+        env: dict[str, str] | None = None,
+    ) -> None:
+        """Creates it, with more `tables` in its plan, and in the environment `env`."""
         self.args, self.folder, self.stack = args, folder, stack
         self.ports = {name: args.port + 3 * index for index, name in enumerate(NODES)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.made_up = 0
+        self.relayed: list[str] = []
         extras = {"sequencer": 'log_budget = "16 MiB"\n', "store": f'memory = "{args.memory}"\n'}
-        plan = 'version = 1\n[bank]\nname = "Catch up"\ndev = true\n[public]\nproxy = true\n'
+        plan = 'version = 1\n[bank]\nname = "Catch up"\ndev = true\n[public]\nproxy = true\n' + tables
         for zone in "abc":
             plan += f'[[machine]]\nname = "{zone}"\nzone = "{zone}"\naddress = "127.0.0.1"\ndata = "{folder}/data"\n'
             for role in ROLES:
                 plan += f'[[machine.node]]\nrole = "{role}"\nport = {self.ports[f"{zone}-{role}"]}\n'
                 plan += extras.get(role, "")
         (folder / "bank.toml").write_text(plan)
-        self.run("init")
+        subprocess.run([args.tallow, "init", f"--dir={folder}"], env=env, check=True, stdout=subprocess.DEVNULL)
         for zone in "abc":
             command = [args.tallow, "format", f"--used-permits={folder}", folder / "machines" / zone]
             subprocess.run(command, check=True, capture_output=True)
-        link = Link(args.megabits * 1e6 / 8, args.round_trip / 2000)
+
+    def relay_peers(self, link: Link) -> None:
+        self.relayed = PEERS
         for peer in PEERS:
             link.listen(self.ports[peer] + 2, self.ports[peer])
 
@@ -101,7 +114,7 @@ class Bank:
     def start(self, *names: str) -> None:
         for name in names:
             node = [self.args.tallow, "node", f"{self.folder}/machines/{name[0]}/{name}", "--threads=3"]
-            node += [f"--route={peer}=127.0.0.1:{self.ports[peer] + 2}" for peer in PEERS if name == ABSENT]
+            node += [f"--route={peer}=127.0.0.1:{self.ports[peer] + 2}" for peer in self.relayed if name == ABSENT]
             node += [f"--memory-dir={self.folder}/memory/{name}"] if "sequencer" in name else []
             log = self.stack.enter_context((self.folder / f"{name}.log").open("a"))
             self.processes[name] = self.stack.enter_context(subprocess.Popen(node, stderr=log))
@@ -137,13 +150,14 @@ class Bank:
         self.stack.callback(process.kill)
         return process
 
-    def check_replicas(self) -> None:
-        report = json.loads(self.run("audit", "--json", check=False))
-        if wrong := report["doubts"] + [failure for failure in report["failures"] if "the books have" not in failure]:
+    def check_replicas(self, *flags: str) -> None:
+        report = json.loads(self.run("audit", "--json", *flags, check=False))
+        if wrong := report["doubts"] + [failure for failure in report["failures"] if not MADE_UP.search(failure)]:
             raise RuntimeError(wrong)
 
 
 def measure(args: argparse.Namespace, bank: Bank) -> None:
+    bank.relay_peers(Link(args.megabits * 1e6 / 8, args.round_trip / 2000))
     bank.start(*NODES)
     bank.run("status", "--wait=2min")
     bank.make_up(args.old, [*PEERS, ABSENT])

@@ -68,7 +68,7 @@ cargo run --release --example full_store -- prefill --payments 250000000 DATA_DI
 tallow load run --dir BANK --http2 --rate 50000 --duration 25s --audit 0.02
 ```
 
-`crates/storage/runs/examples/full_bank.py` makes the same comparison on one machine.
+`bench/aged_bank.py` now makes such a comparison on one machine.
 
 | | Empty | Full |
 |---|---|---|

@@ -71,6 +71,8 @@ struct Needs {
     retired_filters: f64,
     /// Without these, status by serial alone reads it three or four times.
     expired_filters: f64,
+    /// Without these, a wallet's search of a retired keyset reads it for each output.
+    restore_filters: f64,
     yearly_disk: f64,
     yearly_memory: f64,
 }
@@ -85,6 +87,9 @@ impl Needs {
         let issuing_filters = 2.0 * issuing * FILTER_BYTES;
         let retired_filters = serials(schedule.spendable - schedule.overlap()) * FILTER_BYTES;
         let expired_filters = serials(schedule.retry_window) * COARSE_FILTER_BYTES;
+        let restore_filters = retired_filters / FILTER_BYTES * COARSE_FILTER_BYTES;
+        // An expired keyset's outputs are not written again, so their filter stays on the disk.
+        let filters = issuing_filters + retired_filters + restore_filters + 2.0 * expired_filters;
 
         let (expiring, lasting) = (f64::from(traffic.expiring_sales) * SALE_SECONDS, f64::from(traffic.sales) * YEAR);
         let sales_disk = |count: f64| count * (row_bytes(count, SALE_BYTES) + FILTER_BYTES);
@@ -96,11 +101,12 @@ impl Needs {
             + sales_filters(lasting)
             + transfers_disk / SERIAL_BYTES * FILTER_BYTES;
         Self {
-            records: kept * coin_bytes + issuing_filters + retired_filters + expired_filters + sales_disk(expiring),
+            records: kept * coin_bytes + filters + sales_disk(expiring),
             locator: (kept - issuing) * row_bytes(kept - issuing, LOCATOR_BYTES),
             issuing_filters,
             retired_filters: retired_filters + sales_filters(expiring),
             expired_filters,
+            restore_filters,
             yearly_disk,
             yearly_memory: yearly_disk * INDEX_SHARE + yearly_filters,
         }
@@ -134,6 +140,7 @@ impl Traffic {
              \x20 disk      {}: {} of records, and {} to find them by serial alone\n\
              \x20 memory    {} for indexes and the newest filters, and {} more for no spend to read the disk\n\
              \x20 status    {} more memory for a query by serial alone to read it only once\n\
+             \x20 restores  {} more memory for wallets to search retired keysets without reading it\n\
              \x20 for ever  {} more disk and {} more memory each year, once epochs are being archived",
             serials * DAY,
             retention(&plan.terms.schedule) as f64 / DAY,
@@ -143,6 +150,7 @@ impl Traffic {
             size(memory),
             size(needs.retired_filters),
             size(needs.expired_filters),
+            size(needs.restore_filters),
             size(needs.yearly_disk),
             size(needs.yearly_memory),
         ))?;
@@ -193,7 +201,7 @@ mod tests {
         let [plain, locked] =
             [0.0, 1.0].map(|locked| Needs::new(&schedule, 4e9 / DAY, &Traffic { locked, ..Traffic::default() }));
         let measured = [
-            (plain.records, 121.0, 67.7),
+            (plain.records, 121.0, 68.9),
             (locked.records, 121.0, 137.0),
             (plain.locator, 113.0, 6.9),
             (plain.yearly_disk, 365.0, 7.4),

@@ -5,6 +5,7 @@
 mod driver;
 mod gauges;
 mod payments;
+mod prefill;
 mod status;
 mod uncached;
 
@@ -47,23 +48,7 @@ enum Command {
     /// Measures status queries by serial alone against many live epochs, from the page cache.
     Status(status::Options),
     /// Adds made-up payments to stores that were stopped while their bank was idle. It will never pass an audit again.
-    Prefill {
-        /// The data folders of the replicas of one store. They end up sharing their files, by hard links.
-        #[arg(required = true)]
-        folders: Vec<PathBuf>,
-        /// The epoch to add them to.
-        #[arg(long, default_value_t = 1)]
-        epoch: u32,
-        /// How many the whole bank should get. This store takes those in its slots.
-        #[arg(long)]
-        payments: u64,
-        /// How many an earlier call has added.
-        #[arg(long, default_value_t = 0)]
-        first: u64,
-        /// Merges nothing into the runs that were written up to this position, as if a replica had stopped there.
-        #[arg(long, default_value_t = 0)]
-        fence: u64,
-    },
+    Prefill(prefill::Options),
 }
 
 /// What a filled folder holds. It is saved as the note of each checkpoint.
@@ -88,9 +73,7 @@ fn main() -> anyhow::Result<()> {
         Command::Fill { folder, shape } => fill(&folder, shape),
         Command::Measure { folder, seconds, rate } => measure(&folder, seconds, rate),
         Command::Status(options) => status::measure(options),
-        Command::Prefill { folders, epoch, payments, first, fence } => {
-            prefill(&folders, epoch, first..first + payments, fence)
-        }
+        Command::Prefill(options) => prefill::prefill(options),
     }
 }
 
@@ -196,32 +179,4 @@ fn measure_copy(engine: &Engine, folder: &Path) -> anyhow::Result<()> {
     meter.print("export and import on one thread", rows, engine);
     ensure!(copy.snapshot().tally(slots)? == tally, "the copy differs");
     Ok(fs::remove_dir_all(folder)?)
-}
-
-fn engine_files(folder: &Path) -> std::io::Result<impl Iterator<Item = fs::DirEntry>> {
-    let files = fs::read_dir(folder)?.collect::<Result<Vec<_>, _>>()?.into_iter();
-    Ok(files.filter(|file| file.file_name() == "manifest" || file.path().extension().is_some_and(|it| it == "run")))
-}
-
-fn prefill(folders: &[PathBuf], epoch: u32, payments: std::ops::Range<u64>, fence: u64) -> anyhow::Result<()> {
-    // Larger memtables save two rounds of merging.
-    let config = Config { memtable_bytes: 512 << 20, memory_bytes: 16 << 30, ..Config::default() };
-    let open = |folder: &Path| anyhow::Ok(Engine::open(Arc::new(OsDisk::new(folder)?), config)?);
-    let note = |engine: &Engine| engine.note().map(Vec::from).context("a store has no checkpoint: run the bank once");
-    let mut engine = open(&folders[0])?;
-    engine.set_fences(vec![fence]);
-    let (held, first_note) = (engine.held().clone(), note(&engine)?);
-    let mut driver = Driver::new(engine, first_note);
-    driver.pay(epoch, payments, None)?;
-    driver.settle()?;
-    for folder in &folders[1..] {
-        let replica = open(folder)?;
-        ensure!(*replica.held() == held, "{} is not a replica", folder.display());
-        let note = note(&replica)?;
-        drop(replica);
-        engine_files(folder)?.try_for_each(|file| fs::remove_file(file.path()))?;
-        engine_files(&folders[0])?.try_for_each(|file| fs::hard_link(file.path(), folder.join(file.file_name())))?;
-        Driver::new(open(folder)?, note).settle()?;
-    }
-    gauges::print_usage(&driver.engine)
 }
