@@ -96,7 +96,7 @@ async fn shop(caller: Caller) -> Reply<Json<ShopView>> {
     let name = caller.shop.name.clone();
     let view = caller.shop.read(move |shop| {
         let (bank, unit) = (shop.settings().mint.clone(), shop.settings().unit.clone());
-        let (decimals, scanning) = (tallow_cashu::amount::decimals(&unit), shop.scan_gap().is_some());
+        let (decimals, scanning) = (tallow_cashu::amount::decimals(&unit), shop.is_scanning());
         Ok(ShopView { name: name.to_string(), bank, unit, decimals, balance: shop.balance(), scanning })
     });
     view.await.map(Json)

@@ -44,6 +44,8 @@ pub struct Walk {
     /// The [floor](Entry::floor) of the counters that it walks.
     pub floor: u64,
     pub next: u64,
+    /// Below this it asks only about the gaps in the counters.
+    pub start: u64,
     /// It ends a gap after this, or after the shop's own next counter.
     pub signed_end: u64,
 }
@@ -94,10 +96,12 @@ impl Entry {
     }
 
     /// Walks the counters that have this floor from `start`, or from wherever such a walk has got to if that is lower.
+    /// It also walks the gaps below them.
     pub fn walk_from(&mut self, floor: u64, start: u64) {
+        let next = self.counters.first_gap().filter(|_| floor == self.floor).map_or(start, |gap| gap.min(start));
         match self.walks.iter_mut().find(|walk| walk.floor == floor) {
-            Some(walk) => walk.next = walk.next.min(start),
-            None => self.walks.push(Walk { floor, next: start, signed_end: start }),
+            Some(walk) => (walk.next, walk.start) = (walk.next.min(next), walk.start.min(start)),
+            None => self.walks.push(Walk { floor, next, start, signed_end: start }),
         }
         self.walks.sort_by_key(|walk| std::cmp::Reverse(walk.floor));
     }
@@ -138,6 +142,9 @@ impl Keysets {
             entry.info.active = listed.is_some_and(|info| info.active);
             entry.info.frozen = listed.is_some_and(|info| info.frozen);
             entry.info.expired |= listed.is_some_and(|info| info.expired);
+            if entry.is_gone() {
+                entry.counters.forget_gaps();
+            }
         }
     }
 

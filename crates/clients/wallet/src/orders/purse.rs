@@ -39,6 +39,9 @@ pub struct Kept {
     /// The order that is spending it. Only that order's saved swap makes this last.
     #[serde(skip)]
     pub holder: Option<Key>,
+    /// It has been in the purse since the scan last asked about it. Otherwise the shop may have spent it after that answer.
+    #[serde(skip)]
+    is_asked_about: bool,
 }
 
 /// It is held in memory whole, which refreshes keep small.
@@ -76,7 +79,8 @@ impl Purse {
     /// A coin that is there already counts once.
     pub fn add(&mut self, coin: Coin, belief: Belief, is_misplaced: bool) {
         let key = key_of(&coin);
-        let kept = self.coins.entry(key.clone()).or_insert(Kept { coin, belief, is_misplaced, holder: None });
+        let new = Kept { coin, belief, is_misplaced, holder: None, is_asked_about: false };
+        let kept = self.coins.entry(key.clone()).or_insert(new);
         kept.is_misplaced |= is_misplaced;
         if kept.belief != belief {
             kept.belief = Belief::Doubted;
@@ -88,9 +92,16 @@ impl Purse {
         self.coins.remove(key).inspect(|_| _ = self.changed.insert(key.clone()))
     }
 
+    pub fn ask_about(&mut self, coins: &[Coin]) {
+        for coin in coins {
+            self.coins.entry(key_of(coin)).and_modify(|kept| kept.is_asked_about = true);
+        }
+    }
+
+    /// Takes in that the bank has called a coin unspent, in answer to the last question [about](Self::ask_about) it.
     pub fn trust(&mut self, key: &CoinKey) {
-        if let Some(kept) = self.coins.get_mut(key).filter(|kept| kept.belief != Belief::Sure) {
-            kept.belief = Belief::Sure;
+        if let Some(kept) = self.coins.get_mut(key).filter(|kept| kept.is_asked_about) {
+            (kept.belief, kept.is_asked_about) = (Belief::Sure, false);
             self.changed.insert(key.clone());
         }
     }

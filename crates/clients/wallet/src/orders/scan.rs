@@ -3,6 +3,9 @@
 //! A scan walks each keyset's counters, and asks about every coin that it finds or the purse has. A shop scans from the
 //! start when it is restored or told to. When an answer shows that a copy of it has been at work, it scans only the counters
 //! that it does not know to be signed. A scan only finds money: no sale or payment is decided by what it misses.
+//!
+//! A lost copy's last swaps may clear at any point of a scan. So a scan goes in rounds, each a check of the purse and then the
+//! walks, and ends with a round that has neither dropped a coin nor found one.
 
 use super::counters::{GAP, HIGH_START};
 use super::database::Table;
@@ -47,7 +50,7 @@ impl Leaks {
 pub struct Scan {
     /// A walk ends after this many unsigned counters in a row.
     gap: u64,
-    /// A further sign of a copy has come since it began. Starting again for each, it might never end.
+    /// A sign of a copy has come since this round began. Starting again for each, it might never end.
     #[serde(default)]
     is_to_repeat: bool,
     /// Whether it has had a confirmed list of keysets. A lost copy cannot have used a later one, and those may open faster
@@ -134,6 +137,11 @@ impl Shop<'_> {
         self.memory.stored.scan.map(|scan| scan.gap)
     }
 
+    /// Whether its balance may be wrong until the bank has answered: it is scanning, or has coins that a copy may have spent.
+    pub fn is_scanning(&self) -> bool {
+        self.scan_gap().is_some() || self.unchecked().next().is_some()
+    }
+
     /// Whether an answer has made it scan since it was opened.
     pub fn was_surprised(&self) -> bool {
         self.memory.was_surprised
@@ -179,7 +187,13 @@ impl Shop<'_> {
         let look = std::mem::take(heard).look(&answered, false)?;
         look.unspent.iter().for_each(|coin| self.memory.purse.trust(&key_of(coin)));
         self.drop_spent(&look, None)?;
-        heard.look(&self.unchecked().cloned().collect::<Vec<_>>(), false).map(drop)
+        let step = heard.look(&self.unchecked().cloned().collect::<Vec<_>>(), false);
+        if let Err(Pause::Ask(question)) = &step
+            && let Question::Status { coins, .. } = &**question
+        {
+            self.memory.purse.ask_about(coins);
+        }
+        step.map(drop)
     }
 
     pub(super) fn walk(&mut self, id: KeysetId, failures: u32) -> Step<()> {
@@ -208,8 +222,9 @@ impl Shop<'_> {
             && self.keysets().0.values().all(|entry| entry.walks.is_empty())
             && self.unchecked().next().is_none()
         {
-            let is_to_repeat = |scan: &mut Scan| std::mem::take(&mut scan.is_to_repeat);
-            if self.memory.stored.scan.take_if(|scan| !is_to_repeat(scan)).is_none() {
+            let stored = &mut self.memory.stored;
+            if let Some(scan) = stored.scan.take().filter(|scan| scan.is_to_repeat) {
+                stored.scan = Some(Scan { gap: stored.reach + 1, is_to_repeat: false, ..scan });
                 self.scan_unknown();
             }
         }
@@ -229,7 +244,7 @@ impl Shop<'_> {
         let gap = if walk.floor == 0 && has_issued && !entry.info.expired { gap } else { gap.min(GAP) };
         let used_end = if walk.floor == entry.floor { entry.counters.next() } else { 0 };
         // Without cause, the bank is not shown which of its signatures are one shop's.
-        let is_wanted = |counter: &u64| self.scan_gap().is_some() || entry.counters.is_unsigned(*counter);
+        let is_wanted = |it: &u64| self.scan_gap().is_some() && *it >= walk.start || entry.counters.is_unsigned(*it);
         let counters = walk.next..walk.signed_end.max(used_end).saturating_add(gap);
         counters.filter(is_wanted).take(ARRAY_ITEMS_MAX >> self.memory.halvings).collect()
     }
@@ -266,11 +281,11 @@ impl Shop<'_> {
             let entry = self.memory.stored.keysets.entry(id);
             let (is_news, is_misplaced) = (entry.counters.is_unsigned(counter(place)), floor < entry.floor);
             if entry.counters.find(counter(place)) && (is_scanning || is_news) {
-                has_news = true;
+                has_news |= is_news;
                 self.keep(coin, Belief::Found, is_misplaced)?;
             }
         }
-        if has_news && !is_scanning {
+        if has_news {
             self.suspect();
         }
         Ok(())

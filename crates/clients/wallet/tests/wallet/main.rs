@@ -8,6 +8,7 @@ mod expiry;
 mod histories;
 mod hostile;
 mod large_locks;
+mod late;
 mod legacy;
 mod locks;
 mod offers;
