@@ -90,6 +90,15 @@ impl Credits {
         self.update(caller, |credit| (credit - GRANT).max(-DEBT_MAX));
     }
 
+    /// Charges for a spend with a wrong signature. A client that has never paid is a suspect at once, or a flood would get two
+    /// forgeries in among the payments for each connection.
+    pub(crate) fn record_forgery(&mut self, caller: Caller) {
+        self.record_waste(caller);
+        if self.record(caller).payments == 0 {
+            self.record_waste(caller);
+        }
+    }
+
     /// A subscriber is told of a spend. One spend can have many subscribers, so it only makes them newcomers again.
     pub(crate) fn record_notice(&mut self, caller: Caller) {
         self.update(caller, |credit| credit.max(GRANT));
@@ -125,6 +134,19 @@ mod tests {
             credits.is_regular(caller)
         };
         assert_eq!([1, 2].map(&mut pay), [false, true]);
+    }
+
+    /// load-4.
+    #[test]
+    fn one_forgery_makes_a_suspect_only_of_a_client_that_has_never_paid() {
+        let (mut credits, [new, known]) =
+            (Credits::default(), [1, 2].map(|connection| Caller { connection, network: 0 }));
+        credits.record_payment(known, &Response::new(200, ""));
+        for caller in [new, known] {
+            credits.charge(caller, GRANT as usize + 1000);
+            credits.record_forgery(caller);
+        }
+        assert!(credits.is_suspect(new) && !credits.is_suspect(known));
     }
 
     #[test]
