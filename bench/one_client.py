@@ -20,6 +20,7 @@ from pathlib import Path
 from typing import Any
 
 from banks import dev_bank
+from one_gateway import cpu_seconds
 
 KINDS = [
     "none",
@@ -108,7 +109,10 @@ def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
         honest = stack.enter_context(started([*load, "run", *flags.split(), *where]))
         time.sleep(start - LEAD_SECONDS - time.time())
         received = metric(nodes["a-store"], "peer_received_bytes_total")
+        used = cpu_seconds(nodes["a-gateway"]["pid"])
         flooded = json.loads(flood.communicate("\n")[0].splitlines()[-1])
+        used = cpu_seconds(nodes["a-gateway"]["pid"]) - used
+        accepted = metric(nodes["a-gateway"], "http_accepted_total")
         load_average, said = os.getloadavg()[0], honest.communicate()[0]
         received = metric(nodes["a-store"], "peer_received_bytes_total") - received
         alarms = sum(metric(nodes[f"{zone}-sequencer"], r'sequencer_alarm\{alarm="books"\}') for zone in "abc")
@@ -122,6 +126,8 @@ def measure(options: argparse.Namespace, kind: str, folder: Path) -> list[str]:
     notes = [f"{count} {what}" for what, count in flooded["hostile"].items()]
     if kind == "sig-all":
         notes.append(f"a store received {received / flooded['hostile']['200'] / 1000:.0f} KB for each")
+    if kind in NEW_CONNECTIONS:
+        notes.append(f"the gateway took {1e6 * used / accepted:.0f} us for each")
     if options.verbose:
         print(said, flooded, file=sys.stderr)
     large_p99_max = NEW_CONNECTIONS_P99_MS_MAX if kind in NEW_CONNECTIONS else P99_MS_MAX

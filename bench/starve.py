@@ -40,7 +40,7 @@ LIMIT_SHARE_MAX = 0.4
 # So many busy loops share one core with all the nodes of the role.
 BUSY_LOOPS = {"gateway": 36, "signer": 4, "store": 60, "sequencer": 60}
 DISK_BYTES_PER_SECOND = {"log-disk": 1_000_000, "store-disk": 2_000_000}
-LINK_RATE = "50mbit"
+LINK_RATE = "30mbit"
 PARTS = [*BUSY_LOOPS, *DISK_BYTES_PER_SECOND, "link"]
 
 

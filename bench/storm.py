@@ -27,6 +27,7 @@ from pathlib import Path
 from typing import Any
 
 from banks import KEYS, SELF_SIGNED
+from capacity import ROLES, cpu_used
 from faults import Node, metrics, read_nodes
 
 # Flags whose value is shared out among the generators.
@@ -43,6 +44,7 @@ COUNTERS = [
 START_SECONDS = 2
 # For so long the last zone takes part in a new bank.
 FOUNDING_SECONDS = 5
+CORES_SECONDS = 5
 # The full storm is for 96 cores, of which a third are down.
 CORES_UP = 64
 BACKLOG_SECONDS_MAX = 20
@@ -75,6 +77,19 @@ def wait_until_ready(nodes: list[Node]) -> None:
             time.sleep(0.5)
 
 
+def print_cores_used(roles: dict[int, str]) -> None:
+    """Prints what each role of this host takes, until the script is ended."""
+    before = cpu_used(roles)
+    while True:
+        time.sleep(CORES_SECONDS)
+        after = cpu_used(roles)
+        cores = [
+            f"{role} {(after[role] - before[role]) / (after['time'] - before['time']) / 1e6:.1f}" for role in ROLES
+        ]
+        print(time.strftime("%X"), "cores:", *cores, flush=True)
+        before = after
+
+
 def run_machine(args: argparse.Namespace, nodes: list[Node]) -> None:
     own = [node for node in nodes if node.host == args.host]
     down_zone = nodes[-1].zone
@@ -100,8 +115,7 @@ def run_machine(args: argparse.Namespace, nodes: list[Node]) -> None:
             wait_until_ready([other for other in nodes if other.role == "sequencer"])
             time.sleep(FOUNDING_SECONDS)
             processes[node].kill()
-        for process in processes.values():
-            process.wait()
+        print_cores_used({process.pid: node.role for node, process in processes.items() if node.zone != down_zone})
     finally:
         for process in processes.values():
             process.kill()
