@@ -16,6 +16,7 @@ mod eviction;
 mod exchange;
 mod frames;
 mod front;
+mod front_line;
 mod health;
 mod http1;
 mod http2;

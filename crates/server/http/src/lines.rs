@@ -3,6 +3,7 @@
 //! The thread works in rounds, and in each round every line gets its time. So no line starves, work that has been begun
 //! is finished faster than new work is let in, and the links to the signers are served every few milliseconds.
 
+use crate::front_line::FrontLine;
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, FairQueue, Place};
@@ -10,14 +11,6 @@ use tallow_gateway::{Caller, FairQueue, Place};
 /// With this many networks at the door, newcomers wait in the kernel, which costs us nothing. Counting connections
 /// instead would let one address keep all others out.
 const DOOR_NETWORKS_MAX: usize = 128;
-/// A thread is behind while a client has waited this long in the front line.
-const BEHIND_AFTER: Duration = Duration::from_millis(250);
-/// The front line has room for so many times what it served in so long. A shorter line would clear less, since each visit to a
-/// connection would find fewer requests there.
-const ROOM_TIMES: usize = 3;
-const MEASURED_OVER: Duration = Duration::from_millis(400);
-/// A thread that was paused has served none.
-const ROOM_MIN: usize = 64;
 /// The last line rests so many times as long as it was served. A client that sends again at each 503 would otherwise keep a
 /// core busy, which the bank's other roles may need.
 const LAST_REST_TIMES: u32 = 19;
@@ -26,14 +19,14 @@ const LAST_REST_MAX: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Line {
-    /// The HTTP/2 streams and the responses of clients that have credit. They go first in the next lines' time, or a request
+    /// The HTTP/2 streams and the responses of clients that have credit. They go first in the front's time, or a request
     /// that has been read would wait for every other connection to be read, at each of its steps.
     Begun,
     /// Clients that have been let in and have credit. See [`FrontLine`].
     Front,
     /// Newcomers, on whom nothing has been spent yet. Networks take turns.
     Door,
-    /// Clients that have used up their credit, or for which the front had no room. Networks take turns.
+    /// Clients that have used up their credit. Networks take turns.
     Back,
     /// Clients that flood a lane, or are in the middle of a long head. At the back they would hold up large swaps. Networks
     /// take turns.
@@ -59,7 +52,7 @@ pub(crate) struct Waiter<T> {
 /// What waits for one thread.
 pub(crate) struct Lines<T> {
     begun: VecDeque<T>,
-    front: FrontLine<T>,
+    pub(crate) front: FrontLine<T>,
     door: FairQueue<T>,
     back: FairQueue<T>,
     last: FairQueue<T>,
@@ -69,28 +62,13 @@ pub(crate) struct Lines<T> {
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
         let (begun, door, back, last) = Default::default();
-        let front = FrontLine { waiting: VecDeque::new(), served: (0, Instant::now()), is_behind: false };
-        Self { begun, front, door, back, last, last_rests_until: None }
+        Self { begun, front: FrontLine::new(Instant::now()), door, back, last, last_rests_until: None }
     }
 
-    /// Returns how many of those in front should be set aside.
-    pub(crate) fn begin_round(&mut self, now: Instant) -> usize {
+    /// Returns what [`FrontLine::begin_round`] does.
+    pub(crate) fn begin_round(&mut self, now: Instant) -> Option<u64> {
         self.last_rests_until.take_if(|until| now >= *until);
         self.front.begin_round(now)
-    }
-
-    pub(crate) fn in_front(&self) -> impl Iterator<Item = &T> {
-        self.front.waiting.iter().map(|(item, _)| item)
-    }
-
-    /// Moves from the front to the back those for which `choose` names a client.
-    pub(crate) fn set_aside(&mut self, choose: impl Fn(&T) -> Option<Caller>) {
-        for (item, joined) in std::mem::take(&mut self.front.waiting) {
-            match choose(&item) {
-                Some(caller) => _ = self.back.push(caller, 1, item),
-                None => self.front.waiting.push_back((item, joined)),
-            }
-        }
     }
 
     /// Gives the last line its rest, after it has been served between these times.
@@ -133,7 +111,7 @@ impl<T> Lines<T> {
                 Spot::Fixed
             }
             Line::Front => {
-                self.front.waiting.push_back((waiter.item, waiter.joined));
+                self.front.push(waiter.item, waiter.joined);
                 Spot::Fixed
             }
             Line::Door => {
@@ -148,7 +126,7 @@ impl<T> Lines<T> {
     /// The next to be served in a line's time, and the line in which it stood.
     pub(crate) fn pop(&mut self, line: Line) -> Option<(Line, T)> {
         let item = match line {
-            Line::Front | Line::Back if !self.begun.is_empty() => return self.pop(Line::Begun),
+            Line::Front if !self.begun.is_empty() => return self.pop(Line::Begun),
             Line::Begun => self.begun.pop_front(),
             Line::Front => self.front.pop(),
             Line::Door => self.door.pop(),
@@ -160,7 +138,7 @@ impl<T> Lines<T> {
 
     /// Whether nothing can be served now.
     pub(crate) fn is_empty(&self) -> bool {
-        self.begun.is_empty() && self.front.waiting.is_empty() && self.door.is_empty() && !self.has_any_at_back()
+        self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && !self.has_any_at_back()
     }
 
     /// Whether anything can be served in the back line or the last.
@@ -178,40 +156,10 @@ impl<T> Lines<T> {
     }
 }
 
-/// It is in order of arrival.
-///
-/// A thread can be offered more than it can even read and refuse, and then everybody would wait for all of that. So the line has
-/// room for what it has lately served, and the rest is [set aside](Lines::set_aside).
-struct FrontLine<T> {
-    /// Each with the time at which it joined.
-    waiting: VecDeque<(T, Instant)>,
-    /// How many it has served since a time from which it has never been empty.
-    served: (usize, Instant),
-    is_behind: bool,
-}
-
-impl<T> FrontLine<T> {
-    /// Returns how many it has no room for.
-    fn begin_round(&mut self, now: Instant) -> usize {
-        let wait = self.waiting.front().map(|&(_, joined)| now - joined);
-        self.is_behind = wait >= Some(BEHIND_AFTER);
-        if wait.is_some() && now - self.served.1 < MEASURED_OVER {
-            return 0;
-        }
-        let (served, _) = std::mem::replace(&mut self.served, (0, now));
-        self.waiting.len().saturating_sub(ROOM_MIN.max(ROOM_TIMES * served))
-    }
-
-    fn pop(&mut self) -> Option<T> {
-        let (item, _) = self.waiting.pop_front()?;
-        self.served.0 += 1;
-        Some(item)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::front_line::BEHIND_AFTER;
 
     fn waiter(network: u64, connection: u64, now: Instant) -> Waiter<u64> {
         Waiter { item: connection, caller: Caller { network, connection }, joined: now }
@@ -244,20 +192,6 @@ mod tests {
         assert_eq!(empty(&mut lines, Line::Front), [1, 2, 3, 4]);
         lines.begin_round(now + BEHIND_AFTER);
         assert_eq!(lines.time(Line::Door), usual);
-    }
-
-    /// load-1.
-    #[test]
-    fn the_front_has_room_for_what_it_has_lately_served_and_the_rest_stay_aside() {
-        let (mut lines, now) = (Lines::new(), Instant::now());
-        lines.begin_round(now);
-        (0..500).for_each(|n| _ = lines.join(Line::Front, None, waiter(0, n, now)));
-        (0..100).for_each(|_| _ = lines.pop(Line::Front));
-        assert_eq!([MEASURED_OVER / 2, MEASURED_OVER].map(|time| lines.begin_round(now + time)), [0, 100]);
-        lines.set_aside(|&n| (n < 200).then(Caller::default));
-        lines.join(Line::Front, Some(Spot::Fixed), waiter(0, 100, now));
-        assert!(empty(&mut lines, Line::Front).into_iter().eq(200..500));
-        assert!(empty(&mut lines, Line::Back).into_iter().eq(100..200));
     }
 
     /// load-4.

@@ -38,10 +38,10 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    /// What waits in the kernel to be read.
+    /// What waits in the kernel, as far as the next step would read it.
     pub(crate) fn unread_bytes(&self) -> u64 {
         let socket = self.socket.as_ref().and_then(Weak::upgrade);
-        socket.and_then(|socket| rustix::io::ioctl_fionread(socket).ok()).unwrap_or(0)
+        socket.and_then(|socket| rustix::io::ioctl_fionread(socket).ok()).unwrap_or(0).min(STEP_BYTES_MAX as u64)
     }
 
     /// Returns what was read in the step.

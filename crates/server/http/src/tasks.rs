@@ -270,13 +270,12 @@ impl Tasks {
 
     fn begin_round(&self, now: Instant) {
         let (tasks, mut lines) = (self.tasks.borrow(), self.lines.borrow_mut());
-        let excess = lines.begin_round(now) as u64;
-        if excess > 0 {
-            let claim =
-                |&id| tasks.get(id).and_then(|task| task.account.claim_to_front((id, task.account.caller), now));
-            let chosen = Map::from_iter(take_from_largest(lines.in_front().filter_map(claim), excess, 1));
-            lines.set_aside(|id| chosen.get(id).copied());
-        }
+        let Some(room) = lines.begin_round(now) else { return };
+        let claim = |&id| tasks.get(id).and_then(|task| task.account.claim_to_front(id, now));
+        let claims = Vec::from_iter(lines.front.waiting().filter_map(claim));
+        let excess = claims.iter().map(|claim| claim.amount).sum::<u64>().saturating_sub(room);
+        let chosen = Map::from_iter(take_from_largest(claims.into_iter(), excess, 1));
+        lines.front.set_aside(|id| chosen.get(id).copied());
     }
 
     fn serve(&self, line: Line, lender: &impl Lender) {
@@ -286,7 +285,7 @@ impl Tasks {
         while self.now() < end {
             let Some((line, id)) = self.lines.borrow_mut().pop(line) else { break };
             let stepped =
-                lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
+                lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, line, work));
             lender.credits(|credits| {
                 stepped.inspect(|&(caller, cost)| credits.charge(caller, cost));
                 self.line_up(credits);
@@ -332,21 +331,26 @@ impl Tasks {
     }
 
     /// Returns who is to be charged for the step, and how much.
-    fn step(&self, id: TaskId, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
+    fn step(&self, id: TaskId, line: Line, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
         self.current.set(id);
         let is_orphan = {
             let tasks = self.tasks.borrow();
             tasks[id].parent.is_some_and(|parent| !tasks.contains_key(parent))
         };
-        if is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
-            drop(work);
+        let has_ended = is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
+        let mut tasks = self.tasks.borrow_mut();
+        let task = &mut tasks[id];
+        let read_bytes = task.account.meter.end_step();
+        if line == Line::Front {
+            self.lines.borrow_mut().front.note_step(read_bytes);
+        }
+        if has_ended {
+            drop((tasks, work));
             self.end(id);
             return None;
         }
-        let task = &mut self.tasks.borrow_mut()[id];
         task.work = Some((work, waker));
-        let cost = STEP_COST + task.account.meter.end_step();
-        (task.account.kind != Kind::Proxy).then_some((task.account.caller, cost))
+        (task.account.kind != Kind::Proxy).then_some((task.account.caller, STEP_COST + read_bytes))
     }
 }
 
