@@ -31,3 +31,4 @@ It did not try S3, wrong clocks, bounds on time, overload, stock wallets, the pa
 ## Seeds
 
 At db486f78, `12000000..12005160` ran with forced disasters, in blocks of 40 that take them in turn. Only `12005100 --disaster zone-and-reboot` failed, which is page-1.
+Seeds 7, 40 and 47 with `--market` failed on builds that were never committed, under earlier drafts of the judge. Seed 47 was not traced. All three pass at f30bd4bc.
