@@ -47,6 +47,13 @@ impl Reply {
     }
 }
 
+impl Deal {
+    pub fn note(&self, reply: &Reply) {
+        self.settled.fetch_or(reply.is_last_word(), Ordering::Relaxed);
+        self.cleared.fetch_or(reply.status == Some(200), Ordering::Relaxed);
+    }
+}
+
 impl Client {
     pub fn new(shared: Arc<Shared>) -> Self {
         Self { patience: PATIENT, pinned: None, calls: 0, failed_at: vec![None; shared.gateways.len()], shared }
@@ -91,13 +98,18 @@ impl Client {
     /// Sends a deal once, spelled as `body`.
     pub fn send_as(&mut self, deal: &Deal, body: String) -> Reply {
         let reply = self.call(deal.path, body);
-        deal.settled.fetch_or(reply.is_last_word(), Ordering::Relaxed);
-        deal.cleared.fetch_or(reply.status == Some(200), Ordering::Relaxed);
+        deal.note(&reply);
         reply
     }
 
     /// Sends a deal once, and returns its new coins unless there was no last word.
     pub fn send(&mut self, deal: &Deal) -> Option<Vec<Coin>> {
+        let reply = self.send_as(deal, deal.body());
+        self.coins_of(deal, &reply)
+    }
+
+    /// The deal's new coins, unless the reply is no last word.
+    pub fn coins_of(&self, deal: &Deal, reply: &Reply) -> Option<Vec<Coin>> {
         #[derive(Deserialize)]
         struct Signed {
             signatures: Vec<Signature>,
@@ -107,7 +119,6 @@ impl Client {
             #[serde(rename = "C_")]
             point: Point,
         }
-        let reply = self.send_as(deal, deal.body());
         let signatures = reply.parse::<Signed>().map(|signed| signed.signatures).unwrap_or_default();
         let unblind = |(Blank { item, secret, .. }, signature): (&Blank, Signature)| {
             let backing = Backing::Bank(self.shared.keysets.unblind(item.keyset, item.amount, signature.point)?);

@@ -3,6 +3,7 @@
 //! They judge nothing. They are honest, careless and hostile by turns, and the checker works out from their requests
 //! alone which answers were due.
 
+mod batches;
 mod client;
 mod deal;
 mod http;
@@ -72,6 +73,7 @@ struct Shared {
     feed: Feed,
     has_deposit_feed: bool,
     can_cancel: bool,
+    takes_batches: bool,
     /// Every deal so far, oldest first.
     book: RwLock<Vec<Arc<Deal>>>,
     /// The coins that are being offered again and again.
@@ -248,6 +250,7 @@ impl Shared {
             Ok(!target.may_be_old || http.call(&url.replace("/v1/info", path), "{}", FULL_PATIENCE)?.0 != 404)
         };
         let (has_deposit_feed, can_cancel) = (has("/v1/treasury/deposits")?, has(deal::CANCEL)?);
+        let takes_batches = has(batches::PATH)?;
 
         let factor = Hex(random_key().to_secret_bytes());
         let header = Header {
@@ -269,6 +272,7 @@ impl Shared {
             keysets: Keysets::default(),
             has_deposit_feed,
             can_cancel,
+            takes_batches,
             feed: Feed::after(target.payouts_before),
             book: RwLock::default(),
             at_risk: RwLock::default(),

@@ -15,14 +15,15 @@ const ATTIC_MAX: usize = 256;
 /// The chance that a deal to revisit is among the last few, where the races are, and how many those are.
 const RECENT: (f64, usize) = (0.6, 32);
 
-/// What a wallet does, and in how many of 1,000 turns.
+/// What a wallet does, and how often beside its other habits.
 #[expect(clippy::type_complexity, reason = "it is a plain table")]
-const HABITS: [(u32, fn(&mut Wallet)); 17] = [
+const HABITS: [(u32, fn(&mut Wallet)); 18] = [
     (335, |wallet| wallet.pay(1, 1)),
     (100, |wallet| wallet.pay(fastrand::usize(1..=8), fastrand::usize(1..=8))),
     (2, |wallet| wallet.pay(fastrand::usize(1..=PURSE_MAX), fastrand::usize(65..=150))),
     (330, Wallet::revisit),
     (30, Wallet::hang_up),
+    (20, Wallet::send_a_batch),
     (15, Wallet::spend_from_attic),
     (20, Wallet::use_lock),
     (5, Wallet::use_secret_twice),
