@@ -1,6 +1,6 @@
 # Measurements of earlier releases
 
-These runs were in the manual until 0.5.0. [Performance](../docs/performance.md) has their methods and machines, and sums them up. "Today" is the day of the run.
+These runs were in the manual until 0.5.0. Their [method](#method) is below. "Today" is the day of the run.
 
 ## Against release 0.3.0
 
@@ -175,3 +175,211 @@ payments a second for 6 s (median 3.7 ms, p99 279 ms), and passed its audit in 0
 | Gateway, with one thread | 39 | 3–4 | 27–41 | 48–49 |
 
 Every gateway thread connects to every signer, so those connections grow as the square of the bank's size.
+
+## One machine
+
+From here on the figures are release 0.1.0's, except where a section says otherwise.
+
+| Target | Measured | |
+|---|---|---|
+| 300,000 one-coin a second on 24 cores | 250,000. It can clear 282,000, but not within 50 ms. | **Missed** |
+| 80,000 wallet-shaped a second on 24 cores | 70,000. It clears 80,000 with p99 at 84 ms. | **Missed** |
+| 100 times cdk-mintd's best on 8 cores, one-coin | 155 times | Met |
+| The same, wallet-shaped | 80 times | **Missed** |
+| p99 of 5 ms at 50,000 one-coin a second | 4.2 to 6.1 ms | **Missed** in two runs of three |
+| An idle bank answers in 2 ms | Median 1.4 to 2.5 ms | Met in five runs of six; p99 is above it |
+| An idle bank uses almost no CPU | 6% of one core, for twelve processes | Met |
+
+[The journal](one-machine-speed.md) has the profiles, and the designs that did not help.
+
+### Method
+
+`bench/machine.py` starts a new `tallow dev` bank of twelve processes for each case, pins it to some cores and the generator to
+the others, and runs them over loopback. Runs last seconds, so the stores are nearly empty, and new connections count in p99.
+To compare with another build, pass its binary as `--bank`.
+
+```sh
+cargo build --release -p tallow --bins --examples
+python3 bench/machine.py "run --rate 250000 --duration 15s --audit 0.01"
+python3 bench/machine.py "run --rate 70000 --shape wallet --duration 8s --audit 0.01"
+python3 bench/machine.py --bank-cores 0-5 --load-cores 6-7 operations commands idle
+bench/against-cdk
+```
+
+| Name | Virtual machine, with one virtual disk for all twelve processes | Cores for the bank and the generator |
+|---|---|---|
+| Xeon | 32 cores of an Intel Xeon (Emerald Rapids), with AVX-512 IFMA | 24 and 8 |
+| Zen 5 | 8 cores of an AMD EPYC, with IFMA | 6 and 2 |
+
+### On 24 cores
+
+Xeon, otherwise idle. Each figure is one run, of 8 s (15 s at 250,000 and 10 s at 50,000). Near the ceiling p99 varies more between runs than between rates.
+
+| Shape | Offered a second | Cleared | p50, ms | p99, ms |
+|---|--:|--:|--:|--:|
+| One-coin | 300,000 | 282,400 | overloaded | |
+| | 260,000 | all | 22 | 55 |
+| | 250,000 | all | 16 | 44 |
+| | 230,000 | all | 12, 11 | 48, 55 |
+| | 50,000 | all | 2.1, 2.0, 1.9 | 6.1, 5.1, 4.2 |
+| Wallet | 80,000 | all | 27 | 84 |
+| | 70,000 | all | 14, 9.2 | 31, 23 |
+
+### Against cdk-mintd
+
+`bench/against-cdk` searches for the best rate of cdk-mintd 0.18.3, on SQLite and unreplicated, and then of Tallow, on the same
+cores with tries of 3 s. Tallow must keep p99 within 50 ms. cdk-mintd is allowed a second, so that it is credited with nearly all
+that it can clear. Each row is one search; those on Zen 5 used the same cases on fewer cores.
+
+| Cleared a second | Shape | cdk-mintd | Tallow | Ratio |
+|---|---|--:|--:|--:|
+| Xeon, 8 cores | One-coin | 723 | 111,800 | 155 |
+| | Wallet | 406 | 32,600 | 80 |
+| Zen 5, 6 cores | One-coin | 911 | 79,700 | 87 |
+| | Wallet | 427 | 24,800 | 58 |
+
+Held to 50 ms as well, cdk-mintd passed at 300 one-coin and 150 wallet-shaped payments a second on both machines, and failed at
+twice those rates.
+
+### Cryptography
+
+A signer chooses the fastest arithmetic that its processor can run: `ifma`, `avx512`, `avx2` or `portable`. All give the same bytes. A busy signer
+holds new payments until they are a third of those under way, or for 5 ms at most, so that they share their batches.
+
+These are microseconds for one item, by batch size, on one core of an EPYC without AVX-512. Each back end's rows are one run of
+`cargo run --release -p tallow-curve --example speed BACKEND`, and runs differ by up to half.
+
+| | Back end | The library | 1 | 16 | 64 | 256 |
+|---|---|--:|--:|--:|--:|--:|
+| Sign and audit an output | `avx2` | 294 | 153 | 48 | 39 | 42 |
+| | `portable` | 322 | 161 | 88 | 80 | 84 |
+| Verify a coin | `avx2` | 40 | 40 | 14 | 13 | 8 |
+| | `portable` | 41 | 40 | 27 | 26 | 16 |
+
+### At rest
+
+| `run --rate 100`, and `idle` | Median, ms | p99, ms | CPU with no requests, ms a second |
+|---|--:|--:|--:|
+| Xeon | 2.5, 1.4, 1.5 | 12, 2.2, 2.2 | 60 |
+| Zen 5 | 1.8, 1.9, 1.7 | 2.9, 2.9, 3.1 | 71 |
+
+### Other requests
+
+Release 0.3.0 on a Zen 5 with a busy host, one request at a time on an idle bank, in ms (the case `operations`). Small requests are sent
+300 times and show p99; large ones nine times and show the slowest. Its client is slower than the load generator.
+
+| Request | 1 coin | 5 coins | 1,000 coins |
+|---|--:|--:|--:|
+| Swap | 4.0, 6.6 | 3.7, 7.1 | 18, 23 |
+| Swap of coins locked to a key | 4.2, 6.7 | 3.6, 5.5 | 32, 41 |
+| Retry | 1.9, 3.0 | 1.4, 2.0 | 15, 17 |
+| Status, spent | 1.6, 2.6 | 1.2, 1.9 | 6.8, 7.6 |
+| Status, unspent | 1.5, 2.7 | 2.1, 3.2 | 5.0, 7.2 |
+| Restore (the largest is of 500) | 1.7, 2.8 | 1.8, 2.5 | 10, 19 |
+| Deposit of that amount | 4.2, 6.2 | 3.9, 6.1 | 3.9, 4.3 |
+| Mint | 3.6, 5.4 | 3.9, 5.7 | 15, 16 |
+| Melt | 2.7, 4.0 | 3.4, 5.3 | 8.8, 11 |
+| The payout feed, before it was read from the stores: one payout, and a full page | 2.8, 4.2 | | 5.5, 7.7 |
+| Swap, while four clients keep retrying one of 1,000 | 4.0, 13 | | |
+| Swap, while four clients keep sending locks that take 4,000 signature checks | 3.1, 5.2 | | |
+
+Each cell is the median, then the tail. The table is from one run. Between runs a small request's median moves by up to 1 ms, and
+on a quieter host small requests took half as long.
+
+| Transport, at 40,000 one-coin payments a second (Zen 5, three runs) | Gateways' CPU, µs a payment | p99, ms |
+|---|--:|--:|
+| HTTP/1.1 | 29 to 31 | 21 to 25 |
+| HTTP/1.1 with TLS (`--tls`) | 32 to 33 | 26 to 39 |
+| HTTP/2 (`--http2`) | 23 to 24 | 18 to 24 |
+| HTTP/2 with TLS | 24 to 25 | 17 to 34 |
+| HTTP/1.1, with half of the payments retried (`--retries 0.5`) | 37 to 39 | 40 to 43 |
+
+`tallow audit` took 316 ms on a new bank, and 366 after a million payments (one run of the case `commands`). [The journal](wallet-commands.md) times the wallet's commands.
+
+## Across machines
+
+| Target | Measured | |
+|---|---|---|
+| 1,000,000 one-coin payments a second for a minute, p99 within 50 ms | 60 million cleared in a minute in four runs of five, with p99 of 53 ms at best | **Missed** |
+| 250,000 wallet-shaped a second for a minute, p99 within 50 ms | 15 million cleared in a minute in the one run, with p99 of 55 ms | **Missed** |
+| 80% of linear scaling at p99 within 50 ms | One-coin: 54% on 12 and on 24 signing machines, in short runs. Wallet-shaped: only 3 machines were within 50 ms. | **Missed** |
+| Losing a zone at half load | Every payment cleared, the slowest in 393 ms. p99 was over 50 ms before, during and after. | |
+
+![The best rate of each size of bank](scaling.svg)
+
+The plot takes the best run of each size, whatever its build and length. With p99 within 100 ms, one-coin
+payments scale at 95% of linear to 6 machines and 85% to 12. No run offered more than the targets.
+
+### Three signing machines
+
+These runs are from about commit `1b1d02a`, and the larger ones below are of 0.1.0. Each of three zones, 2 ms apart, had AMD EPYC virtual machines with IFMA:
+a sequencer on 4 cores, two stores on 2 each, a signer and a gateway on 8, and a generator on 5.
+Traffic was TLS and HTTP/2, with 2% retries, 0.5% rivals, 0.2% spends of hot coins and 5% polls. Every signature was checked, and each bank passed
+its audit. Each run had a new bank, and the hosts stole 0.3 to 1.5%. Runs go from idle to their whole rate at once.
+
+| Payments a second | Seconds | p99, ms | p99 after the first 2 s |
+|---|--:|---|---|
+| 170,000 one-coin | 12 | 124, 63, 63 | 55, 44, 49 |
+| The same, with two signers on each machine | 12 | 50, 55, 55 | 41, 45, 52 |
+| 45,000 wallet-shaped | 10 | 63, 60, 54 | 38, 38, 39 |
+| 120,000 one-coin | 60 | 49 | 48 |
+
+In one run at 90,000 a second, the leader's zone was killed for 10 s. From 2 s after that, 13 of 28 seconds had p99 over 50 ms, and the worst 118.
+[The journal](tail.md) says where the slowest payments wait.
+
+`bench/across.py` makes such runs back to back on any hosts, and reports each with its stolen time, its busiest threads, its links and its [trace](../docs/monitoring.md#where-payments-wait).
+
+```sh
+python3 bench/across.py prepare runs --hosts hosts --program new=$PWD/tallow --program old=$PWD/tallow-old \
+    {new,old},3,one-coin,170000,12 {new,old},3,wallet,45000,10 {new,old},3,one-coin,90000,40,lose-zone
+python3 bench/across.py host runs --host THIS_HOST --out out    # on every host, with a copy of that folder
+python3 bench/across.py report --detail out/results.jsonl       # on the first generator's
+```
+
+### Set-up
+
+The machines were AMD EPYC (family 26) virtual machines, all with IFMA, in three zones 2 ms apart. Each zone had a sequencer
+on 8 cores, one to four stores on 4 cores each, and a third of the **signing machines**: 8 cores with a signer and a gateway.
+Twelve more 8-core machines ran generators, each against its own zone's gateways over TLS and HTTP/2.
+
+**These machines were noisy.** Their traffic went through tunnels that use their own cores, and their hosts were overcommitted.
+The hosts took from 1% to 17% of the bank's processor time, and up to half of one machine's. The same load on the same size gave very different tails, and the final build met the worst hosts, so
+its figures cannot be told apart from theirs. Some noisy machines were swapped out between runs.
+
+```sh
+python3 bench/plan.py --tls TLS_FOLDER < hosts > bank.toml    # lines such as "a HOST signer:5 gateway:3"; then see operating.md
+tallow load run --dir bank --url "$GATEWAYS" --http2 --streams 512 --connections 24 --rate 83333 --duration 1m \
+    --retries 0.02 --rivals 0.005 --polls 0.05 --audit 0.01 --start-at "$START" --json g1.json    # on each generator
+tallow load merge g*.json --json 24.json
+python3 bench/scaling.py 3=3.json 6=6.json 12=12.json 24=24.json > scaling.svg
+```
+
+Arrivals were Poisson. Every signature's proof was checked, and the status of 0.2% to 2% of the spent coins.
+
+### Runs
+
+These are some good and some bad runs, of builds that differ in how often a busy connection [may write](scaling-out.md). Each pair is thousands of payments a second, and p99 in ms.
+
+| Signing machines | Seconds | One-coin | Wallet-shaped |
+|--:|--:|---|---|
+| 3 | 6–10 | 230: 42, 270: 786 | 60: 36, 90: 146 |
+| 6 | 5–10 | 440: 71, 400: 963 | 120: 96, 60: 135 |
+| 12 | 5–10 | 500: 39, 780: 84, 1,000: 440 | 200: 90, 160: 136 |
+| 18 | 60 | | 250: 55 |
+| 24 | 5–12 | 1,000: 44 to 397 | 250: 56 to 2,441 |
+| 24 | 60 | 1,000: 53, 68, 155 and 262. In a fifth run, the host took a third of the leader's time and 783 cleared. | |
+
+The median was 21 ms in the best minute at a million. In it the signing machines were half idle, and the leader's one thread
+was 60% busy. The audit after the wallet-shaped minute recounted 226 million records in 3 s, and passed.
+
+Put the three sequencers on separate physical hosts and disks. When two of them stall in a sync together, so does the bank.
+
+### Losing a zone
+
+With 24 signing machines, at 500,000 one-coin payments a second spread over all gateways, every process in the
+leader's zone was killed at 12 s and started again at 27 s. All 20 million payments cleared, 9,310 tries had to be repeated, no
+promise was broken, and the audit passed. This was one run, with 6% stolen.
+
+Each second's p99 was 54 to 115 ms before, 264 at the kill, 89 to 140 on two zones, and 47 to 151 while the zone caught up.
+
+Every gateway thread connects to every signer, so those connections grow as the square of the bank's size. A bank of 117 nodes has run on one machine.

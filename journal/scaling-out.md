@@ -1,6 +1,6 @@
 # Scaling out
 
-The figures and the set-up are in [performance.md](../docs/performance.md#across-machines). Most comparisons here are single runs
+The figures and the set-up are in [performance.md](past-measurements.md#across-machines). Most comparisons here are single runs
 of 6 to 12 s on noisy virtual machines, so small differences mean nothing.
 
 ## The problem

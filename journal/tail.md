@@ -6,7 +6,7 @@ Release 0.1.0 cleared a million payments a second on 24 signing machines, with p
 that the limit was waiting, not work: a payment waits for the slowest of several noisy machines. Five designs were proposed on that belief. We built a
 tracer first.
 
-Unless it says otherwise, a figure here is from three signing machines of 8 cores in zones 2 ms apart, with [the usual mix](../docs/performance.md#three-signing-machines),
+Unless it says otherwise, a figure here is from three signing machines of 8 cores in zones 2 ms apart, with [the usual mix](past-measurements.md#three-signing-machines),
 in runs of 10 or 12 s. There were three sets of AMD EPYC virtual machines, and only runs on one set are compared. They were slower than those of 0.1.0's
 figures: that release had p99 of 78 and 283 ms at 200,000 a second, where it once had 31. The hosts stole about 1%, so stolen time does not show that.
 
