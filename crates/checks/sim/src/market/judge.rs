@@ -18,10 +18,6 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
     for (index, payment) in market.payments.iter().enumerate() {
         let paid = is_paid(payment, &spends);
         let is_right = |report: &Report| match report {
-            // An expiry binds only the wallets that have the offer. One that has lost it may take the token afterwards.
-            Report { ending: Ending::Refused(Reason::TooLate), .. } if paid && payment.is_forgotten => {
-                spends.of(&payment.token().coins[0]).is_some_and(|sent| !sent.expires)
-            }
             Report { is_informed: false, .. } => is_not_false(payment, report, paid),
             Report { is_payers: true, .. } => payer_is_right(payment, report, &spends, world),
             Report { .. } => payee_is_right(payment, report, paid, world),

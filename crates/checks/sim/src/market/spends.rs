@@ -18,8 +18,6 @@ pub struct Sent {
     pub subjects: BTreeSet<(u32, Subject)>,
     /// What the inputs are worth beyond the outputs. It is negative for a mint.
     pub cost: i128,
-    /// Whether its names have an expiry.
-    pub expires: bool,
     pub payout: Option<MeltQuote>,
     inputs: Vec<(KeysetId, String)>,
 }
@@ -56,7 +54,6 @@ impl Swaps {
             losses,
             subjects: BTreeSet::new(),
             cost: given as i128 - asked as i128,
-            expires: matches!(&request.call, Call::Swap(it) if it.sale.as_ref().is_some_and(|it| it.first.expiry.is_some())),
             payout: if let Call::Melt(melt) = &request.call { Some(melt.quote.clone()) } else { None },
             inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),
         });
