@@ -271,6 +271,10 @@ def measure(args: argparse.Namespace, index: int) -> tuple[list[str], bool]:
         if args.peak:
             line += f"; then p99 {max(worst('p99_ms', zones, second + 2, 1) for second, zones in each)}"
         lines.append(line)
+        for second, zones in each if args.verbose else []:
+            cleared = [sum(it["cleared"] for it in figures(ZONES, second + at, 1)) for at in range(TRY_SECONDS)]
+            longest = [worst("max_ms", zones, second + at, 1) for at in range(TRY_SECONDS)]
+            lines.append(f"  cleared {cleared}, longest {longest}")
         holds &= errors == 0 if name == "restart" else max(waits) <= bound
     return lines, holds
 
@@ -285,6 +289,7 @@ def main() -> int:
     parser.add_argument("--first-rate", type=int, default=4000, help="where the search for the ceiling begins")
     parser.add_argument("--port", type=int, default=21_000, help=f"the first; each bank takes {PORTS_PER_BANK}")
     parser.add_argument("--logs", help="a folder to which the last bank's logs are copied")
+    parser.add_argument("--verbose", action="store_true", help="also print each second of each try")
     args = parser.parse_args()
     with ProcessPoolExecutor(len(args.round_trip), PROCESSES) as pool:
         reports = list(pool.map(measure, itertools.repeat(args), range(len(args.round_trip))))
