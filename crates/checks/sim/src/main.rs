@@ -1,6 +1,6 @@
 //! Runs a range of seeds, or traces one.
 
-use clap::{Parser, ValueEnum};
+use clap::Parser;
 use std::collections::BTreeMap;
 use std::io::{self, Write};
 use std::num::NonZeroUsize;
@@ -125,7 +125,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
     };
     let play = |seed| {
         if let Some(named) = &options.load {
-            let trials = if named.is_empty() { Trial::value_variants() } else { named };
+            let trials = if named.is_empty() { &Trial::usual() } else { named };
             return trials[seed as usize % trials.len()].run(seed);
         }
         if options.market {

@@ -205,6 +205,8 @@ impl Setup {
     }
 
     fn secret(&self, purpose: u64, index: u64) -> [u8; 32] {
-        Rng::with_seed(self.seed ^ purpose << 56 ^ index << 32).bytes()
+        // Timed runs have the same coin seeds and treasury keys, so that they can share their payments.
+        let seed = if self.is_timed && purpose >= 3 { 0 } else { self.seed };
+        Rng::with_seed(seed ^ purpose << 56 ^ index << 32).bytes()
     }
 }

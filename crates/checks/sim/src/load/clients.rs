@@ -6,6 +6,7 @@ use crate::{Breach, Call, CallId, ClientEvent, Dice, Violation, World};
 use serde::Deserialize;
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tallow_cashu::{BlindedMessage, KeysetId, Point, SpendId, StatusRequest, SwapRequest, SwapResponse, side_digest};
 use tallow_gateway::Response;
@@ -39,7 +40,10 @@ pub(super) struct Load {
 pub(super) struct Clients {
     pub load: Load,
     gateways: Vec<NodeId>,
+    /// A gateway that has failed, and that its clients do not leave.
+    stranded: Option<NodeId>,
     keyset: Option<KeysetId>,
+    payments: u64,
     /// By call, and with its gateway. A payment that is waiting to be repeated stays under its old id.
     open: BTreeMap<CallId, (NodeId, Payment)>,
     /// The serial of the last payment that cleared, and the status queries that have asked about such a one.
@@ -54,11 +58,17 @@ pub(super) struct Clients {
 }
 
 struct Payment {
+    swap: Arc<Swap>,
+    due_at: Duration,
+    is_steady: bool,
+    /// Whether its wait counts: it is steady, and has not been at the stranded gateway.
+    is_timed: bool,
+}
+
+struct Swap {
     call: Call,
     spend: SpendId,
     y: Point,
-    due_at: Duration,
-    is_steady: bool,
 }
 
 #[derive(Deserialize)]
@@ -68,8 +78,20 @@ struct Keysets {
 
 impl Clients {
     pub fn new(world: &mut World) -> Self {
-        let (load, keyset, open, spent, polls, cleared, waits) = Default::default();
-        Self { load, gateways: world.gateways(), keyset, open, spent, polls, cleared, waits, refusals: 0 }
+        let (load, stranded, keyset, payments, open, spent, polls, cleared, waits, refusals) = Default::default();
+        Self {
+            load,
+            gateways: world.gateways(),
+            stranded,
+            keyset,
+            payments,
+            open,
+            spent,
+            polls,
+            cleared,
+            waits,
+            refusals,
+        }
     }
 
     pub fn start(&mut self, world: &mut World) {
@@ -81,6 +103,12 @@ impl Clients {
         self.gateways.retain(|gateway| !nodes.contains(gateway));
         let moved: Vec<_> = self.open.extract_if(.., |_, (gateway, _)| nodes.contains(gateway)).collect();
         moved.into_iter().for_each(|(_, (_, payment))| self.send(payment, world));
+    }
+
+    /// Goes on using a gateway that has failed, and stops timing the payments that go there.
+    pub fn strand(&mut self, gateway: NodeId) {
+        self.stranded = Some(gateway);
+        self.open.values_mut().for_each(|(at, payment)| payment.is_timed &= *at != gateway);
     }
 
     /// Sends a gateway so many times as much as each of the others.
@@ -116,7 +144,9 @@ impl Clients {
         let [steady, burst, polls] = [steady, burst, polls].map(|rate| (rate + world.random.u64(..1000)) / 1000);
         let single = burst + in_flight.saturating_sub(self.open.len()) as u64;
         for is_steady in (0..steady + single).map(|index| index < steady) {
-            self.send(Payment::new(keyset, is_steady, world), world);
+            self.payments += 1;
+            let swap = Swap::numbered(self.payments, keyset, world);
+            self.send(Payment { swap, due_at: world.now(), is_steady, is_timed: is_steady }, world);
         }
         for y in (0..polls).filter_map(|_| self.spent) {
             let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
@@ -125,10 +155,11 @@ impl Clients {
         }
     }
 
-    fn send(&mut self, payment: Payment, world: &mut World) {
+    fn send(&mut self, mut payment: Payment, world: &mut World) {
         let (gateway, patience) = (world.random.pick(&self.gateways), millis(world.random.u64(2000..10_000)));
         let patience = patience + self.load.more_patience;
-        self.open.insert(world.call(gateway, payment.call.clone(), patience), (gateway, payment));
+        payment.is_timed &= Some(gateway) != self.stranded;
+        self.open.insert(world.call(gateway, payment.swap.call.clone(), patience), (gateway, payment));
     }
 
     fn receive(&mut self, id: CallId, response: Option<Response>, world: &mut World) -> Result<(), Violation> {
@@ -140,9 +171,9 @@ impl Clients {
             (Some((_, payment)), _, Some(body)) => {
                 let SwapResponse { signatures } = parse(&body)?;
                 require!(signatures.len() as u64 == OUTPUTS, Burned, "a payment got {signatures:?}");
-                self.spent = Some(payment.y);
-                self.cleared.push((world.now(), payment.spend));
-                self.waits.extend(payment.is_steady.then(|| (payment.due_at, world.now() - payment.due_at)));
+                self.spent = Some(payment.swap.y);
+                self.cleared.push((world.now(), payment.swap.spend));
+                self.waits.extend(payment.is_timed.then(|| (payment.due_at, world.now() - payment.due_at)));
             }
             (Some(open), _, None) if open.1.is_steady => {
                 self.refusals += u64::from(is_refusal);
@@ -194,7 +225,7 @@ impl Clients {
 
     /// A percentile of the waits of the steady payments that fell due in the span. An open one counts until `now`.
     pub fn wait(&self, percent: usize, span: &Range<Duration>, now: Duration) -> Duration {
-        let open = self.open.values().filter(|(_, it)| it.is_steady).map(|(_, it)| (it.due_at, now - it.due_at));
+        let open = self.open.values().filter(|(_, it)| it.is_timed).map(|(_, it)| (it.due_at, now - it.due_at));
         let all = self.waits.iter().copied().chain(open).filter(|(due_at, _)| span.contains(due_at));
         let mut waits: Vec<_> = all.map(|(_, wait)| wait).collect();
         waits.sort_unstable();
@@ -202,18 +233,30 @@ impl Clients {
     }
 }
 
-impl Payment {
-    fn new(id: KeysetId, is_steady: bool, world: &mut World) -> Self {
-        let treasury = world.treasury_key();
-        let mut secret = || format!("{:032x}", world.random.u128(..));
-        let input = note(&treasury, id, OUTPUTS, secret());
+impl Swap {
+    /// The swap that every trial sends as its payment of this number. Making them took half of a trial's time.
+    fn numbered(number: u64, id: KeysetId, world: &World) -> Arc<Self> {
+        static MADE: Mutex<BTreeMap<(KeysetId, u64), Arc<Swap>>> = Mutex::new(BTreeMap::new());
+        let made = || MADE.lock().expect("nothing panics under this lock");
+        let known = made().get(&(id, number)).cloned();
+        known.unwrap_or_else(|| {
+            let swap = Arc::new(Self::new(number, id, world));
+            made().insert((id, number), swap.clone());
+            swap
+        })
+    }
+
+    fn new(number: u64, id: KeysetId, world: &World) -> Self {
+        let mut random = fastrand::Rng::with_seed(number);
+        let mut secret = || format!("{number:016x}{:016x}", random.u64(..));
+        let input = note(&world.treasury_key(), id, OUTPUTS, secret());
         // Nobody spends these outputs, so any points will do.
         let outputs: Vec<_> = (0..OUTPUTS).map(|_| BlindedMessage { id, amount: 1, b: serial(&secret()) }).collect();
         let y = serial(&input.secret);
         let blinded = side_digest(outputs.iter().map(|output| (id, output.amount, output.b)));
         let spend = SpendId::new(&side_digest([(id, OUTPUTS, y)]), &blinded);
         let call = Call::post("/v1/swap", &SwapRequest { inputs: vec![input], outputs, sale: None });
-        Self { call, spend, y, due_at: world.now(), is_steady }
+        Self { call, spend, y }
     }
 }
 

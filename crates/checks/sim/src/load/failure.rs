@@ -1,7 +1,7 @@
 //! A node or a zone fails under a steady load, and comes back.
 
 use super::clients::Load;
-use super::overload::SEQUENCER_SLOWNESS;
+use super::overload::{SEQUENCER_SLOWNESS, find_best};
 use super::{Bench, Trial, millis};
 use crate::report::require;
 use crate::world::Cut;
@@ -77,6 +77,26 @@ pub(super) fn near_peak(bench: &mut Bench) -> Result<(), Violation> {
     Ok(())
 }
 
+/// The zone's backlog fills the bank for seconds, and must not hold up the other zones' clients.
+pub(super) fn return_near_peak(bench: &mut Bench) -> Result<(), Violation> {
+    for signer in bench.world.ids(|member| member.role == Role::Signer) {
+        bench.world.node(signer).speed.cpu = 16;
+    }
+    let load = Load { steady: find_best(bench)? * 4 / 5, ..PEAK };
+    let usual = warm_up(load, bench)?;
+    let (victims, blow) = (bench.zone_of(bench.leader()), bench.world.random.pick(&[Blow::CutOff, Blow::Deafen]));
+    let gateway = bench.world.gateways().into_iter().find(|id| victims.contains(id)).expect("each zone has one");
+    bench.clients.strand(gateway);
+    let began_at = bench.world.now();
+    strike_unavoided(blow, &victims, &[], bench)?;
+    let (back, end) = (bench.pass(millis(2000))?, bench.pass(PROMISED_WAIT_MAX)?.end);
+    let [during, after] = [began_at - usual..back.start, back].map(|span| bench.clients.wait(100, &span, end));
+    bench.note(format_args!("{blow:?} at {}/s", load.steady));
+    bench.note(format_args!("worst wait {usual:.0?} before, {during:.0?} during and {after:.0?} after"));
+    require!(during.max(after) < PROMISED_WAIT_MAX, Slow, "a payment took {:.0?}", during.max(after));
+    Ok(())
+}
+
 /// The links are as full as a gigabit is at 50,000 payments a second, and queries keep the leader's heartbeats busy.
 pub(super) fn catch_up(bench: &mut Bench) -> Result<(), Violation> {
     for id in bench.world.ids(|member| member.role == Role::Sequencer) {
@@ -106,6 +126,11 @@ pub(super) fn warm_up(load: Load, bench: &mut Bench) -> Result<Duration, Violati
 
 /// Returns once the outage has ended.
 fn strike(blow: Blow, victims: &[NodeId], bench: &mut Bench) -> Result<(), Violation> {
+    strike_unavoided(blow, victims, victims, bench)
+}
+
+/// The same, but clients leave only the gateways among `avoided`.
+fn strike_unavoided(blow: Blow, victims: &[NodeId], avoided: &[NodeId], bench: &mut Bench) -> Result<(), Violation> {
     let (inside, outside) = (victims.to_vec(), bench.world.ids(|member| !victims.contains(&member.id)));
     let (until, holds) = (bench.world.now() + OUTAGE, bench.world.random.bool());
     let cut = |from: &[NodeId], to: &[NodeId]| Cut { from: from.to_vec(), to: to.to_vec(), until, holds };
@@ -115,7 +140,7 @@ fn strike(blow: Blow, victims: &[NodeId], bench: &mut Bench) -> Result<(), Viola
         Blow::CutOff => bench.world.network.cuts.extend([cut(&inside, &outside), cut(&outside, &inside)]),
         Blow::Deafen => bench.world.network.cuts.push(cut(&outside, &inside)),
     }
-    bench.clients.avoid(victims, &mut bench.world);
+    bench.clients.avoid(avoided, &mut bench.world);
     bench.pass(OUTAGE)?;
     for &id in victims {
         bench.world.resume(id);

@@ -13,12 +13,15 @@ mod slow;
 use crate::run::{guard, report};
 use crate::world::Death;
 use crate::{Breach, Distances, Report, Setup, Violation, Weather, World};
+use clap::ValueEnum;
 use clients::{Clients, Load};
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role, Schedule};
 
+const TRACE_PERIOD: Duration = millis(100);
+
 /// What is done to a bank under load.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
 pub enum Trial {
     /// The signers are the limit, and 3 or 10 times that is offered.
     StarvedSigners,
@@ -59,24 +62,34 @@ pub enum Trial {
     /// At the same distances, each zone in turn is stopped and started again.
     RollingRestart,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
-    #[value(skip)]
+    #[value(hide = true)]
     CrawlingSequencers,
     /// The leader's zone fails while the sequencers have little time to spare. The same holds for it (load-6).
-    #[value(skip)]
+    #[value(hide = true)]
     FailedZoneNearPeak,
+    /// At 80% of what the signers can do, the leader's zone is cut off, and returns with all that its clients sent meanwhile.
+    #[value(hide = true)]
+    ReturnNearPeak,
     /// Most of what the signers can do is offered, and most of that at one gateway. Only its test runs it.
-    #[value(skip)]
+    #[value(hide = true)]
     UnequalGateways,
     /// Twice what the signers can do is offered, and syncs take up to a second. Only its test runs it.
-    #[value(skip)]
+    #[value(hide = true)]
     OverloadOnLongSyncs,
 }
 
 impl Trial {
+    /// Those that run unless others are named.
+    pub fn usual() -> Vec<Self> {
+        let is_listed = |trial: &Self| trial.to_possible_value().is_some_and(|value| !value.is_hide_set());
+        Self::value_variants().iter().copied().filter(is_listed).collect()
+    }
+
     /// Runs it. The seed decides the details that it leaves open.
     pub fn run(self, seed: u64) -> Report {
         let mut world = World::new(Setup { distances: self.distances(seed), ..setup(seed) });
-        let mut bench = Bench { clients: Clients::new(&mut world), world, figures: format!("{self:?}") };
+        let clients = Clients::new(&mut world);
+        let mut bench = Bench { clients, world, figures: format!("{self:?}"), traced_at: Duration::ZERO };
         let violation = guard(|| {
             bench.start()?;
             let timed = self.play(&mut bench);
@@ -102,6 +115,7 @@ impl Trial {
             }
             FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
             FailedZoneNearPeak => failure::near_peak(bench),
+            ReturnNearPeak => failure::return_near_peak(bench),
             UnequalGateways => overload::unequal_gateways(bench),
             OverloadOnLongSyncs => overload::on_long_syncs(bench),
             LostLead => lead::lose(bench),
@@ -145,6 +159,7 @@ struct Bench {
     world: World,
     clients: Clients,
     figures: String,
+    traced_at: Duration,
 }
 
 impl Bench {
@@ -169,10 +184,24 @@ impl Bench {
             if let Some(event) = self.world.step() {
                 self.clients.handle(event, &mut self.world)?;
             }
+            if self.world.now() >= self.traced_at + TRACE_PERIOD {
+                self.trace();
+            }
             self.world.violation.take().map_or(Ok(()), Err)?;
             self.world.observer.tree.check_single_history()?;
         }
         Ok(span)
+    }
+
+    /// Logs the rate, and for each gateway its queue, the operations that it holds and its room at the nearest signer.
+    fn trace(&mut self) {
+        let span = std::mem::replace(&mut self.traced_at, self.world.now())..self.world.now();
+        let figures = |id| {
+            let names = ["gateway_queued_work", "gateway_held", "gateway_window_work"];
+            names.map(|name| self.world.figure(id, name).unwrap_or_default() as u64)
+        };
+        let gateways = || Vec::from_iter(self.world.gateways().into_iter().map(figures));
+        tracing::info!("at {:.1?}: {}/s, gateways {:?}", span.end, self.clients.rate(&span), gateways());
     }
 
     fn note(&mut self, what: impl std::fmt::Display) {

@@ -108,7 +108,7 @@ fn starve(trial: Trial, bench: &mut Bench) {
 }
 
 /// The highest rate among loads that keep the bank full, with so few payments in flight that it need shed none.
-fn find_best(bench: &mut Bench) -> Result<u64, Violation> {
+pub(super) fn find_best(bench: &mut Bench) -> Result<u64, Violation> {
     let mut best = 0;
     for in_flight in [64, 256] {
         bench.clients.load = Load { in_flight, ..Load::default() };
