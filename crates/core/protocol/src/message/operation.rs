@@ -181,7 +181,7 @@ pub struct Ping {
     pub id: u64,
     /// The version of the catalogue that the sender has.
     pub catalogue: Option<Edition>,
-    /// The longest that its pings have lately taken. Work is that long on its way, which takes room.
+    /// How long its latest ping took. Work is that long on its way, which takes room.
     pub round_trip: Micros,
 }
 

@@ -69,6 +69,8 @@ pub(super) struct Signer {
     pub(super) backlog: Backlog,
     /// The shortest round trip of a ping.
     round_trip_least: Option<Duration>,
+    /// The latest. The signer gives more room for a longer one, so pings that a cut held back must not count for long.
+    pub(super) round_trip: Duration,
     pub(super) outbox: Requests,
     outbox_bytes: usize,
     pub(super) pinged_at: Option<Duration>,
@@ -101,6 +103,7 @@ impl Signer {
             floor: Duration::ZERO,
             backlog: Backlog::default(),
             round_trip_least: None,
+            round_trip: Duration::ZERO,
             outbox: Requests::default(),
             outbox_bytes: 0,
             pinged_at: None,
@@ -150,7 +153,7 @@ impl Signer {
         if self.health >= Health::Silent || was_ready != pong.ready {
             self.health = self.health_when_answering(false);
         }
-        self.round_wait = self.round_wait.max(round_trip);
+        (self.round_trip, self.round_wait) = (round_trip, self.round_wait.max(round_trip));
         self.waits.note(round_trip, now);
         self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
         self.handle_rooms(&pong.rooms);
@@ -169,11 +172,6 @@ impl Signer {
     /// The part of a payment's time that depends on the signer: the way there and back, and two waits for its threads.
     pub(super) fn delay(&self) -> Duration {
         2 * self.backlog.wait() + self.round_trip_least.unwrap_or_default()
-    }
-
-    /// The longest that its pongs have lately taken.
-    pub(super) fn round_trip(&self, now: Duration) -> Duration {
-        self.waits.longest(now)
     }
 
     /// Ends a round of pings. `limit` is when a wait for a signer is late, and `stall_limit` when a signer's own is.
