@@ -16,7 +16,9 @@ const FLOOR_SHORT: Duration = Duration::from_millis(100);
 /// For each second beyond that a lane takes this many times its least on trust, until its work meets a queue. That is
 /// about 3,000 wallet-shaped payments a second.
 const TRUST_A_SECOND: f64 = 128.0;
-/// Once it does, the least would only add to that queue, and a part of it is enough to even out the signers' shares.
+/// It takes nothing on trust for this long after that. A full bank's slow round can pass for a floor, and would flood it.
+const DISTRUST: Duration = Duration::from_secs(10);
+/// While it meets one, the least would only add to that queue, and a part of it is enough to even out the signers' shares.
 const QUEUED_LEAST_SHARE: f64 = 0.25;
 /// A full bank answers in large batches, and the room would swing with them unless it went by the mean of this long.
 const QUEUED_SPAN: Duration = Duration::from_secs(1);
@@ -110,6 +112,8 @@ struct Stages {
     senders: u32,
     /// How long the last operation took.
     took: Duration,
+    /// It takes nothing on trust before this time.
+    trusts_from: Duration,
 }
 
 #[derive(Debug, Default)]
@@ -138,6 +142,9 @@ impl Intake {
         let stages = &mut self.lanes[lane as usize];
         self.senders.get_mut(&from).expect("its work was admitted").held[lane as usize] -= work;
         stages.took = took.unwrap_or(stages.took);
+        if took.is_some_and(|took| has_queued(took, self.floor)) {
+            stages.trusts_from = now + DISTRUST;
+        }
         stages.whole.leave(work, took, horizon(self.floor), now);
     }
 
@@ -162,7 +169,7 @@ impl Intake {
         }
     }
 
-    /// Takes in how long a gateway says that our answers have lately taken to reach it.
+    /// Takes in how long a gateway says that its latest ping took.
     pub fn note_round_trip(&mut self, from: Peer, round_trip: Duration) {
         self.senders.entry(from).or_default().round_trip = round_trip;
     }
@@ -196,14 +203,20 @@ impl Intake {
     fn spare(&self, lane: Lane, now: Duration) -> Spare {
         let stages = &self.lanes[lane as usize];
         let (least, horizon) = (f64::from(lane.least()), horizon(self.floor));
-        let whole = if stages.took > 2 * self.floor + FLOOR_SHORT {
+        let whole = if has_queued(stages.took, self.floor) {
             stages.whole.steady_spare((least * QUEUED_LEAST_SHARE) as u32, horizon, horizon.max(QUEUED_SPAN), now)
         } else {
             let trust = TRUST_A_SECOND * self.floor.saturating_sub(FLOOR_SHORT).as_secs_f64();
+            let trust = if now < stages.trusts_from { 0.0 } else { trust };
             stages.whole.spare((least * (1.0 + trust)) as u32, horizon, now)
         };
         [whole, stages.threads.spare(THREADS_LEAST, THREADS_HORIZON, now)].map(|spare| spare as f64)
     }
+}
+
+/// Whether an operation that took this long has met a queue.
+pub fn has_queued(took: Duration, floor: Duration) -> bool {
+    took > 2 * floor + FLOOR_SHORT
 }
 
 impl Sender {
@@ -285,6 +298,18 @@ mod tests {
             let (cleared, _) = bank.run(floor, 3, 3);
             assert_eq!(cleared.iter().sum::<u32>(), 3 * floor);
         }
+    }
+
+    /// load-2
+    #[test]
+    fn a_full_bank_is_not_flooded_when_one_slow_commit_passes_for_a_floor() {
+        let mut bank = Bank::default();
+        bank.run(3000, 3, 1);
+        bank.intake.floor = Duration::from_millis(600);
+        bank.run(5, 3, 1);
+        bank.intake.floor = Duration::ZERO;
+        let (_, slowest) = bank.run(5000, 3, 1);
+        assert!(slowest <= 2100, "a payment took {slowest} ms, which is more than that floor's horizon");
     }
 
     #[test]

@@ -11,6 +11,6 @@ mod intake;
 mod stage;
 mod window;
 
-pub use intake::{Backlog, Charge, Intake, Lane, Rooms};
+pub use intake::{Backlog, Charge, Intake, Lane, Rooms, has_queued};
 pub use stage::FLOOR_MAX;
 pub use window::Window;

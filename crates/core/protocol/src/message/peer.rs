@@ -166,6 +166,8 @@ pub enum Step {
         sent_micros: u64,
         /// Whether the receiver leads, and has been much slower to answer than the other follower.
         complains: bool,
+        /// How long the sender takes to acknowledge a small append of the receiver's: one sync, and the way there and back.
+        floor: crate::Micros,
     },
     /// The answer to a ping, with its time and under its term.
     Pong {

@@ -25,7 +25,10 @@ impl Group {
             return;
         }
         match message.step {
-            Step::Ping { sent_micros, complains } => self.handle_ping(peer, message.term, sent_micros, complains, cx),
+            Step::Ping { sent_micros, complains, floor } => {
+                self.pings.note_floor(from, floor.into());
+                self.handle_ping(peer, message.term, sent_micros, complains, cx);
+            }
             Step::Pong { sent_micros, write_millis, .. } => {
                 let (sent_at, write_time) =
                     (Duration::from_micros(sent_micros), Duration::from_millis(write_millis.into()));

@@ -41,9 +41,11 @@ impl Group {
         }
         if !self.writer.is_busy() && self.is_unwritten() {
             let (promised, batch, committed) = (self.promised(), self.output.batch, self.state.id);
-            let promises = promised.0.clone();
+            let (promises, bytes, prompt_since) =
+                (promised.0.clone(), self.log().unwritten_bytes(), self.clock.prompt());
             let write = self.writer.start(self.node.log_mut(), &self.state, promised, &mut cx.random);
-            self.output.writing = Some(Writing { batch, committed, promises, since: cx.now, outrun_at: None });
+            self.output.writing =
+                Some(Writing { batch, committed, promises, since: cx.now, prompt_since, bytes, outrun_at: None });
             cx.spawn(Job(Work::Write(Box::new(write))));
         }
         self.send(cx);
@@ -58,7 +60,10 @@ impl Group {
     pub fn handle_written(&mut self, tail: Tail, now: Duration) {
         self.output.write_time = self.write_age(now);
         self.writer.handle_written(tail, self.node.log_mut());
-        let Writing { batch, committed, promises, .. } = self.output.writing.take().expect("a write was under way");
+        let Writing { batch, committed, promises, prompt_since, bytes, .. } =
+            self.output.writing.take().expect("a write was under way");
+        self.advance_clock(now);
+        self.output.syncs.note_write(bytes, self.clock.prompt() - prompt_since);
         (self.output.committed_synced, self.output.synced) = (committed.position, promises);
         self.release(batch);
         self.node.note_synced_through(committed);
@@ -88,6 +93,13 @@ impl Group {
     /// How long a write takes, going by the last one and the one under way.
     pub(super) fn write_time(&self, now: Duration) -> Duration {
         self.output.write_time.max(self.write_age(now))
+    }
+
+    /// How long a write takes however little it holds.
+    pub(super) fn sync_time(&self) -> Duration {
+        let under_way = self.output.writing.as_ref().map(|it| (it.bytes, self.clock.prompt() - it.prompt_since));
+        let (bytes, age) = under_way.unwrap_or_default();
+        self.output.syncs.time(bytes, age)
     }
 
     /// For how long the write under way has been behind what is committed.

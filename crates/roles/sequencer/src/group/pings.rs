@@ -2,6 +2,9 @@
 
 use super::{Group, membership};
 use crate::Context;
+use std::cmp::Reverse;
+use std::time::Duration;
+use tallow_protocol::flow::FLOOR_MAX;
 use tallow_protocol::message::peer::Step;
 use tallow_protocol::{NodeId, Peer};
 
@@ -9,6 +12,16 @@ impl Group {
     /// The voters other than this node.
     pub(super) fn other_voters(&self) -> Vec<NodeId> {
         membership::voters(&self.state.membership).into_iter().filter(|&voter| voter != self.id).collect()
+    }
+
+    /// How long a commit takes however little it holds, for the sake of syncs and distance. Signers allow for that time, and
+    /// take any more for a queue.
+    pub fn floor(&self) -> Duration {
+        let of = |voter| {
+            let floor = if voter == self.id { self.sync_time() } else { self.pings.floor(voter) };
+            self.is_in_contact(voter).then_some(Reverse(floor.min(FLOOR_MAX)))
+        };
+        membership::quorum_value(&self.state.membership, of).unwrap_or_default().0
     }
 
     /// Pings the other voters, if that is due. One that could not take over has no reason to.
@@ -23,10 +36,14 @@ impl Group {
         let (leader, peers) = (self.leader(), self.other_voters());
         let slow = self.pings.begin_round(leader, &peers, cx.now);
         for peer in peers {
-            let complains = Some(peer) == slow;
+            let (complains, floor) = (Some(peer) == slow, (self.pings.distance(peer) + self.sync_time()).into());
             cx.send(
                 peer,
-                self.envelope(self.term(), Step::Ping { sent_micros: cx.now.as_micros() as u64, complains }, None),
+                self.envelope(
+                    self.term(),
+                    Step::Ping { sent_micros: cx.now.as_micros() as u64, complains, floor },
+                    None,
+                ),
             );
         }
     }

@@ -8,7 +8,6 @@ mod chunk;
 mod conflicts;
 mod crowding;
 mod filing;
-mod floor;
 mod inheritance;
 mod recent;
 pub(crate) mod time;
@@ -26,7 +25,6 @@ use barriers::Barriers;
 use chunk::Chunk;
 use conflicts::Conflicts;
 use crowding::Crowding;
-use floor::Floor;
 use recent::Recent;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -74,7 +72,6 @@ pub(crate) struct Leader {
     pace: Pace,
     conflicts: Conflicts,
     crowding: Crowding,
-    floor: Floor,
 }
 
 #[derive(Debug)]
@@ -109,7 +106,6 @@ impl Leader {
             pace: Pace::new(cx.now),
             conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
-            floor: Floor::default(),
         }
     }
 
@@ -206,7 +202,6 @@ impl Leader {
         }
         self.chunk = chunk;
         self.close_batch(group);
-        self.uncommitted.back().into_iter().for_each(|(last, _)| self.floor.note_uncommitted(*last, now));
         for epoch in overdrawn {
             // A leader that has been deposed may be wrong about this, but then its entry never commits.
             if self.view().epoch(epoch).is_some() && !self.ledger.refused_overdrafts.contains(&epoch) {
@@ -289,7 +284,8 @@ impl Leader {
     /// Sends the deputies their duties. It follows [`Group::flush`].
     pub fn depute(&mut self, group: &mut Group, cx: &mut Context) {
         for ((position, deputy, signer), runs) in std::mem::take(&mut self.deputed) {
-            group.depute(deputy, Deputing::Appended { position, signer, runs, floor: self.floor.time.into() }, cx);
+            let floor = group.floor().into();
+            group.depute(deputy, Deputing::Appended { position, signer, runs, floor }, cx);
         }
         group.inform_deputies(cx);
     }
@@ -321,8 +317,9 @@ impl Leader {
             self.uncommitted_bytes -= bytes;
         }
         self.crowding.note_turn(bytes_before - self.uncommitted_bytes, cx.now);
-        self.floor.note_turn(committed, bytes_before - self.uncommitted_bytes, self.is_crowded(), cx.now);
-        outbox.floor = self.floor.time.into();
+        if self.uncommitted_bytes < bytes_before {
+            outbox.floor = group.floor().into();
+        }
         while let Some((position, waiter)) = self.waiters.pop_front_if(|(position, _)| *position <= committed) {
             match waiter {
                 Waiter::Signer(to, run, since) => outbox.push(to, VerdictRun { held: (cx.now - since).into(), ..run }),

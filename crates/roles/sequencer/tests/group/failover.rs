@@ -2,8 +2,9 @@
 
 use crate::rig::*;
 use std::time::Duration;
-use tallow_protocol::Halt;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
+use tallow_protocol::message::view::ViewQuery;
+use tallow_protocol::{Halt, Message};
 
 /// The longest, over many seeds, from a fault at the leader to another's first commit.
 fn worst_gap(fault: impl Fn(&mut Rig, u32)) -> Duration {
@@ -17,6 +18,21 @@ fn worst_gap(fault: impl Fn(&mut Rig, u32)) -> Duration {
         rig.now - start
     };
     (0..200).map(gap).max().unwrap()
+}
+
+/// Signers rely on this, and poll seldom while commits are slow.
+#[test]
+fn a_new_leader_answers_each_signers_last_poll_again() {
+    let mut rig = Rig::new(1);
+    let [old, one, other] = rig.roles();
+    rig.observers.remove(&CLIENT);
+    for follower in [one, other] {
+        rig.post(CLIENT, follower, ViewQuery { id: 77, ..ViewQuery::default() });
+    }
+    rig.run(ms(50));
+    rig.isolate(old);
+    let is_news = |it: &Message| matches!(it, Message::ViewReply(it) if it.id == 77 && it.leads).then_some(());
+    assert!(rig.receive(ms(150), is_news).is_some());
 }
 
 #[test]

@@ -8,19 +8,26 @@ const GAP_MAX: Duration = Duration::from_millis(30);
 #[derive(Debug)]
 pub(in crate::group) struct Clock {
     awake: Duration,
+    prompt: Duration,
     turn_at: Duration,
 }
 
 impl Clock {
     pub fn new(now: Duration) -> Self {
-        Self { awake: Duration::ZERO, turn_at: now }
+        Self { awake: Duration::ZERO, prompt: Duration::ZERO, turn_at: now }
     }
 
     /// Returns the time since the last turn, if that was a stall.
     pub fn advance(&mut self, now: Duration) -> Option<Duration> {
         let gap = now - std::mem::replace(&mut self.turn_at, now);
         self.awake += gap.min(GAP_MAX);
+        self.prompt += if gap > GAP_MAX { Duration::ZERO } else { gap };
         (gap > GAP_MAX).then_some(gap)
+    }
+
+    /// For how long its turns have come on time.
+    pub fn prompt(&self) -> Duration {
+        self.prompt
     }
 
     /// How long this process has been able to run.

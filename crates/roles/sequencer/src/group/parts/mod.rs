@@ -16,4 +16,5 @@ pub(super) mod rivals;
 pub(super) mod roll;
 pub(super) mod sessions;
 pub(super) mod silence;
+pub(super) mod syncs;
 pub(super) mod tenure;

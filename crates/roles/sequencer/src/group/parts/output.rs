@@ -1,5 +1,6 @@
 //! What is waiting for the disk, and the messages that are waiting for it or for the end of the turn.
 
+use super::syncs::Syncs;
 use crate::group::wire;
 use crate::log::{Log, Promises};
 use raft::eraftpb::Message;
@@ -24,6 +25,7 @@ pub(in crate::group) struct Output {
     pub applied_bytes: u64,
     /// How long the last write took.
     pub write_time: Duration,
+    pub syncs: Syncs,
 }
 
 /// A message that is waiting to leave.
@@ -42,6 +44,10 @@ pub(in crate::group) struct Writing {
     pub committed: LogId,
     pub promises: Promises,
     pub since: Duration,
+    /// The same by [`Clock::prompt`](super::clock::Clock::prompt), so that a long turn does not pass for a slow disk.
+    pub prompt_since: Duration,
+    /// The size of its entries.
+    pub bytes: usize,
     /// When entries were first committed without it.
     pub outrun_at: Option<Duration>,
 }
