@@ -202,7 +202,7 @@ impl Signer {
             Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
-                self.intake.floor = self.claims.floor;
+                self.intake.floor = self.follower.floor;
             }
             Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.has_archive = reply.has_archive;
@@ -587,7 +587,7 @@ impl Machine for Signer {
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
         let deputy = self.follower.deputy(self.id);
-        self.claims.flush(&self.follower, &self.barriers, deputy, is_alive, cx);
+        let claims_due = self.claims.flush(&self.follower, &self.barriers, deputy, is_alive, cx);
         let barrier_due = self.barriers.flush(&self.follower, deputy, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         let compute_due = self.compute.flush(self.threads, &self.tools, is_alive, cx);
@@ -600,6 +600,7 @@ impl Machine for Signer {
         let seen_due = self.seen.flush(&self.follower.marks.kept, &self.follower.view, cx);
         self.follower
             .flush(waiting_since, cx)
+            .min(claims_due)
             .min(barrier_due)
             .min(reads_due)
             .min(coverage_due)

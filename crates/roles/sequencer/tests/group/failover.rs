@@ -25,9 +25,9 @@ fn worst_gap(fault: impl Fn(&mut Rig, u32)) -> Duration {
 fn a_new_leader_answers_each_signers_last_poll_again() {
     let mut rig = Rig::new(1);
     let [old, one, other] = rig.roles();
-    rig.observers.remove(&CLIENT);
+    let (signer, _) = rig.observers.pop_first().unwrap();
     for follower in [one, other] {
-        rig.post(CLIENT, follower, ViewQuery { id: 77, ..ViewQuery::default() });
+        rig.post(signer, follower, ViewQuery { id: 77, ..ViewQuery::default() });
     }
     rig.run(ms(50));
     rig.isolate(old);

@@ -304,7 +304,7 @@ impl Rig {
                 if !reply.lineage.is_rival_of(&seen.lineage) {
                     seen.incarnations.merge(&reply.incarnations);
                 }
-            } else if to == CLIENT || matches!(message, Message::Verdicts(_)) {
+            } else if to == CLIENT || matches!(message, Message::Verdicts(_) | Message::ViewReply(_)) {
                 self.inbox.push((from, message));
             } else if let Some(process) = self.nodes.get_mut(&to).and_then(|node| node.process.as_mut()) {
                 process.events.push(Event::Message(Peer::dialled(NodeId(from)), message));

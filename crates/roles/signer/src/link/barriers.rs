@@ -7,6 +7,7 @@ use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::NodeId;
+use tallow_protocol::flow::has_queued;
 use tallow_protocol::message::claim::{Barrier, BarrierReply};
 
 const RESEND_AFTER: Duration = Duration::from_millis(100);
@@ -95,7 +96,10 @@ impl Barriers {
         let Some(leader) = follower.leader().filter(|_| is_verdict_late || is_awaited) else { return Duration::MAX };
         let is_missed = is_awaited && self.waiting.back().is_some_and(|waiting| waiting.id_min == self.next_id);
         if let Some((at, _)) = self.sent.filter(|(_, to)| *to == leader) {
-            let gap = if is_missed { (follower.usual_wait(at) / 8).clamp(GAP_MIN, RESEND_AFTER) } else { RESEND_AFTER };
+            let wait = follower.usual_wait(at);
+            let gap = if is_missed { (wait / 8).clamp(GAP_MIN, RESEND_AFTER) } else { RESEND_AFTER };
+            // More barriers would only join the leader's queue, and lengthen it.
+            let gap = if has_queued(wait, follower.floor) { gap.max(wait / 2) } else { gap };
             if cx.now < at + gap {
                 return if is_missed { at + gap } else { Duration::MAX };
             }

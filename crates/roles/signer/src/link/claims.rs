@@ -1,6 +1,6 @@
 //! Sends claims to the leader. A claim whose fate is unclear is never sent again as it is: its task reads again.
 //!
-//! A claim goes as soon as there is a leader. It rests on a read, so any queue here would let it go stale, and it would
+//! A claim goes as soon as there is a leader. It rests on a read, so a long queue here would let it go stale, and it would
 //! be sent back to wait in the same queue again.
 //!
 //! A verdict that is late may be lost, or the leader may only be slow, and a slow leader must not be given every claim
@@ -19,6 +19,8 @@ use tallow_protocol::{Claim, Hop, NodeId, Position, Timestamp};
 
 /// With the longest witnesses, this keeps a message to a few megabytes.
 const MESSAGE_WRITES_MAX: usize = 2048;
+/// The longest that claims wait for each other.
+const GATHER_MAX: Duration = Duration::from_millis(20);
 
 pub(crate) struct Claims {
     unsent: VecDeque<Unsent>,
@@ -31,8 +33,6 @@ pub(crate) struct Claims {
     sent_to: Option<Leader>,
     /// Where claims went when one last committed, and the least that the way there and back has taken.
     distance: Option<(Option<Leader>, Duration)>,
-    /// How long a claim takes to commit even with no other.
-    pub floor: Duration,
 }
 
 struct Sent {
@@ -63,7 +63,6 @@ impl Claims {
             hash: first_tag,
             sent_to: None,
             distance: None,
-            floor: Duration::ZERO,
         }
     }
 
@@ -114,7 +113,7 @@ impl Claims {
                     let way = (now - self.sent[indexes.start].at).saturating_sub(run.held.into());
                     let least =
                         self.distance.filter(|(to, _)| *to == self.sent_to).map_or(way, |(_, least)| least.min(way));
-                    (self.distance, self.floor) = (Some((self.sent_to, least)), least + Duration::from(floor));
+                    (self.distance, follower.floor) = (Some((self.sent_to, least)), least + Duration::from(floor));
                     Claimed::Committed
                 }
                 Verdict::Alarm(objection) => Claimed::Barred(objection.into()),
@@ -155,7 +154,7 @@ impl Claims {
         }
     }
 
-    /// Follows [`Claims::expire`]. While claims wait, the follower's polls bring the turns that lateness needs.
+    /// Follows [`Claims::expire`], and returns when more is to be sent. The follower's polls bring the turns that lateness needs.
     pub fn flush(
         &mut self,
         follower: &Follower,
@@ -163,9 +162,13 @@ impl Claims {
         deputy: Option<NodeId>,
         is_alive: impl Fn(TaskId) -> bool,
         cx: &mut Context,
-    ) {
+    ) -> Duration {
         // A claim sent to a leader that is out of reach could commit long after its client has gone.
-        let Some(leader) = follower.leader().filter(|_| follower.hears_leader(cx.now)) else { return };
+        let Some(leader) = follower.leader().filter(|_| follower.hears_leader(cx.now)) else { return Duration::MAX };
+        let due = self.next_message_at(follower.floor);
+        if cx.now < due && !self.unsent.is_empty() {
+            return due;
+        }
         self.sent_to = Some(leader);
         while !self.unsent.is_empty() {
             let first_tag = self.first_tag + self.sent.len() as u64;
@@ -184,5 +187,12 @@ impl Claims {
                 follower.send(leader, claim::Claims { bank, marks, first_tag, claims, deputy }, cx);
             }
         }
+        Duration::MAX
+    }
+
+    /// While the leader is behind, claims would only wait there, and it is spared work if they come in fewer messages.
+    fn next_message_at(&self, floor: Duration) -> Duration {
+        let Some((oldest, last)) = self.sent.front().zip(self.sent.back()) else { return Duration::ZERO };
+        last.at + ((last.at - oldest.at).saturating_sub(2 * floor) / 3).min(GATHER_MAX)
     }
 }

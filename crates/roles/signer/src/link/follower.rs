@@ -14,10 +14,8 @@ use tallow_protocol::{Mark, Message, NodeId, Position, Role, Timestamp, View, Wa
 
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
-const POLL_WAITING: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(40);
-/// Work that has waited this long brings polls even if commits have been as slow. An election takes about that, and a
-/// leader that falls silent tells nobody of its successor.
-const ELECTION_TIME: Duration = Duration::from_millis(100);
+/// A new leader answers the last poll again, so it is found no later for that.
+const POLL_WAITING: Range<Duration> = Duration::from_millis(10)..Duration::from_millis(120);
 /// After a sign that the view or the leader has changed.
 const POLL_PROMPTED: Duration = Duration::from_millis(2);
 /// A leader is out of reach once its answer to a poll is late, within these bounds. The signer is then not ready, which
@@ -60,6 +58,8 @@ pub(crate) struct Follower {
     first_poll: u64,
     /// How long commits have lately taken.
     commits: Waits,
+    /// How long a claim takes to commit even with no other.
+    pub floor: Duration,
     leader: Option<NodeId>,
     /// Whether the last leader that it heard of was one of a rival generation.
     is_outvoted: bool,
@@ -88,6 +88,7 @@ impl Follower {
             present: None,
             first_poll: super::first_id(random),
             commits: Waits::new(HALF_LIFE),
+            floor: Duration::ZERO,
             leader: None,
             is_outvoted: false,
             term: 0,
@@ -287,14 +288,14 @@ impl Follower {
         let due = |follower: &Self| {
             let Some(polled_at) = follower.polled_at else { return Duration::ZERO };
             let calm = polled_at + POLL_CALM;
-            let waited =
-                polled_at.saturating_sub(waiting_since.or(follower.route.unanswered_since()).unwrap_or(polled_at));
-            let interval = (waited / 8).clamp(POLL_WAITING.start, POLL_WAITING.end);
+            let since = waiting_since.into_iter().chain(follower.route.unanswered_since()).min();
+            let waited = polled_at.saturating_sub(since.unwrap_or(polled_at));
+            let interval = (waited / 4).clamp(POLL_WAITING.start, POLL_WAITING.end);
             let soon = calm.min(polled_at + interval.max(follower.commit_wait(polled_at) / 4));
             match waiting_since {
                 _ if follower.prompted => polled_at + POLL_PROMPTED,
                 _ if follower.leader.is_none() => soon,
-                Some(since) => calm.min(follower.late_at(since).min(since + ELECTION_TIME).max(soon)),
+                Some(since) => calm.min(follower.late_at(since).max(soon)),
                 None => calm,
             }
         };

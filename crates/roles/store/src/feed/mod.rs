@@ -17,6 +17,8 @@ use tallow_protocol::{ChainHash, Ledger, Mark, Metrics, NodeId, Position, SlotSe
 
 /// How often the source is asked for a sign of life.
 const HEARTBEAT: Duration = Duration::from_millis(20);
+/// A source that is given more [patience](Feed::patience) is busy, and is asked less often. It stops sending after 100 ms.
+const HEARTBEAT_MAX: Duration = Duration::from_millis(80);
 /// The least [patience](Feed::patience). It is below an election's length, so a lost leader costs only the election.
 const PATIENCE_MIN: Duration = Duration::from_millis(75);
 /// The same while the leader is crowded. Commits then come in large batches, and each sequencer is silent and behind in its turn.
@@ -208,7 +210,8 @@ impl Feed {
     ) -> Duration {
         let (now, position) = (cx.now, replica.position());
         let patience = self.patience(now);
-        self.sources.probe((now < self.worried_until).then_some(patience / 5), position, seen, directory, cx);
+        let is_worried = now < self.worried_until && !self.sources.is_leader_crowded(now);
+        self.sources.probe(is_worried.then_some(patience / 5), position, seen, directory, cx);
         if let Some(stream) = &mut self.stream {
             stream.silence += (now - std::mem::replace(&mut stream.turn_at, now)).min(2 * HEARTBEAT);
             if stream.silence >= patience + stream.way(&self.sources) {
@@ -243,7 +246,7 @@ impl Feed {
 
         let Some(stream) = &mut self.stream else { return now + HEARTBEAT };
         if now >= stream.follow_at || stream.unacknowledged >= ACKNOWLEDGE_BYTES {
-            (stream.follow_at, stream.unacknowledged) = (now + HEARTBEAT, 0);
+            (stream.follow_at, stream.unacknowledged) = (now + (patience / 4).clamp(HEARTBEAT, HEARTBEAT_MAX), 0);
             let (bank, slots) = (replica.view().charter.bank, stream.slots.clone());
             let (attempt, after, seen, sealed) = (stream.attempt, replica.head(), seen.mark(), replica.sealed());
             let (has_pooled, wants_books) = (replica.has_pooled(), !replica.has_books());

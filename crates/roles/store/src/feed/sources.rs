@@ -13,6 +13,8 @@ use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{NodeId, Position, Waits, late_after};
 
 const PROBE_CALM: Duration = Duration::from_millis(500);
+/// One whose answer is overdue is probed no more often than this, whatever the doubt.
+const PROBE_OVERDUE: Duration = Duration::from_millis(200);
 /// A sequencer that has not answered a probe for this long is taken to be down.
 const DOWN: Duration = Duration::from_millis(1200);
 /// The longest wait for a probe's answer that counts in full. It keeps a store away for three seconds.
@@ -31,6 +33,8 @@ const TRIMMED: Duration = Duration::from_secs(10);
 struct Sequencer {
     /// When we sent the first probe that it has not answered.
     asked_at: Option<Duration>,
+    /// When we sent the last.
+    probed_at: Duration,
     waits: Waits,
     /// About the shortest that a probe has lately taken, which is its distance. A sequencer that is busy is no farther.
     round_trip: Option<Duration>,
@@ -47,6 +51,7 @@ impl Default for Sequencer {
     fn default() -> Self {
         Self {
             asked_at: None,
+            probed_at: Duration::ZERO,
             waits: Waits::new(HALF_LIFE),
             round_trip: None,
             down_at: Duration::ZERO,
@@ -60,6 +65,10 @@ impl Default for Sequencer {
 }
 
 impl Sequencer {
+    fn is_overdue(&self, now: Duration) -> bool {
+        self.asked_at.is_some_and(|at| now >= at + self.round_trip.unwrap_or_default() + WAIT_MAX)
+    }
+
     fn lacks(&self, position: Position, now: Duration) -> bool {
         position < self.trimmed.0 && now < self.trimmed.1
     }
@@ -100,13 +109,20 @@ impl Sources {
         if self.probed_at.is_some_and(|at| cx.now < at + worried_period.unwrap_or(PROBE_CALM)) {
             return;
         }
-        (self.probed_at, self.probed_position) = (Some(cx.now), position);
+        let is_prompted = self.probed_at.replace(cx.now).is_none();
+        self.probed_position = position;
         let before = std::mem::take(&mut self.sequencers);
         for id in directory.sequencers() {
             // A newcomer is presumed up, or a store that has just started would give up on the log too early.
             let new = Sequencer { down_at: cx.now + DOWN, ..Sequencer::default() };
             let known = before.get(&id).copied().unwrap_or(new);
-            self.sequencers.insert(id, Sequencer { asked_at: known.asked_at.or(Some(cx.now)), ..known });
+            // It may be hearing us and have no time to answer, or we may be deaf.
+            if known.is_overdue(cx.now) && cx.now < known.probed_at + PROBE_OVERDUE && !is_prompted {
+                self.sequencers.insert(id, known);
+                continue;
+            }
+            self.sequencers
+                .insert(id, Sequencer { asked_at: known.asked_at.or(Some(cx.now)), probed_at: cx.now, ..known });
             cx.send(
                 id,
                 ViewQuery { id: cx.now.as_millis() as u64, edition: directory.view().edition(), seen: seen.seen() },
@@ -218,7 +234,7 @@ impl Sources {
     pub(super) fn is_sound(&self, id: NodeId, position: Position, now: Duration) -> bool {
         self.sequencers.get(&id).is_some_and(|it| {
             (it.shunned_until..it.down_at).contains(&now)
-                && it.asked_at.is_none_or(|at| now < at + it.round_trip.unwrap_or_default() + WAIT_MAX)
+                && !it.is_overdue(now)
                 && it.position >= self.probed_position
                 && !it.lacks(position, now)
         })
