@@ -95,8 +95,25 @@ enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Print who made each of the last 1,000 changes, and when
+    Changes {
+        #[command(flatten)]
+        bank: Folder,
+        /// Print one JSON object a line
+        #[arg(long)]
+        json: bool,
+    },
+    /// Add, remove and list the operators who have a certificate of their own
+    Operators {
+        #[command(flatten)]
+        bank: Folder,
+        #[command(subcommand)]
+        order: operate::operators::Order,
+    },
     /// Change the terms and the nodes of the running bank until it matches bank.toml
     Apply(apply::Options),
+    /// Stage a new program on every node, and switch them all to it while clients wait
+    Upgrade(operate::upgrade::Options),
     /// Write the bundles again from the vault, unless that is older than the bank
     Bundles(Folder),
     /// Add to an old vault the seeds that it lacks
@@ -182,12 +199,15 @@ impl Cli {
             Command::Init(options) => setup::init(options)?,
             Command::Format(machine) => node::format::run(&machine)?,
             Command::Start(options) => supervisor::run(options)?,
-            Command::Node(options) => return Ok(node::run(options)),
+            Command::Node(options) => return node::run(options),
             Command::Status(options) => return status::run(options),
             Command::Trace(options) => operate::trace::run(options)?,
             Command::Targets(bank) => setup::targets(&bank.open()?)?,
             Command::Audit { bank, recount, json } => return operate::audit(bank.open()?, recount, json),
+            Command::Changes { bank, json } => operate::operators::print_changes(bank.open()?, json)?,
+            Command::Operators { bank, order } => operate::operators::run(bank.open()?, order)?,
             Command::Apply(options) => apply::run(options)?,
+            Command::Upgrade(options) => operate::upgrade::run(options)?,
             Command::Bundles(bank) => vault::bundles(bank.open()?)?,
             Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,
             Command::Rotate(what) => keys::rotate(what)?,

@@ -96,7 +96,9 @@ pub enum Order {
 
 /// A core system returns a payment that is refused and repeats one that is in doubt, so each has its own exit status.
 pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
-    let done = Treasury::open(folder).and_then(|treasury| carry_out(&treasury, folder, &order));
+    let only_reads = matches!(order, Order::Deposits { .. } | Order::Payouts { .. } | Order::Doubtful { .. });
+    let treasury = if only_reads { Treasury::open_to_read(folder) } else { Treasury::open(folder) };
+    let done = treasury.and_then(|treasury| carry_out(&treasury, folder, &order));
     let Err(error) = done else { return Ok(ExitCode::SUCCESS) };
     let status = match (error.downcast_ref(), order) {
         (Some(Failure::Unknown(_)), _) => EXIT_NOT_KNOWN_YET,

@@ -35,6 +35,8 @@ pub struct Treasury {
     client: Client,
     key: SecretKey,
     bank: Point,
+    /// A feed key gets no mark.
+    keeps_mark: bool,
     path: PathBuf,
     /// The mark that it last knew to be saved.
     mark: RefCell<Option<SignedMark>>,
@@ -48,11 +50,20 @@ impl Treasury {
             client: Client::new(&plan.urls, plan.public_authority.as_deref())?,
             key: folder.treasury_key()?,
             bank: folder.receipt_key()?,
+            keeps_mark: true,
             path: path_in(folder),
             mark: RefCell::default(),
         };
         treasury.renew("nothing was done")?;
         Ok(treasury)
+    }
+
+    /// Like [`Self::open`], for a command that only reads a feed, for which `feeds/` will do.
+    pub fn open_to_read(folder: &BankFolder) -> Result<Self> {
+        let Some((key, bank)) = folder.lone_feed_key()? else { return Self::open(folder) };
+        let plan = folder.plan()?;
+        let client = Client::new(&plan.urls, plan.public_authority.as_deref())?;
+        Ok(Self { client, key, bank, keeps_mark: false, path: path_in(folder), mark: RefCell::default() })
     }
 
     /// The URL that tokens name.
@@ -71,7 +82,7 @@ impl Treasury {
             let in_doubt =
                 |error: anyhow::Error| error.downcast().unwrap_or_else(|it| Failure::Unknown(format!("{it:#}")));
             // Between marks of two terms the bank may have been restored, and the later would then not cover the answer.
-            if self.renew("it may be done").map_err(in_doubt)? {
+            if !self.keeps_mark || self.renew("it may be done").map_err(in_doubt)? {
                 return answer;
             }
         }

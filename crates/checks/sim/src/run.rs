@@ -122,7 +122,7 @@ impl<S: Scenario> Run<S> {
             let unready = run.world.ids(|member| !run.world.is_ready(member.id));
             let unready = (!unready.is_empty()).then(|| format!("nodes {unready:?} are not ready"));
             let undated = (!run.world.observer.dates.is_given).then(|| "the leader dates no locks".into());
-            unready.or(undated).or_else(|| run.nemesis.rescuer.unfinished())
+            unready.or(undated).or_else(|| run.world.unswitched()).or_else(|| run.nemesis.rescuer.unfinished())
         })?;
         let reached = self.world.log().head();
         self.until(PATIENCE, |run| run.world.archive_lacks(reached))?;

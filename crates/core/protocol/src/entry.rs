@@ -1,8 +1,8 @@
 //! What the log holds.
 
 use crate::{
-    Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, Placement, Raise, Service,
-    Terms, Timekeeping, Timestamp,
+    Attribution, Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, NamedOperator,
+    Placement, Raise, Service, Switch, Terms, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
@@ -84,4 +84,12 @@ pub enum Command {
         /// Whether to stop them.
         paused: bool,
     },
+    /// Says who ordered the command in the next entry. The view stays as it is.
+    Attribute(Box<Attribution>),
+    /// Replaces the keys that may only read the feeds.
+    FeedKeys(Vec<Point>),
+    /// Replaces the list of named operators. One who is left out is revoked.
+    Operators(Vec<NamedOperator>),
+    /// Has every node run another program.
+    Switch(Switch),
 }

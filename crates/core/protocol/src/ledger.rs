@@ -127,6 +127,8 @@ pub struct Ledger {
     pub archive: Option<Fingerprint>,
     /// The most that the inputs of commits which the archive lacks may be worth. At zero it lacks no commit of any kind.
     pub at_risk: Option<u64>,
+    /// Who made the operators' latest changes.
+    pub changes: crate::Changes,
 }
 
 impl Ledger {
@@ -148,6 +150,7 @@ impl Ledger {
             correction: Correction::default(),
             archive: None,
             at_risk: None,
+            changes: Default::default(),
         }
     }
 
@@ -317,6 +320,7 @@ impl Ledger {
     /// Applies the command that the log holds at `position`.
     pub fn apply_command(&mut self, position: Position, command: &Command) {
         self.view.apply(position, command);
+        self.changes.apply(position, self.view.time, command);
         match command {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
             Command::FurthestTime(time) => self.furthest_time = *time,

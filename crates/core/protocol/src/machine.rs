@@ -124,6 +124,8 @@ pub struct Context<J> {
     pub members: Option<Vec<Member>>,
     /// Whose certificates count, by the newest committed view. The driver merges it with what it knows.
     pub access: Option<Access>,
+    /// The latest upgrade, by the newest committed view.
+    pub switch: Option<crate::Switch>,
     /// From a sequencer, the lowest id of the unlisted nodes that [may testify](crate::may_testify) from now on.
     pub first_newcomer: Option<NodeId>,
     /// Set once the machine has ended. The driver sends the last messages and gives it no more turns.
@@ -142,6 +144,7 @@ impl<J> Context<J> {
             jobs: Vec::new(),
             members: None,
             access: None,
+            switch: None,
             first_newcomer: None,
             halted: None,
         }

@@ -14,6 +14,8 @@ impl fmt::Display for NodeId {
 }
 
 /// What a certificate allows its holder to do.
+///
+/// The last four are for commands, which are not members. Each of those has the powers of the ones before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Role {
     /// Serves public HTTP.
@@ -24,13 +26,33 @@ pub enum Role {
     Sequencer,
     /// Keeps records.
     Store,
-    /// An operator's command. It is not a member.
+    /// Looks, and changes nothing.
+    Auditor,
+    /// Runs the bank from day to day, and can create no money.
+    Operator,
+    /// Can also recover the bank, and so is trusted with its history.
     Admin,
+    /// Can also say whose keys count. Only the vault can make this certificate, and it is never written down.
+    Vault,
 }
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] = [Self::Gateway, Self::Signer, Self::Sequencer, Self::Store, Self::Admin];
+    pub const ALL: [Self; 8] = [
+        Self::Gateway,
+        Self::Signer,
+        Self::Sequencer,
+        Self::Store,
+        Self::Auditor,
+        Self::Operator,
+        Self::Admin,
+        Self::Vault,
+    ];
+
+    /// Whether it is a command's, and no node's.
+    pub fn is_command(self) -> bool {
+        self >= Self::Auditor
+    }
 
     /// The role's name in certificates, files and logs.
     pub fn name(self) -> &'static str {
@@ -39,7 +61,10 @@ impl Role {
             Self::Signer => "signer",
             Self::Sequencer => "sequencer",
             Self::Store => "store",
+            Self::Auditor => "auditor",
+            Self::Operator => "operator",
             Self::Admin => "admin",
+            Self::Vault => "vault",
         }
     }
 }
@@ -78,7 +103,7 @@ pub fn admits<'a>(members: impl IntoIterator<Item = &'a Member>, id: NodeId, rol
         }
         is_superseded |= member.id > id && member.role == Role::Sequencer;
     }
-    role == Role::Admin || role == Role::Sequencer && !is_superseded
+    role.is_command() || role == Role::Sequencer && !is_superseded
 }
 
 /// Whether the holder of a valid certificate, which [`admits`] refuses, may have joined in history that was lost.

@@ -1,8 +1,8 @@
 //! The part of the bank's state that every node follows: epochs, members and placement.
 
 use crate::{
-    Command, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role, Service,
-    Terms, Timestamp,
+    Command, Controls, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role,
+    Service, Terms, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
@@ -77,6 +77,8 @@ pub struct View {
     pub placement: Placement,
     /// The ids handed out, and whose certificates count.
     pub registry: Registry,
+    /// The keys of the feeds, the named operators and the latest upgrade.
+    pub controls: Controls,
 }
 
 impl View {
@@ -103,6 +105,7 @@ impl View {
             members,
             placement,
             registry,
+            controls: Controls::default(),
         };
         view.open_epoch(1, seed, time);
         view.advance_epochs();
@@ -178,6 +181,7 @@ impl View {
     pub fn apply(&mut self, position: Position, command: &Command) {
         match command {
             Command::Audit
+            | Command::Attribute(_)
             | Command::Timekeeping(_)
             | Command::FurthestTime(_)
             | Command::RaiseLoss(_)
@@ -199,6 +203,11 @@ impl View {
                 self.epochs.iter_mut().filter(|each| each.number == *epoch).for_each(|each| each.frozen = *frozen);
             }
             Command::TreasuryKeys(keys) => self.treasury_keys.clone_from(keys),
+            Command::FeedKeys(keys) => self.controls.feed_keys.clone_from(keys),
+            Command::Operators(operators) => {
+                self.set_controls(Controls { operators: operators.clone(), ..self.controls.clone() })
+            }
+            Command::Switch(switch) => self.controls.switch = Some(switch.clone()),
             Command::Members(members) => {
                 self.registry.change_members(&self.members, members);
                 self.members.clone_from(members);

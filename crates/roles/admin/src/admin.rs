@@ -3,7 +3,7 @@
 use crate::Survey;
 use std::fmt;
 use std::time::Duration;
-use tallow_protocol::{Context, Event, Halt, LastSeen, Machine, Member, Message, Metrics, NoJob, NodeId, View};
+use tallow_protocol::{Context, Event, Halt, LastSeen, Machine, Member, Message, Metrics, NoJob, NodeId, Role, View};
 
 /// One thing that an operator can ask for.
 pub trait Procedure {
@@ -120,6 +120,13 @@ impl<P: Procedure> Admin<P> {
         Self { patience, ..self }
     }
 
+    /// Names the role of its certificate, if that is not `Admin`. Nodes would drop what that role may not send, and
+    /// raise an alarm, so it refuses such a step itself.
+    pub fn with_role(mut self, role: Role) -> Self {
+        self.bank.role = role;
+        self
+    }
+
     /// Has it tell the sequencers of a commit that was seen on an earlier visit. If every machine has gone back in
     /// time together, nobody else can.
     pub fn with_mark(mut self, mark: Option<LastSeen>) -> Self {
@@ -158,7 +165,14 @@ impl<P: Procedure> Admin<P> {
         if let Some(reason) = self.bank.take_refusal() {
             return Some(Err(Error::Refused(reason)));
         }
-        match self.procedure.step(&mut self.bank, cx) {
+        let step = self.procedure.step(&mut self.bank, cx);
+        if let Some(needed) = cx.messages.iter().map(|(_, it)| it.least_role()).find(|role| *role > self.bank.role) {
+            cx.messages.clear();
+            let needed = if needed == Role::Operator { "operator/ or admin" } else { needed.name() };
+            let reason = format!("{}/ is not enough for this, which takes {needed}/", self.bank.role.name());
+            return Some(Err(Error::Refused(reason)));
+        }
+        match step {
             Ok(Step::Done(output)) => Some(Ok(output)),
             Err(error) => Some(Err(error)),
             Ok(Step::Working(progress)) if progress != self.progress => {

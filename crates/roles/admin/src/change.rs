@@ -1,8 +1,12 @@
 //! Changes that take one log entry.
 
 use crate::{Error, Procedure, Step, Survey};
-use tallow_cashu::Point;
-use tallow_protocol::{Authorities, Command, Context, EpochNumber, Fingerprint, NoJob, Role, Service, Terms, View};
+use tallow_cashu::{Hex, Point};
+use tallow_curve::schnorr::SecretKey;
+use tallow_protocol::message::sequencer_admin::Action;
+use tallow_protocol::{
+    Authorities, Command, Context, EpochNumber, Fingerprint, NamedOperator, NoJob, Role, Service, Switch, Terms, View,
+};
 
 /// A change to the bank's keys, epochs or terms.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -18,6 +22,14 @@ pub enum Change {
     },
     /// Replaces the keys that may sign treasury notes.
     TreasuryKeys(Vec<Point>),
+    /// Replaces the keys that may only read the feeds.
+    FeedKeys(Vec<Point>),
+    /// Lists an operator, unless one of that name is listed.
+    AddOperator(NamedOperator),
+    /// Revokes the operator of this name, if there is one.
+    RemoveOperator(String),
+    /// Has the nodes that run the programs `from` run another. A number that is not above the last one's is raised.
+    Switch(Switch),
     /// Replaces the certificate authorities. The leader refuses any that are not newer than its own.
     Authorities(Authorities),
     /// Replaces the bank's terms.
@@ -34,6 +46,8 @@ pub enum Change {
 impl Change {
     /// The command that is still needed, if any.
     fn command(&self, view: &View) -> Result<Option<Command>, Error> {
+        let operators = || view.controls.operators.iter().cloned();
+        let is_listed = |name: &str| operators().any(|it| it.name == name);
         Ok(match *self {
             Self::Reseed(seed) if view.active_epoch().seed == seed => None,
             Self::Reseed(seed) if view.epochs.iter().any(|epoch| epoch.seed == seed) => {
@@ -48,6 +62,19 @@ impl Change {
             Self::Terms(ref terms) => (view.terms != **terms).then(|| Command::SetTerms(terms.clone())),
             Self::Pause { service, paused } => {
                 (view.paused.contains(&service) != paused).then_some(Command::Pause { service, paused })
+            }
+            Self::FeedKeys(ref keys) => (view.controls.feed_keys != *keys).then(|| Command::FeedKeys(keys.clone())),
+            Self::AddOperator(ref new) => {
+                (!is_listed(&new.name)).then(|| Command::Operators(operators().chain([new.clone()]).collect()))
+            }
+            Self::RemoveOperator(ref name) => {
+                is_listed(name).then(|| Command::Operators(operators().filter(|it| it.name != *name).collect()))
+            }
+            Self::Switch(Switch { number, ref from, to }) => {
+                let last = view.controls.switch.as_ref();
+                let next =
+                    Switch::after(last, number.max(last.map_or(0, |last| last.number.saturating_add(1))), from, to);
+                last.is_none_or(|last| (&last.from, last.to) != (&next.from, to)).then_some(Command::Switch(next))
             }
             Self::Authorities(ref new) => {
                 (view.registry.access.authorities != *new).then(|| Command::Authorities(new.clone()))
@@ -73,6 +100,28 @@ impl Procedure for Change {
             }
         }
         bank.propose(command, cx);
+        Ok(Step::waiting("committing the change"))
+    }
+}
+
+/// A change of the treasury's keys or those of the feeds, made with the treasury's present key in place of the vault.
+#[derive(Debug)]
+pub struct WithConsent {
+    /// The change.
+    pub change: Change,
+    /// That key.
+    pub key: SecretKey,
+}
+
+impl Procedure for WithConsent {
+    type Output = ();
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        let Some((leader, status)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
+        let view = &status.ledger.view;
+        let Some(command) = self.change.command(view)? else { return Ok(Step::Done(())) };
+        let consent = Hex(self.key.sign(&tallow_protocol::consent_digest(view.charter.bank, view.edition(), &command)));
+        bank.order(leader, Action::ProposeWithConsent { version: view.version, command, consent }, cx);
         Ok(Step::waiting("committing the change"))
     }
 }

@@ -1,7 +1,7 @@
 //! The bank's present members, epochs and placement.
 
 use crate::{Error, Procedure, Progress, Step, Survey};
-use tallow_protocol::{Context, NoJob, View};
+use tallow_protocol::{Context, LoggedChange, NoJob, View};
 
 /// Yields a view that shows every change committed before the procedure began.
 #[derive(Debug)]
@@ -29,5 +29,18 @@ impl Procedure for ReadAnyView {
 
     fn give_up(&mut self, bank: &Survey, _: &Progress) -> Result<Self::Output, Error> {
         Ok(bank.books().map(|(_, ledger)| (ledger.view.clone(), false)))
+    }
+}
+
+/// Yields the operators' latest changes, oldest first.
+#[derive(Debug)]
+pub struct ReadChanges;
+
+impl Procedure for ReadChanges {
+    type Output = Vec<LoggedChange>;
+
+    fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Self::Output>, Error> {
+        let changes = bank.leader().map(|(_, status)| status.ledger.changes.latest.clone().into());
+        Ok(changes.map_or_else(|| Step::waiting_for_leader(bank), Step::Done))
     }
 }

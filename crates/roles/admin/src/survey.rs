@@ -17,6 +17,8 @@ pub(crate) const FRESH: Duration = Duration::from_secs(2);
 /// Asks every sequencer, store and signer how it is, in rounds, and carries orders to the sequencers.
 #[derive(Debug)]
 pub struct Survey {
+    /// Of the command's certificate.
+    pub(crate) role: Role,
     members: Vec<Member>,
     /// The members that it was given.
     contacts: Vec<Member>,
@@ -51,6 +53,7 @@ fn note<T>(answers: &mut Answers<T>, from: NodeId, round: u64, answer: T) {
 impl Survey {
     pub(crate) fn new(members: Vec<Member>) -> Self {
         Self {
+            role: Role::Admin,
             contacts: members.clone(),
             members,
             others: Vec::new(),
@@ -85,13 +88,14 @@ impl Survey {
             match member.role {
                 Role::Sequencer => {
                     // A sequencer that lacks the mark stops, so it must hear of it before it says how it is.
-                    let seen = self.mark.clone().map(Seen::from).unwrap_or_default();
+                    let seen =
+                        self.mark.clone().filter(|_| self.role > Role::Auditor).map(Seen::from).unwrap_or_default();
                     cx.send(member.id, ViewQuery { id: 0, edition: Edition::MAX, seen });
                     cx.send(member.id, Order { id, action: Action::Status });
                 }
                 Role::Store => cx.send(member.id, StoreQuery { id }),
                 Role::Signer => cx.send(member.id, Ping { id, catalogue: Some(Edition::MAX), ..Ping::default() }),
-                Role::Gateway | Role::Admin => {}
+                _ => {}
             }
         }
     }

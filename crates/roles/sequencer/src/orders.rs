@@ -1,18 +1,24 @@
 //! The operator's orders that change the bank, and the checks on them.
 
-use crate::Context;
 use crate::group::{Group, membership};
 use crate::leader::{Leader, time};
+use crate::{Context, attribution};
 use std::collections::BTreeSet;
+use tallow_cashu::Signature;
+use tallow_curve::schnorr;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
-use tallow_protocol::{Command, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp, View};
+use tallow_protocol::{
+    Attribution, Command, Edition, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp, View,
+    consent_digest,
+};
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
 /// The caller has checked [`Group::may_append`].
 pub(crate) fn propose(
     command: Command,
     version: Position,
+    consent: Option<Signature>,
     order: (Peer, u64),
     leader: &mut Leader,
     group: &mut Group,
@@ -28,13 +34,17 @@ pub(crate) fn propose(
     if let Err(reason) = check(&command, leader.view(), &group.state().membership) {
         return Some(Outcome::Refused(reason));
     }
+    if consent.is_some_and(|consent| !is_treasurys(&consent, &command, version, leader.view())) {
+        return Some(Outcome::Refused(
+            "the key in treasury/ is not the bank's present one, so this takes vault/".into(),
+        ));
+    }
     // No epoch of the old seed or terms would be opened again, so coins that lost history issued in one would be dead.
     if changes_keysets(&command, leader.view()) && time::may_lack_epochs(leader.view(), group, cx) {
         let reason = "log time is behind by a keyset that lost history may have used; run `tallow confirm-time` first";
         return Some(Outcome::Refused(reason.into()));
     }
-    tracing::info!(?command, "appending an operator's command");
-    leader.command(command, Some(order), group);
+    append(attribution::describe(&command, leader.view()), command, order, leader, group);
     None
 }
 
@@ -45,6 +55,21 @@ fn changes_keysets(command: &Command, view: &View) -> bool {
         Command::SetTerms(terms) => keysets(terms) != keysets(&view.terms),
         _ => matches!(command, Command::Reseed(_)),
     }
+}
+
+fn is_treasurys(consent: &Signature, command: &Command, version: Position, view: &View) -> bool {
+    let digest = consent_digest(view.charter.bank, Edition { generation: view.generation, version }, command);
+    view.treasury_keys.iter().any(|key| schnorr::verify(&key.0, &digest, &consent.0))
+}
+
+/// Appends a command and, if it is a `change`, the name of the operator who ordered it.
+fn append(change: Option<String>, command: Command, order: (Peer, u64), leader: &mut Leader, group: &mut Group) {
+    let operator = leader.view().controls.name_of(order.0.node);
+    tracing::info!(operator, ?command, "appending an operator's command");
+    if let Some(change) = change {
+        leader.command(Command::Attribute(Attribution { operator, change }.into()), None, group);
+    }
+    leader.command(command, Some(order), group);
 }
 
 /// Like [`propose`], for an operator's reading of the time.
@@ -64,7 +89,13 @@ pub(crate) fn confirm_time(
             if time < leader.furthest_time() {
                 leader.command(Command::FurthestTime(time), None, group);
             }
-            leader.command(command, Some(order), group);
+            append(
+                Some(format!("confirmed the time {}", tallow_protocol::format_time(time))),
+                command,
+                order,
+                leader,
+                group,
+            );
             None
         }
     }
@@ -87,6 +118,14 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         }
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
+        Command::Attribute(_) => Err("only the leader says who made a change".into()),
+        Command::Operators(operators) => {
+            tallow_protocol::NamedOperator::check_list(operators, &view.registry.access.revoked)
+        }
+        Command::Switch(switch) if view.controls.switch.as_ref().is_some_and(|last| last.number >= switch.number) => {
+            Err("the bank has had a later upgrade".into())
+        }
+        Command::Switch(_) | Command::FeedKeys(_) => Ok(()),
         Command::Members(members) => check_members(members, view, membership),
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),
         Command::Authorities(authorities) => view.registry.check_authorities(authorities),
@@ -109,7 +148,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
 fn check_members(members: &[Member], view: &View, membership: &Membership) -> Result<(), String> {
     let mut ids = BTreeSet::new();
     for Member { id, role, zone, .. } in members {
-        if id.0 == 0 || !ids.insert(*id) || *role == Role::Admin {
+        if id.0 == 0 || !ids.insert(*id) || role.is_command() {
             return Err(format!("node {id} is listed twice, has the id zero or is an admin"));
         }
         if view.member(*id).is_some_and(|old| old.role != *role || old.zone != *zone) {

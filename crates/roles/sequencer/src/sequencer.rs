@@ -330,7 +330,10 @@ impl Sequencer {
                 return orders::confirm_time(time, (from, id), leader, &mut self.group, cx);
             }
             (Action::Propose { version, command }, Some(leader)) => {
-                return orders::propose(command, version, (from, id), leader, &mut self.group, cx);
+                return orders::propose(command, version, None, (from, id), leader, &mut self.group, cx);
+            }
+            (Action::ProposeWithConsent { version, command, consent }, Some(leader)) => {
+                return orders::propose(command, version, Some(consent), (from, id), leader, &mut self.group, cx);
             }
         })
     }
@@ -383,6 +386,7 @@ impl Sequencer {
             cx.members = Some(listed.clone().chain(unlisted).cloned().collect());
             let registry = &if newer.is_empty() { view } else { directory }.registry;
             (cx.access, cx.first_newcomer) = (Some(registry.access.clone()), Some(registry.first_newcomer()));
+            cx.switch.clone_from(&view.controls.switch);
         }
     }
 

@@ -253,6 +253,7 @@ impl Signer {
         if self.follower.synced {
             cx.members = Some(self.follower.view.members.clone());
             cx.access = Some(self.follower.view.registry.access.clone());
+            cx.switch.clone_from(&self.follower.view.controls.switch);
         }
     }
 

@@ -34,7 +34,9 @@ impl Directory {
 
     pub(crate) fn learn(&mut self, view: &View, cx: &mut Context) {
         if view.edition() > self.view.edition() && view.charter.bank == self.view.charter.bank {
-            let moved = view.members != self.view.members || view.registry != self.view.registry;
+            let moved = view.members != self.view.members
+                || view.registry != self.view.registry
+                || view.controls.switch != self.view.controls.switch;
             self.view.clone_from(view);
             if moved {
                 self.publish(cx);
@@ -77,5 +79,6 @@ impl Directory {
         self.revoked.extend(&self.view.registry.access.revoked);
         cx.members = Some(self.members().cloned().collect());
         cx.access = Some(self.view.registry.access.clone());
+        cx.switch.clone_from(&self.view.controls.switch);
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! A crowd that is too large waits in the kernel's [`Backlog`], or is turned away there.
 
-use crate::backlog::{Backlog, handshake_time};
+use crate::Handover;
+use crate::backlog::{Backlog, PLACES_LONG, handshake_time};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use rustix::net::SocketFlags;
@@ -13,8 +14,8 @@ use rustix::process::{Resource, getrlimit};
 use socket2::SockRef;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpListener, TcpStream};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Weak};
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
@@ -58,6 +59,9 @@ impl Door {
 pub(crate) struct Intake {
     pub(crate) accepted: Receiver<Accepted>,
     pub(crate) shared: Arc<Shared>,
+    pub(crate) handover: Arc<Handover>,
+    /// Has no holder once the door and all its connections are gone.
+    pub(crate) places: Weak<()>,
 }
 
 /// What the two ends of a door tell each other.
@@ -71,9 +75,11 @@ pub(crate) struct Shared {
     pub(crate) turned_away: AtomicU64,
 }
 
-pub(crate) fn door() -> (Door, Intake) {
+pub(crate) fn door(handover: Arc<Handover>) -> (Door, Intake) {
     let ((sender, accepted), shared) = (channel(INTAKE_MAX), Arc::<Shared>::default());
-    (Door { sender, places: Place::default(), shared: shared.clone() }, Intake { accepted, shared })
+    let door = Door { sender, places: Place::default(), shared: shared.clone() };
+    let intake = Intake { accepted, shared, handover, places: Arc::downgrade(&door.places) };
+    (door, intake)
 }
 
 /// How many clients each of so many workers can have within the limit on open files.
@@ -83,14 +89,21 @@ pub(crate) fn descriptors_each(workers: usize) -> usize {
     each.saturating_sub(DESCRIPTORS_RESERVED).max(each / 2)
 }
 
-/// Accepts until a worker stops.
-pub(crate) fn run(listener: TcpListener, doors: Vec<Door>) -> io::Result<()> {
+/// Accepts until a worker stops, or the port is to be handed over.
+pub(crate) fn run(listener: TcpListener, doors: Vec<Door>, handover: &Handover) -> io::Result<()> {
     // Connections inherit both. The kernel would otherwise hold megabytes for each client that does not read.
     #[cfg(target_os = "linux")]
     SockRef::from(&listener).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
     SockRef::from(&listener).set_tcp_nodelay(true)?;
     let (mut backlog, mut turn) = (Backlog::new(doors.len()), 0);
     while doors.iter().all(|door| !door.sender.is_closed()) {
+        if handover.is_shut.load(Relaxed) {
+            break;
+        }
+        if handover.is_holding.load(Relaxed) {
+            sleep(PAUSE_WHEN_FULL);
+            continue;
+        }
         let now = Instant::now();
         if let Some(places) = backlog.note(doors.iter().any(|door| door.shared.is_full.load(Relaxed)), now) {
             rustix::net::listen(&listener, places)?;
@@ -117,6 +130,10 @@ pub(crate) fn run(listener: TcpListener, doors: Vec<Door>) -> io::Result<()> {
                 sleep(PAUSE_AFTER_ERROR);
             }
         }
+    }
+    if handover.is_shut.load(Relaxed) {
+        rustix::net::listen(&listener, PLACES_LONG)?;
+        handover.keep(listener);
     }
     Ok(())
 }

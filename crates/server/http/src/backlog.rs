@@ -14,7 +14,7 @@ const STANDING_AFTER: Duration = Duration::from_millis(250);
 /// long queue serves no more clients than a short one, and by their turn many would have vanished without a word.
 const PLACES_SHORT: usize = 64;
 /// The kernel lowers this to `net.core.somaxconn`.
-const PLACES_LONG: i32 = i32::MAX;
+pub(crate) const PLACES_LONG: i32 = i32::MAX;
 /// A TCP handshake that took longer than this was dropped and repeated.
 const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(1);
 

@@ -17,6 +17,7 @@ mod exchange;
 mod frames;
 mod front;
 mod front_line;
+mod handover;
 mod health;
 mod http1;
 mod http2;
@@ -32,7 +33,8 @@ mod tls;
 mod worker;
 
 pub use exchange::{BodyError, Head};
+pub use handover::Handover;
 pub use http1::{HeadError, Http1Head, Parser};
 pub use limits::Limits;
-pub use server::{Config, serve};
+pub use server::{Config, serve, serve_with};
 pub use tls::{Tls, TlsError};

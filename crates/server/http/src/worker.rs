@@ -7,7 +7,7 @@ use crate::front::Front;
 use crate::nap::Naps;
 use crate::reply::Date;
 use crate::tasks::{Lender, Tasks};
-use crate::{Config, Limits, connection, eviction};
+use crate::{Config, Handover, Limits, connection, eviction, handover};
 use std::cell::Cell;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -35,6 +35,7 @@ pub(crate) struct Worker {
     pub(crate) tls: Option<TlsAcceptor>,
     pub(crate) callers: Callers,
     pub(crate) date: Date,
+    handover: Arc<Handover>,
     is_closing: Cell<bool>,
 }
 
@@ -64,12 +65,17 @@ async fn work(intake: Intake, config: Config, settings: Settings, naps: Arc<Naps
         tls: tls.map(|tls| tls.config().into()),
         callers: Callers::new(trusted_proxies),
         date: Date::default(),
+        handover: intake.handover.clone(),
         is_closing: Cell::new(false),
     });
-    let driver = spawn_local(driver.run());
+    let (driver, places) = (spawn_local(driver.run()), intake.places.clone());
     spawn_local(worker.clone().serve(intake));
 
     stop.notified().await;
+    if worker.is_leaving() {
+        handover::drain(&worker.tasks, &places).await;
+        return Halt::Finished;
+    }
     worker.is_closing.set(true);
     worker.tasks.select(|_| true).into_iter().for_each(|id| worker.tasks.close(id));
     worker.wait_for_clients().await;
@@ -81,6 +87,11 @@ async fn work(intake: Intake, config: Config, settings: Settings, naps: Arc<Naps
 }
 
 impl Worker {
+    /// Whether another program is about to take over the port.
+    pub(crate) fn is_leaving(&self) -> bool {
+        self.handover.is_leaving.load(Relaxed)
+    }
+
     /// Takes newcomers, gives clients their steps and makes room, for as long as the thread lives.
     async fn serve(self: Rc<Self>, mut intake: Intake) {
         let (tasks, mut ticks) = (&self.tasks, tokio::time::interval(TICK));

@@ -23,9 +23,9 @@ pub struct Identity {
 }
 
 impl Identity {
-    /// The operators of a bank, who share an id that no member has.
+    /// The holders of `admin/`, who share an id that no member has.
     pub fn admin(bank: Fingerprint) -> Self {
-        Self { bank, role: Role::Admin, id: NodeId(u32::MAX) }
+        Self { bank, role: Role::Admin, id: tallow_protocol::ADMIN }
     }
 
     pub(crate) fn server_name(&self) -> ServerName<'static> {

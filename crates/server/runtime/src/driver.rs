@@ -172,6 +172,9 @@ impl<M: Machine> Driver<M> {
         if let Some(access) = cx.access.take() {
             self.transport.learn_access(&access);
         }
+        if let Some(switch) = cx.switch.take() {
+            self.transport.switching.learn(switch);
+        }
         cx.messages.drain(..).for_each(|(peer, message)| self.transport.send(peer, &message));
         self.turns += 1;
         self.busy += began.elapsed();

@@ -26,6 +26,7 @@ mod pool;
 pub mod process;
 mod prometheus;
 mod remote;
+mod switching;
 mod transport;
 pub mod web;
 
@@ -37,4 +38,5 @@ pub use gather::Gather;
 pub use pace::Pace;
 pub use prometheus::Exposition;
 pub use remote::{Remote, Report};
-pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen};
+pub use switching::{Summons, Switching};
+pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen, wire_version};

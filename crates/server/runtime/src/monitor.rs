@@ -31,9 +31,15 @@ const BALANCER_DELAY_MAX: Duration = Duration::from_secs(7);
 pub struct Balancers {
     asked_at: Rc<Cell<Option<Instant>>>,
     is_leaving: Rc<Cell<bool>>,
+    is_holding: Rc<Cell<bool>>,
 }
 
 impl Balancers {
+    /// Keeps `/ready` at 200 while a gateway holds its clients through an upgrade, since no other could serve them sooner.
+    pub fn set_holding(&self, is_holding: bool) {
+        self.is_holding.set(is_holding);
+    }
+
     /// Makes `/ready` fail, and waits until any balancer has had time to see that and send its clients elsewhere.
     pub async fn take_leave(&self) {
         self.is_leaving.set(true);
@@ -59,6 +65,9 @@ pub async fn serve(
         }
         if path == "/ready" {
             balancers.asked_at.set(Some(Instant::now()));
+            if balancers.is_holding.get() && !balancers.is_leaving.get() {
+                return Page::text(StatusCode::OK, "ok\n");
+            }
         }
         let Ok(Some(reports)) = tokio::time::timeout(ANSWER_TIME_MAX, drivers.reports()).await else {
             return Page::text(StatusCode::SERVICE_UNAVAILABLE, "starting, stuck or stopping\n");

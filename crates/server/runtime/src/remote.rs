@@ -25,7 +25,11 @@ pub struct Report {
 
 /// Reaches all of one node's drivers, from any thread.
 #[derive(Clone, Debug, Default)]
-pub struct Remote(Arc<Mutex<Drivers>>);
+pub struct Remote {
+    drivers: Arc<Mutex<Drivers>>,
+    /// Their part in an upgrade.
+    pub switching: Arc<crate::Switching>,
+}
 
 #[derive(Debug, Default)]
 struct Drivers {
@@ -70,6 +74,6 @@ impl Remote {
     }
 
     fn lock(&self) -> MutexGuard<'_, Drivers> {
-        self.0.lock().expect("no holder of the lock panics")
+        self.drivers.lock().expect("no holder of the lock panics")
     }
 }

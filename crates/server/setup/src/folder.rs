@@ -1,6 +1,7 @@
 //! The operator's folder.
 
 use crate::error::{At, Error};
+use crate::people::{ADMIN, AUDITOR};
 use crate::{
     ArchiveAccess, Bundle, Kept, NodeSettings, Plan, PlannedArchive, PlannedNode, Roster, SignerKeys, Vault, bundle,
     evidence, files, keys, permit,
@@ -16,10 +17,9 @@ use tallow_protocol::{Charter, LastSeen, Member, NodeId, Placement, Role, Timest
 use tallow_runtime::{Credentials, Identity, Remote, Settings};
 
 const MACHINES: &str = "machines";
-const ADMIN: &str = "admin";
 const TREASURY: &str = "treasury";
-const VAULT: &str = "vault";
-const PARTS: [&str; 4] = [VAULT, TREASURY, MACHINES, ADMIN];
+pub(crate) const VAULT: &str = "vault";
+const PARTS: [&str; 5] = [VAULT, TREASURY, MACHINES, ADMIN, AUDITOR];
 /// Holds a whole new bank while its parts are moved into place.
 const STAGED: &str = ".new-bank";
 const RANGES_PER_STORE: usize = 2;
@@ -119,7 +119,7 @@ impl BankFolder {
     /// Brings up to date the admin's bundle, and that of each member in the plan. Files that are right are not touched.
     pub fn write_bundles(&self, plan: &Plan, vault: &Vault) -> Result<(), Error> {
         let bank = vault.genesis.charter.bank;
-        let (admin, treasury) = (self.admin_path(), self.treasury_path());
+        let (admin, treasury) = (self.path.join(ADMIN), self.treasury_path());
         for folder in self.node_folders()?.iter().chain([&admin, &treasury]) {
             evidence::check_replaceable(folder, vault)?;
         }
@@ -130,6 +130,7 @@ impl BankFolder {
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
         crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
+        self.certify_people(vault)?;
         if treasury.exists() {
             bundle::write_genesis(&treasury, &vault.genesis)?;
         }
@@ -207,20 +208,8 @@ impl BankFolder {
         Ok(machines.iter().map(|machine| folders_in(machine)).collect::<Result<Vec<_>, _>>()?.concat())
     }
 
-    pub(crate) fn admin_path(&self) -> PathBuf {
-        self.path.join(ADMIN)
-    }
-
     pub(crate) fn treasury_path(&self) -> PathBuf {
         self.path.join(TREASURY)
-    }
-
-    /// What an operator's command needs to reach the bank.
-    pub fn admin(&self, plan: &Plan) -> Result<Settings, Error> {
-        let path = self.admin_path();
-        let identity = Identity::admin(bundle::read_genesis(&path)?.charter.bank);
-        let members = Roster::read(&path)?.members().to_vec();
-        Ok(admin_settings(plan, bundle::read_credentials(&path, identity)?, members))
     }
 
     /// The bank's archive, as `admin/` has it.

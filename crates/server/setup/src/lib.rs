@@ -6,7 +6,10 @@
 //! |---|---|---|
 //! | `bank.toml` | the plan, and no secret | whoever runs a command |
 //! | `machines/MACHINE/NODE/` | a [`Bundle`]: one node's settings and its own secrets | that machine |
-//! | `admin/` | the operators' certificate | operators |
+//! | `admin/` | the certificate that runs and recovers the bank | whoever may recover it |
+//! | `operators/NAME/operator/` | one that only runs it | that operator |
+//! | `auditor/` | one that only looks | auditors, and the status page |
+//! | `feeds/` | a key that only reads the feeds | whoever reconciles them |
 //! | `treasury/` | the key that issues money | the treasury |
 //! | `vault/` | the signing secrets and the certificate authority | a safe |
 
@@ -20,8 +23,10 @@ mod folder;
 mod keys;
 mod last_seen;
 mod mint_hold;
+mod people;
 mod permit;
 mod plan;
+pub mod program;
 mod roster;
 mod sealed;
 mod treasury;
@@ -37,7 +42,7 @@ pub use keys::SignerKeys;
 pub use last_seen::Kept;
 pub use plan::{Mistake, Plan, PlannedArchive, PlannedNode, PlannedS3};
 pub use roster::Roster;
-pub use treasury::TreasuryRotation;
+pub use treasury::KeyRotation;
 pub use vault::Vault;
 
 /// A `bank.toml` that explains every setting.

@@ -93,7 +93,7 @@ fn last_id(members: &[Member]) -> u32 {
 
 /// The role of this name. An admin is not a node.
 pub(crate) fn node_role(name: &str) -> Option<Role> {
-    Role::ALL.into_iter().find(|role| role.name() == name && *role != Role::Admin)
+    Role::ALL.into_iter().find(|role| role.name() == name && !role.is_command())
 }
 
 /// Members as JSON.

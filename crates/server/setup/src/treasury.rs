@@ -1,28 +1,55 @@
-//! Replaces the key in `treasury/`. The new key is on disk before the bank hears of it, and no key is ever deleted.
+//! Replaces the key in `treasury/` or `feeds/`.
+//!
+//! The new key is on disk before the bank hears of it, and no key is ever deleted.
 
 use crate::error::{At, Error};
 use crate::{BankFolder, bundle, evidence, files, keys};
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use tallow_cashu::{Hex, Point};
+use tallow_curve::schnorr::SecretKey;
 use zeroize::Zeroizing;
 
-/// A replacement of the treasury's key that is under way.
-pub struct TreasuryRotation {
+const FEEDS: &str = "feeds";
+const KEY: &str = "key.json";
+
+impl BankFolder {
+    /// The key in `feeds/` and the bank's receipt key, if that folder is here and `treasury/` is not.
+    pub fn lone_feed_key(&self) -> Result<Option<(SecretKey, Point)>, Error> {
+        let path = self.path().join(FEEDS);
+        if !path.exists() || self.treasury_path().exists() {
+            return Ok(None);
+        }
+        Ok(Some((keys::read_treasury_key(&path.join(KEY))?, bundle::read_genesis(&path)?.charter.receipt_key)))
+    }
+}
+
+/// A replacement of a key that is under way.
+pub struct KeyRotation {
     present: PathBuf,
     next: PathBuf,
     /// Of two rotations at once, one could put in place a key that the bank has not heard of.
     _lock: File,
 }
 
-impl TreasuryRotation {
-    /// Waits for its turn in the folder. It also makes a lost `treasury/` again.
-    pub fn begin(folder: &BankFolder) -> Result<Self, Error> {
-        let (path, genesis) = (folder.treasury_path(), bundle::read_genesis(&folder.admin_path())?);
+impl KeyRotation {
+    /// Begins to replace the key that issues money.
+    pub fn of_treasury(folder: &BankFolder) -> Result<Self, Error> {
+        Self::begin(folder, folder.treasury_path())
+    }
+
+    /// Begins to replace the key that only reads the feeds.
+    pub fn of_feeds(folder: &BankFolder) -> Result<Self, Error> {
+        Self::begin(folder, folder.path().join(FEEDS))
+    }
+
+    /// Waits for its turn in the key's folder, which it makes if need be.
+    fn begin(folder: &BankFolder, path: PathBuf) -> Result<Self, Error> {
+        let genesis = folder.genesis()?;
         evidence::check_bank(&path, &genesis.charter)?;
         bundle::write_genesis(&path, &genesis)?;
         let lock = File::open(&path).and_then(|lock| lock.lock().map(|()| lock)).at(&path)?;
-        Ok(Self { present: folder.treasury_key_path(), next: path.join("key-next.json"), _lock: lock })
+        Ok(Self { present: path.join(KEY), next: path.join("key-next.json"), _lock: lock })
     }
 
     /// The key that the bank is to accept, given those that it does.

@@ -54,9 +54,7 @@ impl Vault {
         if !keys.belong_to(&genesis.charter) || !keys.seeds().contains(&genesis.active_epoch().seed) {
             return Err(Error::file(&path.join(SignerKeys::FILE), "it is damaged, or belongs to another bank"));
         }
-        let is_authority = |name: &str| name.starts_with(AUTHORITY_PREFIX) && name.ends_with(".pem");
-        let authority_keys = files::list(&path, is_authority)?.into_iter().map(|file| read_authority(&file));
-        let authority_keys = authority_keys.collect::<Result<_, _>>()?;
+        let authority_keys = read_authority_keys(&path)?;
         let (roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
         Ok(Self { path, genesis, keys, roster, authorities, authority_keys, _lock: lock })
     }
@@ -129,6 +127,21 @@ impl Vault {
         let lack = || format!("it lacks the key of the authority {fingerprint}; restore it from a backup");
         self.authority_keys.get(fingerprint).ok_or_else(lack).at(&self.path)
     }
+}
+
+/// Credentials that are never written down, under the authorities that the folder `model` trusts.
+///
+/// It only reads the vault at `path`, so it needs no lock.
+pub(crate) fn certify_like(path: &Path, model: &Path, identity: Identity) -> Result<Credentials, Error> {
+    let (list, keys) = (files::read_text(&model.join(AUTHORITIES))?, read_authority_keys(path)?);
+    let issuer = parse_authorities(&list).at(model)?.trusted.iter().find_map(|authority| keys.get(authority));
+    let issuer = issuer.ok_or("it lacks the key of the bank's authority; restore a newer backup").at(path)?;
+    Credentials::new(identity, &list, &Authority::from_key(&issuer.key)?.issue(identity)?).at(path)
+}
+
+fn read_authority_keys(vault: &Path) -> Result<BTreeMap<Fingerprint, KeyedCertificate>, Error> {
+    let is_authority = |name: &str| name.starts_with(AUTHORITY_PREFIX) && name.ends_with(".pem");
+    files::list(vault, is_authority)?.iter().map(|file| read_authority(file)).collect()
 }
 
 fn read_authority(path: &Path) -> Result<(Fingerprint, KeyedCertificate), Error> {

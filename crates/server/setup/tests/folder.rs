@@ -6,7 +6,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use tallow_protocol::{Generation, LastSeen, Lineage, Mark, Term};
-use tallow_setup::{BankFolder, Bundle, EXAMPLE, Plan, TreasuryRotation};
+use tallow_setup::{BankFolder, Bundle, EXAMPLE, KeyRotation, Plan};
 use tempfile::TempDir;
 
 fn bank() -> (TempDir, BankFolder, Plan) {
@@ -157,7 +157,7 @@ fn no_secret_is_replaced_by_a_vault_that_lacks_it() {
 
     fs::remove_dir_all(folder.path().join("treasury")).unwrap();
     fs::rename(other.path().join("treasury"), folder.path().join("treasury")).unwrap();
-    assert!(TreasuryRotation::begin(&folder).err().unwrap().to_string().contains("another bank"));
+    assert!(KeyRotation::of_treasury(&folder).err().unwrap().to_string().contains("another bank"));
     assert!(folder.write_bundles(&plan, &vault).unwrap_err().to_string().contains("another bank"));
 }
 

@@ -37,8 +37,8 @@ fn set_aside(bundle: &Bundle, disk: &dyn Disk, owner: NodeId) -> Result<()> {
     let aside = data.join(format!("removed-{owner}"));
     fs::DirBuilder::new().recursive(true).mode(0o700).create(&aside)?;
     let mut names = disk.list()?;
-    // What it knows of revoked certificates holds for any node. A draft of that file may be on its way.
-    names.retain(|name| name != "access" && !name.starts_with('.'));
+    // What it knows of revoked certificates and of its program holds for any node. A draft of either may be on its way.
+    names.retain(|name| name != "access" && name != "switch" && !name.starts_with('.'));
     // The files that name their owner go last, so that a start that is interrupted here comes here again.
     let (last, first): (Vec<_>, _) = names.into_iter().partition(|name| name == "manifest" || name.starts_with("log-"));
     for names in [first, last] {

@@ -6,9 +6,10 @@ use crate::cli::Folder;
 use crate::probe;
 use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
-use tallow_admin::{Change, ReadView};
-use tallow_protocol::Authorities;
-use tallow_setup::{BankFolder, Bundle, Error, PlannedNode, TreasuryRotation, Vault};
+use tallow_admin::{Change, ReadView, WithConsent};
+use tallow_curve::schnorr::SecretKey;
+use tallow_protocol::{Authorities, Role};
+use tallow_setup::{BankFolder, Bundle, Error, KeyRotation, PlannedNode, Vault};
 
 /// Long enough for a person to copy bundles.
 const COPY_PATIENCE: Duration = Duration::from_secs(600);
@@ -23,6 +24,8 @@ pub enum Rotate {
     Seed(Folder),
     /// Replace the treasury's key; notes that the old one signed can no longer be spent
     Treasury(Folder),
+    /// Make or replace the key in feeds/, which reads deposits and payouts and can do nothing else
+    FeedKey(Folder),
     /// Take the next of the three steps that replace the certificate authority and every certificate
     Certificates {
         #[command(flatten)]
@@ -37,11 +40,13 @@ pub enum Rotate {
 }
 
 pub fn rotate(what: Rotate) -> Result<()> {
-    let (Rotate::Seed(bank) | Rotate::Treasury(bank) | Rotate::Certificates { bank, .. }) = &what;
+    let (Rotate::Seed(bank) | Rotate::Treasury(bank) | Rotate::FeedKey(bank) | Rotate::Certificates { bank, .. }) =
+        &what;
     let operator = Operator::open(bank.open()?)?;
     match what {
         Rotate::Seed(_) => seed(operator),
         Rotate::Treasury(_) => treasury(&operator),
+        Rotate::FeedKey(_) => feed_key(&operator),
         Rotate::Certificates { at_once: false, .. } => certificates(&operator),
         Rotate::Certificates { at_once: true, .. } => certificates_at_once(&operator),
     }
@@ -54,17 +59,51 @@ fn seed(operator: Operator) -> Result<()> {
     vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
     let operator = Operator { patience: COPY_PATIENCE, ..operator };
-    operator.run(Change::Reseed(seed))?;
+    operator.acting_as(Role::Vault)?.run(Change::Reseed(seed))?;
     operator.folder.keep_last_seen_in_vault()?;
     operator.await_archive()?;
     print("Back up vault/ again, since it now has the new seed's keysets too.")?;
     print("New coins are signed under the new seed. Old ones can still be spent, unless you `tallow freeze` them.")
 }
 
+/// What entitles an operator to replace the treasury's key or that of the feeds.
+enum Warrant {
+    Vault,
+    TreasuryKey(SecretKey),
+}
+
+impl Warrant {
+    /// The vault comes first, since the key may be lost, or a thief may have replaced it.
+    fn find(Operator { folder, plan, .. }: &Operator) -> Result<Self> {
+        match folder.settings_as(Role::Vault, plan) {
+            Ok(_) => Ok(Self::Vault),
+            Err(_) if folder.treasury_key_path().exists() => Ok(Self::TreasuryKey(folder.treasury_key()?)),
+            Err(error) if folder.holds(Role::Vault) => Err(error.into()),
+            Err(_) => bail!("this takes treasury/ or vault/, and neither is in {}", folder.path().display()),
+        }
+    }
+
+    fn make(self, change: Change, operator: &Operator) -> Result<()> {
+        match self {
+            Self::Vault => operator.acting_as(Role::Vault)?.run(change),
+            Self::TreasuryKey(key) => operator.run(WithConsent { change, key }),
+        }
+    }
+}
+
+fn feed_key(operator: &Operator) -> Result<()> {
+    let (warrant, rotation) = (Warrant::find(operator)?, KeyRotation::of_feeds(&operator.folder)?);
+    let key = rotation.next_key(&operator.run(ReadView)?.controls.feed_keys)?;
+    warrant.make(Change::FeedKeys(vec![key]), operator)?;
+    rotation.finish()?;
+    operator.await_archive()?;
+    print("The new key in feeds/ reads deposits and payouts, and no earlier feed key does.")
+}
+
 fn treasury(operator: &Operator) -> Result<()> {
-    let rotation = TreasuryRotation::begin(&operator.folder)?;
+    let (warrant, rotation) = (Warrant::find(operator)?, KeyRotation::of_treasury(&operator.folder)?);
     let key = rotation.next_key(&operator.run(ReadView)?.treasury_keys)?;
-    operator.run(Change::TreasuryKeys(vec![key]))?;
+    warrant.make(Change::TreasuryKeys(vec![key]), operator)?;
     rotation.finish()?;
     operator.await_archive()?;
     print("Only the new key in treasury/ can issue money now.")
@@ -79,7 +118,7 @@ fn certificates(operator: &Operator) -> Result<()> {
         Some(next) => next,
         None => vault.add_authority().map(|fresh| vault.authorities.introduce(fresh))?,
     };
-    operator.run(Change::Authorities(next.clone()))?;
+    operator.acting_as(Role::Vault)?.run(Change::Authorities(next.clone()))?;
     vault.authorities = next;
     vault::publish(operator, &vault)?;
     operator.await_archive()?;
@@ -89,7 +128,7 @@ fn certificates(operator: &Operator) -> Result<()> {
         _ => (3, "the bank no longer trusts the old authority", "Then back up vault/."),
     };
     print(format_args!(
-        "Step {step} of 3: {done}.\nCopy machines/ to every machine, and admin/ to every operator. {then}"
+        "Step {step} of 3: {done}.\nCopy machines/ to every machine, and admin/, auditor/ and operators/ to their holders. {then}"
     ))
 }
 

@@ -4,7 +4,7 @@ use super::{Operator, print};
 use crate::cli::Folder;
 use anyhow::{Context, Result};
 use tallow_admin::{CorrectDeposits, ReadHold, ResumeMints};
-use tallow_protocol::HoldId;
+use tallow_protocol::{HoldId, Role};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -18,7 +18,7 @@ pub struct Options {
 pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     let folder = bank.open()?;
     let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
-    let operator = Operator::open(folder)?;
+    let operator = Operator::open(folder)?.acting_as(Role::Admin)?;
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;
     operator.change(CorrectDeposits::default()).context("the totals of deposits are not corrected yet; run this again")

@@ -4,12 +4,15 @@ pub mod apply;
 pub mod archive;
 pub mod keys;
 pub mod mints;
+pub mod operators;
 mod page;
 pub mod recover;
 pub mod status;
 pub mod terms;
 pub mod time;
 pub mod trace;
+mod traffic;
+pub mod upgrade;
 pub mod vault;
 
 use anyhow::{Result, anyhow};
@@ -32,11 +35,13 @@ pub fn print(line: impl Display) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{line}")?)
 }
 
-/// Someone with the admin's bundle.
+/// Someone with a certificate for commands.
 #[derive(Clone)]
 pub struct Operator {
     pub folder: BankFolder,
     pub plan: Plan,
+    /// The certificate to use, if not [the usual one](BankFolder::role).
+    pub role: Option<Role>,
     /// How long a procedure may stand still.
     pub patience: Duration,
     /// Whether to leave the folder exactly as it is.
@@ -45,7 +50,14 @@ pub struct Operator {
 
 impl Operator {
     pub fn open(folder: BankFolder) -> Result<Self> {
-        Ok(Self { plan: folder.plan()?, folder, patience: PATIENCE, is_dry_run: false })
+        Ok(Self { plan: folder.plan()?, folder, role: None, patience: PATIENCE, is_dry_run: false })
+    }
+
+    /// The same operator with the certificate of `admin/` or of the vault.
+    pub fn acting_as(&self, role: Role) -> Result<Self> {
+        let folder = self.folder.path().display();
+        anyhow::ensure!(self.folder.holds(role), "this takes {}/, which is not in {folder}", role.name());
+        Ok(Self { role: Some(role), ..self.clone() })
     }
 
     /// Runs a procedure, and shows its progress on standard error.
@@ -82,7 +94,7 @@ impl Operator {
 
     /// `admin/` may be older than `bank.toml`, so the sequencers that only the plan names are asked for their ids.
     fn own_settings(&self) -> Result<Settings> {
-        let mut settings = self.folder.admin(&self.plan)?;
+        let mut settings = self.folder.settings_as(self.role.unwrap_or_else(|| self.folder.role()), &self.plan)?;
         let sequencers = self.plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
         let new: Vec<_> = sequencers.filter(|node| settings.members.iter().all(|it| it.name != node.name)).collect();
         for (node, report) in new.iter().zip(vault::ask_keys(new.iter().copied())) {
@@ -107,6 +119,7 @@ impl Operator {
         })?;
         let seen = self.folder.last_seen()?;
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
+        let admin = admin.with_role(settings.credentials.identity().role);
         let sequencers = settings.members.iter().filter(|member| member.role == Role::Sequencer);
         let sequencers: Vec<_> = sequencers.cloned().collect();
         let driver = Driver::new(admin, new_context(), settings);
@@ -132,7 +145,7 @@ impl Operator {
             crate::setup::withdraw_permits(&self.folder);
         }
         // A full or read-only disk must not keep an operator from looking at the bank or mending it.
-        if let Some((mark, view)) = admin.new_mark().filter(|_| !self.is_dry_run)
+        if let Some((mark, view)) = admin.new_mark().filter(|_| !self.is_dry_run && self.folder.role() != Role::Auditor)
             && let Err(error) = self.folder.save_last_seen(mark, view)
         {
             static WARNING: Once = Once::new();
@@ -161,7 +174,8 @@ fn explain(rejections: &[(String, Rejection)]) -> Option<anyhow::Error> {
     Some(match rejections.first()?.1 {
         Rejection::Version(conflict) => conflict.into(),
         Rejection::Certificate => anyhow!(
-            "your certificate was refused by {}, or theirs is from an authority that admin/ does not know. If the \
+            "your certificate was refused by {}, or theirs is from an authority that admin/ does not know. You \
+             may have been removed as an operator. If the \
              certificates were rotated, copy admin/ from whoever did that, or run `tallow bundles` beside the vault. \
              If those machines were restored from before that, copy machines/ to them and run `tallow recover`",
             refusing.collect::<Vec<_>>().join(", ")

@@ -18,7 +18,7 @@ function element(tag, className, ...children) {
 
 /** Keeps sums of money exact past 2^53. */
 function exact(_key, value, context) {
-  return typeof value === "number" && !Number.isSafeInteger(value) && context ? BigInt(context.source) : value;
+  return Number.isInteger(value) && !Number.isSafeInteger(value) && context ? BigInt(context.source) : value;
 }
 
 function verdict(report) {
@@ -51,6 +51,37 @@ function drawEpoch(epoch, report) {
   return element("tr", "", ...cells.map((cell) => element("td", "", cell)));
 }
 
+const PLOTS = [
+  { field: "payments_per_second", name: "Payments a second" },
+  { field: "p99_millis", name: "Slowest 1% (p99)", unit: " ms" },
+  { field: "errors_per_second", name: "Errors a second", isBad: true },
+  { field: "backlog", name: "Requests waiting" },
+  { field: "archive_lag_seconds", name: "Archive's lag", unit: " s", needsArchive: true },
+];
+
+const rounded = (value) => value.toLocaleString("en", { maximumFractionDigits: value < 10 ? 1 : 0 });
+
+/** One figure now, and its last minutes from zero up. The line breaks where it is not known. */
+function drawPlot({ field, name, unit = "", isBad }, points) {
+  const { seconds: end, [field]: now } = points.at(-1);
+  const minutes = Math.max(1, Math.ceil((end - points[0].seconds) / 60));
+  const peak = Math.max(...points.map((point) => point[field] ?? 0));
+  const step = ({ seconds, [field]: value }, index) => {
+    if (value === null) return "";
+    const at = `${100 - (100 * (end - seconds)) / (60 * minutes)} ${100 - (100 * value) / (peak || 1)}`;
+    return index && points[index - 1][field] !== null ? `L${at}` : `M${at}h0`;
+  };
+  const [svg, path] = ["svg", "path"].map((tag) => document.createElementNS("http://www.w3.org/2000/svg", tag));
+  path.setAttribute("d", points.map(step).join(""));
+  svg.setAttribute("viewBox", "0 0 100 100");
+  svg.setAttribute("preserveAspectRatio", "none");
+  svg.setAttribute("aria-hidden", "true");
+  svg.append(path);
+  const value = element("b", isBad && now ? "down" : "", now === null ? "–" : rounded(now) + unit);
+  const scale = [`${minutes} min`, `peak ${rounded(peak)}${unit}`].map((text) => element("span", "", text));
+  return element("figure", field, element("figcaption", "", name), value, svg, element("small", "", ...scale));
+}
+
 const span = ({ first, last, is_exact }) => `${is_exact ? "" : "any of "}${first ?? "?"} to ${last}`;
 
 function draw(report) {
@@ -68,6 +99,8 @@ function draw(report) {
   const warnings = [report.restart_risk, ...report.alarms].filter(Boolean);
   byId("alarms").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));
+  const plots = PLOTS.filter((plot) => report.archive || !plot.needsArchive);
+  byId("plots").replaceChildren(...plots.map((plot) => drawPlot(plot, report.traffic)));
   byId("zones").replaceChildren(...report.zones.map((zone) => drawZone(zone, report.nodes)));
   byId("epochs").replaceChildren(...report.epochs.map((epoch) => drawEpoch(epoch, report)));
 }

@@ -1,23 +1,36 @@
 //! The status as a web page. The page is fixed, and fetches the report as JSON.
 
+use super::traffic::{Point, Traffic};
 use super::{Operator, print, status};
+use crate::probe;
 use anyhow::{Context, Result};
+use std::collections::VecDeque;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
+use tallow_admin::StatusReport;
+use tallow_protocol::Role;
 use tallow_runtime::web::{self, Page, StatusCode};
 use tallow_runtime::{block_on, listen};
 use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
+#[derive(serde::Serialize)]
+struct Shown<'a> {
+    #[serde(flatten)]
+    report: StatusReport,
+    traffic: &'a VecDeque<Point>,
+}
+
 /// However many browsers watch, the bank is asked once a second.
 pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
     crate::supervisor::follow_parent();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
-    let (publish, latest) = watch::channel(look(&operator));
+    let (mut traffic, began) = (Traffic::default(), Instant::now());
+    let (publish, latest) = watch::channel(look(&operator, &mut traffic, began));
     print(format_args!("http://{}/", listener.local_addr()?))?;
     std::thread::spawn(move || {
-        while publish.send(look(&operator)).is_ok() {
+        while publish.send(look(&operator, &mut traffic, began)).is_ok() {
             std::thread::sleep(LOOK_EVERY);
         }
     });
@@ -38,8 +51,16 @@ pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
 }
 
 /// Reads the plan afresh, so that the page follows `tallow apply`.
-fn look(operator: &Operator) -> Result<String, String> {
+fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<String, String> {
     let plan = operator.folder.plan().unwrap_or_else(|_| operator.plan.clone());
-    let json = status::look(&Operator { plan, ..operator.clone() }).and_then(|it| Ok(serde_json::to_string(&it)?));
+    let report = status::look(&Operator { plan: plan.clone(), ..operator.clone() });
+    let gateways = || plan.nodes.iter().filter(|node| node.role == Role::Gateway);
+    // The time is taken first, since a silent gateway delays the others' pages.
+    let seconds = began.elapsed().as_secs_f64();
+    let pages = probe::ask(gateways().map(|node| node.metrics_address.as_str()), "/metrics");
+    let pages =
+        gateways().zip(pages).filter_map(|(node, page)| Some((node.name.clone(), page.filter(|it| it.0 == 200)?.1)));
+    traffic.add(seconds, pages, report.as_ref().ok().and_then(|report| report.archive.as_ref()?.seconds_behind));
+    let json = report.and_then(|report| Ok(serde_json::to_string(&Shown { report, traffic: &traffic.points })?));
     json.map_err(|error| format!("{error:#}"))
 }

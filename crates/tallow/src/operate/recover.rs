@@ -80,7 +80,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let skips_damage = options.skip_damaged_objects;
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
-    let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)? };
+    let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)?.acting_as(Role::Admin)? };
     let accepted_loss = match accept_loss {
         Some(Amount::Value(value)) => Some(value.in_unit(&operator.plan.unit)?.into()),
         Some(Amount::Whole(amount)) => Some(amount),
@@ -112,7 +112,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
 
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
 fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
-    let settings = operator.folder.admin(&operator.plan)?;
+    let settings = operator.folder.settings_as(Role::Admin, &operator.plan)?;
     // The vault may be another user's.
     let in_vault = operator.folder.further_in_vault().unwrap_or_else(|error| {
         eprintln!("warning: the keysets that the vault lists are left out: {error}");

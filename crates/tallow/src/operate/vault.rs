@@ -170,7 +170,7 @@ impl Checked {
             vault.authorities.version += Authorities::FIRST_VERSION;
         }
         if vault.authorities.is_newer_than(&view.registry.access.authorities) {
-            operator.run(Change::Authorities(vault.authorities.clone()))?;
+            operator.acting_as(Role::Vault)?.run(Change::Authorities(vault.authorities.clone()))?;
         }
         publish(operator, &vault).map(|()| vault)
     }

@@ -30,6 +30,15 @@ fn the_page_follows_the_bank_and_shows_text_as_text() {
     browser.shows(NAME);
     bank.issue((1 << 53) + 1);
     browser.shows("9,007,199,254,740,993 sat");
+    bank.under_load(&bank.gateways(), || {
+        for plot in ["payments_per_second", "p99_millis"] {
+            let is_drawn = format!("parseFloat(document.querySelector('.{plot} b').innerText) > 0 && document.querySelector('.{plot} path').getTotalLength() > 0");
+            until(plot, || browser.evaluate(&is_drawn) == true);
+        }
+    });
+    let phone = serde_json::json!({ "width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": true });
+    browser.call("Emulation.setDeviceMetricsOverride", phone);
+    until("the page to fit a phone", || browser.evaluate("document.documentElement.scrollWidth") == 360);
     bank.end("c-sequencer", Signal::KILL);
     browser.shows("The bank has no zone to spare");
     browser.shows("Without it: no majority of sequencers");

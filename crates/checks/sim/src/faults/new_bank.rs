@@ -4,7 +4,7 @@ use super::{Later, Nemesis};
 use crate::world::{Death, true_wall_clock};
 use crate::{Dice, World};
 use tallow_admin::{Founder, FounderDisk, Permit};
-use tallow_protocol::{NodeId, Role};
+use tallow_protocol::NodeId;
 
 const DAY: u64 = 24 * 60 * 60;
 
@@ -15,7 +15,7 @@ impl Nemesis {
         if any_slip(world).check().is_err() {
             return self.plan(world.now(), Later::SwapDisk(victim, world.empty_disk()));
         }
-        for id in world.ids(|member| member.role != Role::Admin) {
+        for id in world.ids(|member| !member.role.is_command()) {
             world.end(id, Death::PowerLoss);
             world.observer.saved.swap_disk(id);
             world.node(id).disk = world.empty_disk();

@@ -7,10 +7,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_admin::{
     Applicant, Audit, AuditReport, Change, ChangeMembers, ChangeStores, Enrol, Error, Instruct, ReplaceSequencer,
-    Verdict,
+    Verdict, WithConsent,
 };
 use tallow_cashu::Hex;
-use tallow_protocol::{EpochNumber, EpochState, Member, NodeId, Role, View};
+use tallow_protocol::{EpochNumber, EpochState, Member, NamedOperator, NodeId, Role, Switch, View};
 use tallow_signer::seed_fingerprint;
 
 pub(crate) struct Operator {
@@ -38,6 +38,9 @@ enum Wish {
     Reseed,
     Freeze,
     ChangeTreasuryKey,
+    ChangeFeedKey,
+    Hire,
+    Upgrade,
     Audit,
 }
 
@@ -51,6 +54,8 @@ enum Task {
     Reseed(u64),
     Freeze(EpochNumber, bool),
     TreasuryKey(u64),
+    /// A change of the controls, with the lowest role that may make it.
+    Control(Role, Change),
     /// An audit must never fail. The last one must also pass, which one among faults need not.
     Audit {
         last: bool,
@@ -61,7 +66,8 @@ impl Operator {
     pub fn new(random: &mut Rng) -> Self {
         use Wish::*;
         let staffing = [ReplaceSequencer, AddStore, RemoveStore, ReplaceStore, ReplaceSigner];
-        let wishes = staffing.into_iter().chain([Reseed, Freeze, ChangeTreasuryKey, Audit]);
+        let wishes =
+            staffing.into_iter().chain([Reseed, Freeze, ChangeTreasuryKey, ChangeFeedKey, Hire, Upgrade, Audit]);
         let mix = wishes.map(|wish| (wish, random.pick(&[0, 1, 4]))).chain([(HandOver, 1)]).collect();
         Self {
             mix,
@@ -180,6 +186,17 @@ impl Operator {
                 Task::Freeze(epoch, false)
             }
             Wish::ChangeTreasuryKey => Task::TreasuryKey(world.treasury + 1),
+            Wish::ChangeFeedKey => Task::Control(Role::Vault, Change::FeedKeys(vec![Hex([world.random.u8(..); 33])])),
+            Wish::Hire => {
+                let id = NodeId(world.random.u32(NamedOperator::IDS));
+                let hired = NamedOperator { id, name: id.to_string() };
+                self.tasks.push_back(Task::Control(Role::Vault, Change::AddOperator(hired)));
+                Task::Control(Role::Vault, Change::RemoveOperator(id.to_string()))
+            }
+            Wish::Upgrade => {
+                let (number, to) = (world.wall_clock().as_secs(), Hex(world.random.u128(..).to_le_bytes()));
+                Task::Control(Role::Operator, Change::Switch(Switch { number, from: [Hex([0; 16])].into(), to }))
+            }
             Wish::Audit => Task::Audit { last: false },
         };
         world.coverage.hit(&format!("operator: {wish:?}"));
@@ -314,6 +331,7 @@ impl Operator {
             }
             (Ok(_), Task::TreasuryKey(index)) => world.treasury = *index,
             (Ok(_), Task::Staff(_, _, old)) => finish_staffing(*old, world),
+            (Ok(_), Task::Control(..)) if world.observer.tree.branches.len() == 1 => check_attribution(world),
             (Ok(_), _) => {}
         }
         self.tasks.pop_front();
@@ -323,28 +341,49 @@ impl Operator {
 impl Task {
     fn begin(&self, world: &mut World) -> NodeId {
         match self.clone() {
-            Self::HandOver(id) => world.administer(Instruct::hand_over(id)),
+            Self::HandOver(id) => world.administer_as(Role::Operator, Instruct::hand_over(id)),
             Self::Enrol(new, _) => {
                 // The log alone must keep ids apart, unless a disaster may have cut it short.
-                let on_file = world.nodes.values().map(|node| &node.member).filter(|member| member.role != Role::Admin);
+                let on_file = world.nodes.values().map(|node| &node.member).filter(|member| !member.role.is_command());
                 let last_id = on_file.map(|member| member.id).max().filter(|_| world.setup.disaster.is_some());
                 let last_id_on_file = last_id.unwrap_or(NodeId(0));
-                world.administer(Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file })
+                world.administer_as(
+                    Role::Operator,
+                    Enrol { applicants: vec![new], call_off: Vec::new(), last_id_on_file },
+                )
             }
-            Self::Staff(Role::Sequencer, Some(new), Some(old)) => world.administer(ReplaceSequencer::new(old, new)),
+            Self::Staff(Role::Sequencer, Some(new), Some(old)) => {
+                world.administer_as(Role::Operator, ReplaceSequencer::new(old, new))
+            }
             Self::Staff(Role::Store, new, old) => {
-                world.administer(ChangeStores::new(Vec::from_iter(new), Vec::from_iter(old)))
+                world.administer_as(Role::Operator, ChangeStores::new(Vec::from_iter(new), Vec::from_iter(old)))
             }
-            Self::Staff(_, new, old) => {
-                world.administer(ChangeMembers { add: Vec::from_iter(new), remove: Vec::from_iter(old) })
-            }
+            Self::Staff(_, new, old) => world
+                .administer_as(Role::Operator, ChangeMembers { add: Vec::from_iter(new), remove: Vec::from_iter(old) }),
             Self::Reseed(index) => world.administer(Change::Reseed(seed_fingerprint(&world.setup.coin_seed(index)))),
-            Self::Freeze(epoch, frozen) => world.administer(Change::Freeze { epoch, frozen }),
+            Self::Freeze(epoch, frozen) => world.administer_as(Role::Operator, Change::Freeze { epoch, frozen }),
             Self::TreasuryKey(index) => {
-                world.administer(Change::TreasuryKeys(vec![Hex(world.setup.treasury_key(index).public())]))
+                let change = Change::TreasuryKeys(vec![Hex(world.setup.treasury_key(index).public())]);
+                // A disaster may take the bank back to a key that the treasury no longer uses.
+                if world.setup.disaster.is_some() || world.random.bool() {
+                    return world.administer(change);
+                }
+                world.administer_as(Role::Operator, WithConsent { change, key: world.treasury_key() })
             }
+            Self::Control(role, change) => world.administer_as(role, change),
+            Self::Audit { last: false } if world.random.bool() => world.administer_as(Role::Auditor, Audit::new()),
             Self::Audit { last } => world.administer(if last { Audit::recounting() } else { Audit::new() }),
         }
+    }
+}
+
+/// The log names somebody for the change that has just been made, and only ever a command that may change the bank.
+fn check_attribution(world: &mut World) {
+    let (ledger, commands) = (world.log().ledger(), world.nodes.values().filter(|it| it.member.role > Role::Auditor));
+    let names: Vec<_> = commands.map(|command| ledger.view.controls.name_of(command.member.id)).collect();
+    let changes = &ledger.changes.latest;
+    if changes.is_empty() || changes.iter().any(|change| !names.contains(&change.attribution.operator)) {
+        world.fail(Breach::WrongAnswer.because("the log does not say who made a change"));
     }
 }
 

@@ -29,6 +29,7 @@ impl World {
             clock: Clock::new(self.healthy_clock_error()),
             contacts,
             access: Default::default(),
+            switch: None,
             life: 0,
             running: None,
             down_until: Duration::ZERO,
@@ -58,8 +59,17 @@ impl World {
 
     /// Runs an operator's command on a machine of its own. Its result appears in `conclusions`.
     pub(crate) fn administer<P: Procedure<Output: 'static> + 'static>(&mut self, procedure: P) -> NodeId {
+        self.administer_as(Role::Vault, procedure)
+    }
+
+    /// The same, with a certificate that has fewer powers.
+    pub(crate) fn administer_as<P: Procedure<Output: 'static> + 'static>(
+        &mut self,
+        role: Role,
+        procedure: P,
+    ) -> NodeId {
         let members = self.log().view().members.clone();
-        self.run_command(Admin::new(procedure, members.clone()).with_patience(Duration::from_secs(10)), members)
+        self.run_command(role, Admin::new(procedure, members.clone()).with_patience(Duration::from_secs(10)), members)
     }
 
     /// Runs `tallow recover`, which cannot count on the log, and so goes by the operator's own list of members.
@@ -74,22 +84,23 @@ impl World {
             recover.add_donor(folder);
         }
         self.offer_archive(&mut recover, &mut inquiry);
-        let id = self.run_command(Admin::new(recover, members.clone()), members);
+        let id = self.run_command(Role::Admin, Admin::new(recover, members.clone()), members);
         self.observer.excuses.inquiries.insert(id, inquiry);
         id
     }
 
     fn run_command<P: Procedure<Output: 'static> + 'static>(
         &mut self,
+        role: Role,
         admin: Admin<P>,
         members: Vec<Member>,
     ) -> NodeId {
         let id = NodeId(ADMIN_ID_FIRST + self.nodes.len() as u32);
         let (name, zone, address) = (format!("admin-{id}"), String::new(), String::new());
-        self.add_node(Member { id, name, role: Role::Admin, zone, address }, members);
+        self.add_node(Member { id, name, role, zone, address }, members);
         self.node(id).retired = true;
         let cx = self.context(id);
-        self.install(id, Runner::boxed(admin, cx));
+        self.install(id, Runner::boxed(admin.with_role(role), cx));
         id
     }
 
@@ -191,6 +202,15 @@ impl World {
         self.disconnect(id, death == Death::Kill);
         let at = self.now + self.random.millis(5, 300);
         self.schedule(at, Action::Start(id));
+    }
+
+    /// Names a member that has not made the log's latest switch of program, if there is one.
+    pub(crate) fn unswitched(&self) -> Option<String> {
+        let view = self.log().view();
+        let number = view.controls.switch.as_ref()?.number;
+        let mut members = self.ids(|member| view.member(member.id).is_some()).into_iter().map(|id| &self.nodes[&id]);
+        let behind = members.find(|node| node.switch.as_ref().is_none_or(|known| known.number < number))?;
+        Some(format!("{} still runs an old program", behind.member.name))
     }
 
     /// Starts the node at once, if it is being kept down.

@@ -90,6 +90,8 @@ pub(crate) enum Work {
     /// A job takes effect at one instant, some time after it began and some time before it is done.
     RunJob(Spawned),
     FinishJob(Spawned),
+    /// The process replaces its program, which to the bank is a kill and a start.
+    Switch,
 }
 
 impl World {
@@ -217,6 +219,7 @@ impl World {
         match work {
             Work::Turn if running.turn_at <= now => self.turn(id),
             Work::Turn => {}
+            Work::Switch => self.end(id, Death::Kill),
             Work::RunJob(job) => {
                 let (written_before, syncs_before) = (disk.bytes_written(), disk.syncs());
                 running.process.run_job(job.id);
@@ -256,6 +259,11 @@ impl World {
         running.first_newcomer = turn.first_newcomer.or(running.first_newcomer);
         if let Some(access) = &turn.access {
             self.node(id).access.merge(access);
+        }
+        if turn.switch.is_some_and(|switch| switch.merge_into(&mut self.node(id).switch)) {
+            self.coverage.hit("world: a node switches its program");
+            let at = now + self.random.millis(0, 300);
+            self.schedule_work(at, id, Work::Switch);
         }
         if self.meets_doom(id) {
             return;

@@ -17,6 +17,8 @@ pub(crate) struct Node {
     pub contacts: Vec<Member>,
     /// Whose certificates count, as it keeps that from one start to the next.
     pub access: Access,
+    /// The last upgrade that it has noted.
+    pub switch: Option<tallow_protocol::Switch>,
     /// Counts starts, so that what was scheduled for an earlier life is dropped.
     pub life: u32,
     pub running: Option<Running>,

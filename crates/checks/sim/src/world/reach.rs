@@ -14,7 +14,7 @@ impl World {
     pub(crate) fn note_absences(&mut self) {
         let is_sequencer = |id: &&NodeId| self.nodes[id].member.role == Role::Sequencer && !self.nodes[id].retired;
         let sequencers: Vec<_> = self.nodes.keys().filter(is_sequencer).copied().collect();
-        let is_admin = |id: &&NodeId| self.nodes[id].member.role == Role::Admin && self.nodes[id].running.is_some();
+        let is_admin = |id: &&NodeId| self.nodes[id].member.role.is_command() && self.nodes[id].running.is_some();
         let admins: Vec<_> = self.nodes.keys().filter(is_admin).copied().collect();
         for (&id, node) in self.nodes.iter().filter(|(_, node)| matches!(node.member.role, Role::Store | Role::Signer))
         {

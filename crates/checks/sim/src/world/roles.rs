@@ -61,7 +61,7 @@ impl World {
                 let mut cx = self.context(id);
                 Runner::boxed(Store::open(self.store_config(id), disk, &mut cx)?, cx)
             }
-            Role::Admin => unreachable!("an operator's command is not started again"),
+            _ => unreachable!("an operator's command is not started again"),
         })
     }
 

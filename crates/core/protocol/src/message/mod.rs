@@ -8,6 +8,7 @@ pub mod feed;
 pub mod operation;
 pub mod payouts;
 pub mod peer;
+mod powers;
 pub mod read;
 pub mod recover;
 pub mod relay;
@@ -49,6 +50,11 @@ macro_rules! messages {
         impl Message {
             /// Whether a node in the role `from` may send this to one in the role `to`. Drivers drop all else.
             pub fn is_allowed(&self, from: Role, to: Role) -> bool {
+                if from.is_command() && from < self.least_role() {
+                    return false;
+                }
+                // The table says `Admin` for every command.
+                let [from, to] = [from, to].map(|role| if role.is_command() { Role::Admin } else { role });
                 match self {
                     // A gateway faces the public, so it must not be able to stop the bank by making up a commit.
                     Self::ViewQuery(query) if from == Role::Gateway && query.seen != view::Seen::default() => false,

@@ -52,6 +52,15 @@ pub enum Action {
     /// The operator's word that no disk was restored. A sequencer that [is held](Status::held) in this incarnation then
     /// vouches for the bank. Any other ignores it, so that the word passes no later restore. All answer [`Outcome::Done`].
     ConfirmDisks(Incarnation),
+    /// Like [`Action::Propose`], with the treasury's consent in place of the vault's certificate.
+    ProposeWithConsent {
+        /// The version of the view from which the command was worked out.
+        version: Position,
+        /// It replaces the treasury's keys or those of the feeds.
+        command: Command,
+        /// Of the [digest](crate::consent_digest), by a present key of the treasury.
+        consent: tallow_cashu::Signature,
+    },
 }
 
 /// The start of a generation.

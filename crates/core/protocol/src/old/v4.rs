@@ -139,6 +139,7 @@ pub(crate) fn read_recovery(reader: &mut impl io::Read) -> io::Result<(crate::Re
             placement,
             terms: None,
             paused: Default::default(),
+            controls: Default::default(),
         }),
         mint_hold: (follows & HOLDS_MINTS != 0).then(|| hold_of(term.generation)),
         ..crate::Recovery::new(term, voters)

@@ -61,6 +61,7 @@ impl From<V1> for crate::View {
             members,
             placement,
             registry: Default::default(),
+            controls: Default::default(),
         }
     }
 }

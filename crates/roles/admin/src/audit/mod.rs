@@ -201,6 +201,10 @@ impl Procedure for Audit {
         if report.raise.is_none() {
             return Ok(self.conclude(report, bank, cx));
         }
+        if bank.role < Role::Admin {
+            let doubt = "the books lack records that a recovery has pooled, until an audit is run with admin/";
+            return Ok(Step::Done(AuditReport::unknown(None, doubt.into())));
+        }
         (self.raising, self.propose_at) = (Some(report), cx.now);
         Ok(Step::waiting("raising the books to the records that a recovery pooled"))
     }

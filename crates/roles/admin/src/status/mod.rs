@@ -139,7 +139,7 @@ impl Look<'_> {
     /// A node's health, position and detail, unless it is silent.
     fn examine(&self, member: &Member) -> Option<(Health, Option<Position>, String)> {
         let (works, position, detail) = match member.role {
-            Role::Gateway | Role::Admin => {
+            Role::Gateway | Role::Auditor | Role::Operator | Role::Admin | Role::Vault => {
                 let health = self.gateways.get(&member.name).copied().unwrap_or(Health::Unasked);
                 return Some((health, None, String::new()));
             }

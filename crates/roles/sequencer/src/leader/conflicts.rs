@@ -24,7 +24,7 @@ impl Subject {
             | Command::FurthestTime(_)
             | Command::Timekeeping(_)
             | Command::Audit => None,
-            Command::Overdrawn(_) => None,
+            Command::Overdrawn(_) | Command::Attribute(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,
             // It names its pooling, which allows only one.

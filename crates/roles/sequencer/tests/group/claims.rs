@@ -83,10 +83,10 @@ fn a_new_leader_sends_back_what_was_read_under_other_treasury_keys() {
     let mut rig = Rig::new(3);
     let old = rig.leader();
     let read_at = rig.status(old).committed;
-    assert!(matches!(rig.propose(Command::TreasuryKeys(Vec::new())), Outcome::Committed(_)));
+    let Outcome::Committed(changed_at) = rig.propose(Command::TreasuryKeys(Vec::new())) else { panic!("it commits") };
     rig.kill(old);
     let new = rig.leader();
-    assert_eq!(rig.claim(new, read_at, deposit(1, 1)), Verdict::ReadAgain(read_at + 1));
+    assert_eq!(rig.claim(new, read_at, deposit(1, 1)), Verdict::ReadAgain(changed_at));
 }
 
 #[test]

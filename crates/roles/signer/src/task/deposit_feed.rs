@@ -41,7 +41,7 @@ impl DepositFeed {
         (*self, need) = match (std::mem::replace(self, Self::Refreshing), progress) {
             (Self::Refreshing, Progress::Refreshed(position)) => {
                 let digest = DepositQuery::digest(&known.view.charter.receipt_key, query.after, query.expiry);
-                (Self::Confirmed(position), treasury::check_query(digest, query.expiry, query.signature, known.view)?)
+                (Self::Confirmed(position), treasury::check_reader(digest, query.expiry, query.signature, known.view)?)
             }
             (Self::Confirmed(position), Progress::Checked(results)) => {
                 treasury::authorized(&results)?;

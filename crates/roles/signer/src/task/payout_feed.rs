@@ -75,7 +75,7 @@ impl PayoutFeed {
             (Stage::Asking, Progress::Refreshed(position)) => {
                 self.confirmed = position;
                 let digest = PayoutQuery::digest(&known.view.charter.receipt_key, query.after, query.expiry);
-                treasury::check_query(digest, query.expiry, query.signature, known.view)
+                treasury::check_reader(digest, query.expiry, query.signature, known.view)
             }
             (Stage::Asking, Progress::Checked(results)) => {
                 treasury::authorized(&results).map(|()| Need::Feeds(self.confirmed))

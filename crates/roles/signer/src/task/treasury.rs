@@ -145,13 +145,24 @@ fn quotable(amount: u64, unit: &str, ours: &str) -> Result<(), Refusal> {
     terms::positive(amount)
 }
 
-/// Asks for the check of a query's or a cancellation's signature, unless it has expired. The view must be fresh.
+/// Like [`check_query`], for a page of a feed, which a feed key may read too.
+pub(super) fn check_reader(digest: Digest, expiry: Timestamp, signature: Signature, view: &View) -> Result<Need, Stop> {
+    check_expiry(expiry, view)?;
+    let keys = [&view.treasury_keys[..], &view.controls.feed_keys].concat();
+    Ok(Need::Check(smallvec![Check::Signature { keys, digests: vec![digest], signature: Some(signature) }]))
+}
+
+/// Asks for the check of the treasury's signature on a call, unless it has expired. The view must be fresh.
 pub(super) fn check_query(digest: Digest, expiry: Timestamp, signature: Signature, view: &View) -> Result<Need, Stop> {
+    check_expiry(expiry, view).map(|()| Need::Check(smallvec![Check::treasury(view, digest, signature)]))
+}
+
+fn check_expiry(expiry: Timestamp, view: &View) -> Result<(), Stop> {
     if view.time >= expiry {
         let detail = format!("the call has expired, since log time is {}; check your clock", view.time);
         return Err(Stop::Reply(Outcome::Unauthorized(detail)));
     }
-    Ok(Need::Check(smallvec![Check::treasury(view, digest, signature)]))
+    Ok(())
 }
 
 /// Takes the result of [`Check::treasury`] on a call of the core system.

@@ -133,7 +133,7 @@ impl Client<'_> {
             }
         };
         progress.note_reply(&reply);
-        if matches!(next, Next::Request) && tasks.peek(|account| account.is_closing) {
+        if matches!(next, Next::Request) && (self.worker.is_leaving() || tasks.peek(|account| account.is_closing)) {
             next = Next::Close;
         }
         let connection = match next {

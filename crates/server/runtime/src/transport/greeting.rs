@@ -6,18 +6,40 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: [u8; 6] = *b"tallow";
 
+/// The version stands once in the program's file, behind this label. The test of upgrades changes it in a copy, and so has
+/// a second release without a second build.
+static LABELLED_VERSION: [u8; 22] = {
+    let mut labelled = *b"tallow-wire-version=..";
+    [labelled[20], labelled[21]] = VERSION.to_le_bytes();
+    labelled
+};
+
+/// The version of the encoding that this program speaks.
+pub fn wire_version() -> u16 {
+    let [.., low, high] = *std::hint::black_box(&LABELLED_VERSION);
+    u16::from_le_bytes([low, high])
+}
+
 /// A peer speaks another version of the encoding, which this holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error(
-    "the peer runs {} release, which speaks wire version {} where this one speaks {VERSION}; upgrade {} as the changelog says",
-    if *.0 < VERSION { "an older" } else { "a newer" },
+    "the peer runs {} release, which speaks wire version {} instead of {}; upgrade {} as the changelog says",
+    if *.0 < wire_version() { "an older" } else { "a newer" },
     .0,
-    if *.0 < VERSION { "it" } else { "this one" }
+    wire_version(),
+    if *.0 < wire_version() { "it" } else { "this one" }
 )]
 pub struct VersionConflict(u16);
 
+impl VersionConflict {
+    /// The peer's version, if it is the newer one.
+    pub fn newer(self) -> Option<u16> {
+        (self.0 > wire_version()).then_some(self.0)
+    }
+}
+
 pub(super) async fn send(stream: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> Result<(), LinkError> {
-    stream.write_all(&[&MAGIC[..], &VERSION.to_le_bytes(), body].concat()).await?;
+    stream.write_all(&[&MAGIC[..], &wire_version().to_le_bytes(), body].concat()).await?;
     Ok(stream.flush().await?)
 }
 
@@ -29,7 +51,7 @@ pub(super) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(),
         return Err(LinkError::Stranger);
     }
     match stream.read_u16_le().await? {
-        VERSION => Ok(()),
+        theirs if theirs == wire_version() => Ok(()),
         theirs => Err(VersionConflict(theirs).into()),
     }
 }

@@ -7,7 +7,7 @@ use std::cell::Cell;
 use std::io;
 use std::net::SocketAddr;
 use std::rc::Rc;
-use tallow_protocol::Peer;
+use tallow_protocol::{Peer, Role};
 use tokio::io::Interest;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -80,9 +80,11 @@ async fn serve(
         }
         return;
     }
+    let is_served = matches!(session.trust.peer.role, Role::Gateway | Role::Signer);
+    let Some(heard) = (if is_served { transport.switching.admit() } else { Some(Default::default()) }) else { return };
     last_link.set(last_link.get() % (u32::MAX / 2) + 1);
     let peer = Peer { node: session.trust.peer.id, link: last_link.get() };
-    let link = Rc::new(Link { number: Some(session.purpose.number()), ..Link::default() });
+    let link = Rc::new(Link { number: Some(session.purpose.number()), heard, ..Link::default() });
     transport.links.borrow_mut().insert(peer, link.clone());
     let error = connection::serve(&transport, peer, &link, session).await;
     tracing::debug!(peer = %peer.node, %error, "a connection ended");

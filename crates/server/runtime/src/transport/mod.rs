@@ -17,9 +17,10 @@ mod pieces;
 mod strands;
 
 use crate::pace::Busy;
-use crate::{Credentials, Settings};
+use crate::switching::Heard;
+use crate::{Credentials, Settings, Switching};
 use directory::Directory;
-pub use greeting::VersionConflict;
+pub use greeting::{VersionConflict, wire_version};
 pub use identify::identify;
 pub use listener::listen;
 pub use names::has_only_ipv6;
@@ -27,6 +28,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::io;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::{Access, Map, Member, Message, Metrics, NodeId, Peer, message};
 use tokio::sync::Notify;
@@ -125,6 +127,7 @@ struct Link {
     /// If the peer dialled, the number that it gave the link, and further connections that have come under that.
     number: Option<u64>,
     joined: RefCell<Vec<handshake::Session>>,
+    heard: Arc<Heard>,
 }
 
 #[derive(Default)]
@@ -150,6 +153,7 @@ pub(crate) struct Transport {
     busy: Busy,
     patience: Rc<patience::Patience>,
     pub rejections: Rejections,
+    pub switching: Arc<Switching>,
     started: Instant,
 }
 
@@ -175,6 +179,7 @@ impl Transport {
             busy: Busy::default(),
             patience: Rc::new(patience::Patience::new()),
             rejections: Rc::default(),
+            switching: settings.remote.switching,
             started: Instant::now(),
         })
     }

@@ -142,7 +142,7 @@ fn usual_port(role: Role) -> u16 {
         Role::Sequencer => 7100,
         Role::Store => 7200,
         Role::Signer => 7300,
-        Role::Gateway | Role::Admin => 3338,
+        _ => 3338,
     }
 }
 

@@ -272,7 +272,7 @@ fn operators_who_apply_at_once_get_different_ids() {
 #[test]
 fn a_treasury_restored_in_mid_rotation_does_not_bring_back_its_key() {
     let bank = Bank::start(&[]);
-    let backup = copy_of(bank.dir(), &["treasury", "admin"]);
+    let backup = copy_of(bank.dir(), &["treasury", "admin", "vault"]);
     bank.run(&["rotate", "treasury"]);
     let stolen = copy_of(bank.dir(), &["treasury"]);
     fs::copy(bank.dir().join("treasury/key.json"), backup.path().join("treasury/key-next.json")).unwrap();

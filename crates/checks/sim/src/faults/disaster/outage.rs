@@ -15,7 +15,7 @@ impl Nemesis {
         let (is_restore, until) = (course.kind == Disaster::RestoredWhole, world.now() + OUTAGE);
         // A node that has been removed may still be running.
         let strays = world.nodes.iter().filter(|(_, node)| node.retired && node.running.is_some());
-        let strays: Vec<_> = strays.filter(|(_, node)| node.member.role != Role::Admin).map(|(id, _)| *id).collect();
+        let strays: Vec<_> = strays.filter(|(_, node)| !node.member.role.is_command()).map(|(id, _)| *id).collect();
         strays.into_iter().for_each(|id| world.end(id, Death::PowerLoss));
         for id in world.ids(|_| true) {
             world.end(id, Death::PowerLoss);
@@ -34,7 +34,7 @@ impl Nemesis {
     }
 
     pub(super) fn destroy_region(&mut self, course: Course, world: &mut World) {
-        let nodes = world.nodes.iter().filter(|(_, node)| node.member.role != Role::Admin && node.running.is_some());
+        let nodes = world.nodes.iter().filter(|(_, node)| !node.member.role.is_command() && node.running.is_some());
         Vec::from_iter(nodes.map(|(id, _)| *id)).into_iter().for_each(|id| world.end(id, Death::PowerLoss));
         for id in world.ids(|member| matches!(member.role, Role::Sequencer | Role::Store)) {
             self.lose_disk(id, world.empty_disk(), world);

@@ -23,7 +23,7 @@ impl Bank {
                 Role::Sequencer => self.log(*id, 0, 0).report.lost = Some(LogId::MAX),
                 Role::Store => self.store(*id, 0),
                 Role::Signer => self.answer(*id, Vec::new(), Holdings::Nothing),
-                Role::Gateway | Role::Admin => {}
+                _ => {}
             }
         }
     }

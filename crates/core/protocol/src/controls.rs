@@ -1,0 +1,90 @@
+//! Who may act on the bank besides its nodes, and which program those nodes are to run.
+
+use crate::{Edition, Fingerprint, NodeId, Switch, View};
+use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeSet;
+use std::ops::Range;
+use tallow_cashu::Point;
+
+/// The id in the certificate of `admin/`.
+pub const ADMIN: NodeId = NodeId(u32::MAX);
+/// The id in the certificate of `auditor/`.
+pub const AUDITOR: NodeId = NodeId(u32::MAX - 1);
+
+/// A part of the [`View`]. Every bank begins with the default.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Controls {
+    /// The keys that may read the feeds, besides the treasury's.
+    pub feed_keys: Vec<Point>,
+    /// The operators who have a certificate of their own.
+    pub operators: Vec<NamedOperator>,
+    /// The latest upgrade.
+    pub switch: Option<Switch>,
+}
+
+impl Controls {
+    /// What the log calls the holder of a command's certificate.
+    pub fn name_of(&self, id: NodeId) -> String {
+        match self.operators.iter().find(|operator| operator.id == id) {
+            Some(operator) => operator.name.clone(),
+            None if id == ADMIN => "admin".into(),
+            None if id == AUDITOR => "auditor".into(),
+            // The entry that named it may have been lost with the end of the log.
+            None => format!("operator {id}"),
+        }
+    }
+}
+
+impl View {
+    /// Replaces the controls, and revokes the operators who are left out.
+    pub(crate) fn set_controls(&mut self, controls: Controls) {
+        let before = std::mem::replace(&mut self.controls, controls).operators.into_iter().map(|it| it.id);
+        self.registry.access.revoked.extend(before.filter(|id| self.controls.operators.iter().all(|it| it.id != *id)));
+    }
+}
+
+/// An operator whose certificate nobody shares.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct NamedOperator {
+    /// One of [`Self::IDS`]. It is drawn at random, so that a log that has lost its end does not give it out again.
+    pub id: NodeId,
+    /// For people.
+    pub name: String,
+}
+
+impl NamedOperator {
+    /// Far above any node's id.
+    pub const IDS: Range<u32> = 1 << 31..AUDITOR.0;
+    const COUNT_MAX: usize = 200;
+
+    /// Refuses a name that could not be a folder's, or could pass for another's in the list of changes.
+    pub fn check_name(name: &str) -> Result<(), String> {
+        let is_alphanumeric = |it: char| it.is_ascii_lowercase() || it.is_ascii_digit();
+        let is_plain = name.chars().all(|it| is_alphanumeric(it) || ".-_@".contains(it));
+        if !is_plain || !name.starts_with(is_alphanumeric) || name.len() > 64 {
+            return Err("a name has 1 to 64 of a-z, 0-9 and .-_@, and begins with a letter or a digit".into());
+        }
+        if ["admin", "auditor"].contains(&name) { Err(format!("the name {name} is taken by {name}/")) } else { Ok(()) }
+    }
+
+    /// Checks a list for [`Command::Operators`](crate::Command::Operators).
+    pub fn check_list(operators: &[Self], revoked: &BTreeSet<NodeId>) -> Result<(), String> {
+        if operators.len() > Self::COUNT_MAX {
+            return Err(format!("a bank has at most {} named operators", Self::COUNT_MAX));
+        }
+        let (mut ids, mut names) = (BTreeSet::new(), BTreeSet::new());
+        for Self { id, name } in operators {
+            Self::check_name(name)?;
+            if !Self::IDS.contains(&id.0) || revoked.contains(id) || !ids.insert(id) || !names.insert(name) {
+                return Err(format!("the name {name} or the id {id} is not free; run this again"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// What the treasury's key signs to consent to a command. It is void in another bank, and once the command is stale.
+pub fn consent_digest(bank: Fingerprint, edition: Edition, command: &crate::Command) -> [u8; 32] {
+    let encoded = borsh::to_vec(&(bank, edition, command)).expect("a vector takes any write");
+    blake3::derive_key("tallow v5 treasury consent", &encoded)
+}

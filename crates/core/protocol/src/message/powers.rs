@@ -1,0 +1,89 @@
+//! Which of the commands' four certificates each message takes.
+
+use super::Message;
+use super::sequencer_admin::Action;
+use super::view::Seen;
+use crate::{Command, Role};
+
+impl Message {
+    /// The lowest role in which a command may send it, if [any may](Self::is_allowed).
+    pub fn least_role(&self) -> Role {
+        match self {
+            // A commit that is made up stops the bank.
+            Self::ViewQuery(query) if query.seen != Seen::default() => Role::Operator,
+            Self::ViewQuery(_) | Self::Ping(_) | Self::Requests(_) | Self::StoreQuery(_) | Self::Recount(_) => {
+                Role::Auditor
+            }
+            Self::Order(order) => order.action.least_role(),
+            _ => Role::Admin,
+        }
+    }
+}
+
+impl Action {
+    fn least_role(&self) -> Role {
+        match self {
+            Self::Status | Self::Audit(_) => Role::Auditor,
+            Self::ReplaceVoter { .. } | Self::ConfirmTime(_) | Self::HandOver => Role::Operator,
+            Self::Recover(_) | Self::ConfirmDisks(_) => Role::Admin,
+            // The leader checks the treasury's signature.
+            Self::ProposeWithConsent { command: Command::TreasuryKeys(_) | Command::FeedKeys(_), .. } => Role::Operator,
+            Self::Propose { command, .. } | Self::ProposeWithConsent { command, .. } => command.least_role(),
+        }
+    }
+}
+
+impl Command {
+    fn least_role(&self) -> Role {
+        match self {
+            Self::Audit => Role::Auditor,
+            // Each lets more be spent or minted than the books allowed.
+            Self::AcceptLoss { .. } | Self::RaiseBooks(_) | Self::CorrectDeposits(_) | Self::ResumeMints(_) => {
+                Role::Admin
+            }
+            // Each says whose keys count. A seed that the bank has left may be a thief's.
+            Self::TreasuryKeys(_) | Self::FeedKeys(_) | Self::Operators(_) | Self::Authorities(_) | Self::Reseed(_) => {
+                Role::Vault
+            }
+            _ => Role::Operator,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::message::recover::{Delivery, Inspect};
+    use crate::message::sequencer_admin::Order;
+    use crate::message::view::ViewQuery;
+    use tallow_cashu::Hex;
+
+    #[test]
+    fn each_certificate_has_the_powers_of_those_below_it_and_no_more() {
+        let order = |action| Message::from(Order { id: 0, action });
+        let propose = |command| order(Action::Propose { version: 0, command });
+        let consented = |command| order(Action::ProposeWithConsent { version: 0, command, consent: Hex([0; 64]) });
+        let seen = Seen { marks: vec![Default::default()], ..Seen::default() };
+        for (message, least) in [
+            (order(Action::Status), Role::Auditor),
+            (propose(Command::Audit), Role::Auditor),
+            (ViewQuery::default().into(), Role::Auditor),
+            (ViewQuery { seen, ..ViewQuery::default() }.into(), Role::Operator),
+            (order(Action::HandOver), Role::Operator),
+            (propose(Command::Freeze { epoch: 1, frozen: true }), Role::Operator),
+            (consented(Command::TreasuryKeys(Vec::new())), Role::Operator),
+            (consented(Command::AcceptLoss { sum: 1, hold: Hex([0; 8]) }), Role::Admin),
+            (Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false }.into(), Role::Admin),
+            (Delivery { id: 0, parcel: None }.into(), Role::Admin),
+            (propose(Command::TreasuryKeys(Vec::new())), Role::Vault),
+            (propose(Command::FeedKeys(Vec::new())), Role::Vault),
+            (propose(Command::Reseed(Hex([0; 16]))), Role::Vault),
+            (consented(Command::Operators(Vec::new())), Role::Vault),
+        ] {
+            for from in [Role::Auditor, Role::Operator, Role::Admin, Role::Vault] {
+                let is_allowed = Role::ALL.into_iter().any(|to| message.is_allowed(from, to));
+                assert_eq!(is_allowed, from >= least, "{from:?} sends {message:?}");
+            }
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! `tallow upgrade`, between programs that differ in their wire version.
+
+use crate::bank::{Bank, PATIENCE, Paid, TALLOW, fail, page, until};
+use rustix::process::Signal;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use tallow_wallet::{Client, Swap, random};
+
+/// A copy of the program whose wire version is later by so much. It refuses the original as another release would.
+fn release(bank: &Bank, name: &str, later_by: u8) -> PathBuf {
+    const LABEL: &[u8] = b"tallow-wire-version=";
+    let [draft, path] = ["draft", name].map(|name| bank.dir().join(name));
+    assert!(Command::new("strip").args([TALLOW, "-o"]).arg(&draft).status().unwrap().success());
+    let mut bytes = fs::read(&draft).unwrap();
+    let at = bytes.windows(LABEL.len()).position(|window| window == LABEL).unwrap() + LABEL.len();
+    bytes[at] += later_by;
+    bytes.extend(name.bytes());
+    fs::write(&draft, bytes).unwrap();
+    // Another test's child may inherit a file that this process writes, and it could not be run meanwhile.
+    assert!(Command::new("install").args([&draft, &path]).status().unwrap().success());
+    path
+}
+
+#[track_caller]
+fn run(program: &Path, bank: &Bank, arguments: &[&str]) -> String {
+    let output = Command::new(program).current_dir(bank.dir()).args(arguments).output().unwrap();
+    let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert!(output.status.success(), "{arguments:?}: {text}");
+    text
+}
+
+fn log_of(bank: &Bank, node: &str) -> String {
+    fs::read_to_string(bank.dir().join(format!("logs/{node}.log"))).unwrap()
+}
+
+#[test]
+fn an_upgrade_fails_no_request_and_outlasts_a_restart_on_the_old_program() {
+    let mut bank = Bank::start(&["--no-restart"]);
+    let (patch, next) = (release(&bank, "patch", 0), release(&bank, "next", 1));
+    let (paid, is_over) = (Paid::new(&bank.client(), bank.issue(3)), AtomicBool::new(false));
+    let keyset = bank.client().active_keyset().into_result().unwrap();
+    // Each payment is sent once, on a connection that is kept, so a reset or a 503 shows.
+    let pay_on = |gateway: String, mut coins: Vec<_>| {
+        let agent = ureq::Agent::config_builder().proxy(None).timeout_global(Some(PATIENCE)).build().new_agent();
+        while !is_over.load(Relaxed) {
+            let swap = Swap::exchange(&coins, keyset.info.id, 1, random);
+            let request = serde_json::to_vec(&swap.request()).unwrap();
+            let sent = agent.post(format!("{gateway}/v1/swap")).content_type("application/json").send(&request);
+            let body = sent.unwrap().body_mut().read_to_vec().unwrap();
+            let reply: tallow_cashu::SwapResponse = serde_json::from_slice(&body).unwrap();
+            coins = swap.finish(&keyset, &reply.signatures).unwrap();
+        }
+    };
+    std::thread::scope(|scope| {
+        for gateway in bank.gateways() {
+            let coins = bank.issue(1);
+            scope.spawn(move || pay_on(gateway, coins));
+        }
+        let upgrades = scope.spawn(|| {
+            run(TALLOW.as_ref(), &bank, &["upgrade", "--patience=2min", "patch"]);
+            assert!(
+                run(&patch, &bank, &["upgrade", "--patience=2min", "next"]).contains("12 nodes run the new program")
+            );
+            // As after an interruption.
+            run(&patch, &bank, &["upgrade", "--patience=2min", "next"]);
+        });
+        let outcome = upgrades.join();
+        is_over.store(true, Relaxed);
+        outcome.unwrap();
+    });
+    fail(bank.dir(), &["status"], "newer release");
+    assert_eq!(run(&next, &bank, &["changes"]).matches("switched to the program").count(), 2);
+
+    let mut restarted = Vec::new();
+    for node in bank.nodes().into_iter().filter(|node| node.name.starts_with("a-")) {
+        bank.end(&node.name, Signal::KILL);
+        restarted.push(
+            tallow::Process::spawn(Command::new(&node.command[0]).args(&node.command[1..]).arg("--log=error")).unwrap(),
+        );
+    }
+    run(&next, &bank, &["status", "--wait=2min"]);
+    paid.still_stands(&bank.gateways());
+    run(&next, &bank, &["audit"]);
+    bank.stop();
+}
+
+#[test]
+fn a_machine_that_missed_the_switch_follows_its_peers_or_says_that_it_cannot() {
+    let bank = Bank::start(&[]);
+    let (next, paid) = (release(&bank, "next", 1), Paid::new(&bank.client(), bank.issue(3)));
+    let away = ["c-sequencer", "c-store", "c-signer", "c-gateway"];
+    away.iter().for_each(|node| bank.signal(node, Signal::STOP));
+    assert!(
+        run(TALLOW.as_ref(), &bank, &["upgrade", "--patience=2min", "next"]).contains("8 nodes run the new program")
+    );
+    let later =
+        Paid::new(&Client::new(&bank.gateways()[..2], None).unwrap().with_patience(PATIENCE), paid.coins.clone());
+
+    let staged = tallow_setup::program::staged_in(&bank.dir().join("machines/c/c-store")).unwrap();
+    staged.values().for_each(|path| fs::remove_file(path).unwrap());
+    away.iter().for_each(|node| bank.end(node, Signal::KILL));
+    until("the store to say what it lacks", || log_of(&bank, "c-store").contains("has no such program staged"));
+    until("the gateway to follow", || page(&bank.node("c-gateway"), "/condition").is_some());
+    assert!(run(&next, &bank, &["upgrade", "--patience=2min", "next"]).contains("nodes run the new program"));
+    run(&next, &bank, &["status", "--wait=2min"]);
+    [paid, later].iter().for_each(|paid| paid.still_stands(&bank.gateways()));
+    run(&next, &bank, &["audit"]);
+}
+
+#[test]
+fn a_program_that_fails_its_check_on_any_node_is_never_switched_to() {
+    let bank = Bank::start(&["--no-restart"]);
+    let fussy = format!("case $2 in *b-store) echo no room >&2; exit 1;; esac; exec '{TALLOW}' \"$@\"");
+    for (script, cause) in [
+        (&fussy[..], "on b-store, so no node was switched: no room"),
+        ("true", "it is not Tallow"),
+        (r#"echo '{"version": [0, 3, 0], "wire": 3}'"#, "older release"),
+    ] {
+        fs::write(bank.dir().join("next"), format!("#!/bin/sh\n{script}\n")).unwrap();
+        fail(bank.dir(), &["upgrade", "--patience=2min", "next"], cause);
+        assert!(tallow_setup::program::staged_in(&bank.dir().join("machines/a/a-store")).unwrap().is_empty());
+    }
+    fail(bank.dir(), &["upgrade", "absent"], "absent");
+    assert_eq!(bank.run(&["changes"]), "");
+    bank.await_health();
+}
