@@ -180,6 +180,13 @@ impl Link {
         }
     }
 
+    /// Whether the gateway has sent GOAWAY, after which no client may begin a request on this connection.
+    pub fn is_going_away(&mut self) -> bool {
+        let Self::Http2(sender) = self else { return false };
+        let readiness = sender.poll_ready(&mut std::task::Context::from_waker(std::task::Waker::noop()));
+        matches!(readiness, Poll::Ready(Err(error)) if error.reason() == Some(h2::Reason::NO_ERROR))
+    }
+
     /// Posts `body` and replaces it with the reply's.
     pub async fn post(&mut self, gateway: &Gateway, path: &str, body: &mut Vec<u8>) -> io::Result<http1::Head> {
         match self {

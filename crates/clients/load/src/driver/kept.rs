@@ -16,6 +16,8 @@ use tokio::time::{Instant, sleep, timeout_at};
 
 /// A connection that failed over tries its own gateway again after this long.
 const RETURN_AFTER: Duration = Duration::from_secs(5);
+/// A connection that ends sooner than this was closed at once.
+const SHORT_LIFE: Duration = Duration::from_secs(1);
 /// When local ports have run out, each attempt costs the kernel a search through all of them.
 const NO_PORT_PAUSE: Duration = Duration::from_secs(10);
 
@@ -65,7 +67,7 @@ impl Driver {
                     let connection = Connection { gateway, until, leave_at, ended: Cell::new(None) };
                     join_all(links.into_iter().map(|link| self.serve(link, &connection))).await;
                     away = if connection.ended.get() == Some(End::Failed) { away + 1 } else { 0 };
-                    if connection.ended.get().is_none() {
+                    if connection.ended.get().is_none() && began.elapsed() < SHORT_LIFE {
                         // It was closed while idle. A server that does that at once must not be dialled in a loop.
                         sleep(tallow_wallet::backoff(1, &mut random)).await;
                     }
@@ -89,6 +91,9 @@ impl Driver {
         while connection.ended.get().is_none() {
             let Some(mut jobs) = self.next_jobs(&mut link, connection.gateway).await else { return };
             let began = Instant::now();
+            if link.is_going_away() {
+                connection.ended.set(Some(End::Closed));
+            }
             if connection.ended.get().is_some() || connection.until.is_some_and(|until| began >= until) {
                 return self.schedule.borrow_mut().put_all_back(jobs);
             }
