@@ -100,13 +100,10 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
         rig.start(10);
         rig.run_until_whole(10);
     }
-    // Release 0.4.0 began with 64,960 bytes, and left 7,576 in runs.
-    assert!(
-        rig.disk(10).used() < 64_960 / 3 && in_runs(&rig) <= 7576,
-        "{} bytes, {} in runs",
-        rig.disk(10).used(),
-        in_runs(&rig)
-    );
+    // Release 0.4.0 left 7,576 bytes in runs. The other files hold the ledger, whose size says nothing of archiving.
+    assert!(in_runs(&rig) <= 7576, "{} bytes are left in runs", in_runs(&rig));
+    let names = rig.disk(10).mount().list().unwrap();
+    assert_eq!(Vec::from_iter(names.iter().filter(|name| !name.ends_with(".run"))), ["manifest", "seen"]);
     let left = rig.disk(10).used().saturating_sub(others);
     assert!(left < before / 4, "{left} of {before} bytes are left, beside {others}");
 }
