@@ -110,6 +110,10 @@ enum Command {
         #[command(subcommand)]
         order: operate::operators::Order,
     },
+    /// Print the bank's signed account of each day: what it owed, and what came in and went out
+    Statement(operate::statement::Options),
+    /// Check a file of statements without the bank; exit 0 only if it is signed and adds up
+    VerifyStatement(operate::statement::VerifyOptions),
     /// Change the terms and the nodes of the running bank until it matches bank.toml
     Apply(apply::Options),
     /// Stage a new program on every node, and switch them all to it while clients wait
@@ -206,6 +210,8 @@ impl Cli {
             Command::Audit { bank, recount, json } => return operate::audit(bank.open()?, recount, json),
             Command::Changes { bank, json } => operate::operators::print_changes(bank.open()?, json)?,
             Command::Operators { bank, order } => operate::operators::run(bank.open()?, order)?,
+            Command::Statement(options) => operate::statement::run(options)?,
+            Command::VerifyStatement(options) => operate::statement::verify(options)?,
             Command::Apply(options) => apply::run(options)?,
             Command::Upgrade(options) => operate::upgrade::run(options)?,
             Command::Bundles(bank) => vault::bundles(bank.open()?)?,

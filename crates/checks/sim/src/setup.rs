@@ -27,6 +27,8 @@ pub struct Setup {
     pub schedule: Schedule,
     /// The fee for each input, in thousandths.
     pub fee_ppk: u64,
+    /// Whether the operator leaves the schedule alone, and sets no fee above that first one.
+    pub has_gentle_terms: bool,
     /// How many stores each zone starts with.
     pub stores_per_zone: u16,
     /// The links between nodes while faults are on.
@@ -127,6 +129,7 @@ impl Setup {
         Self {
             schedule,
             fee_ppk: random.pick(&[0, 0, 0, 100, 1000]),
+            has_gentle_terms: false,
             stores_per_zone: random.pick(&[1, 1, 2]),
             inside: Weather::draw(random, 6),
             outside: Weather::draw(random, 20),
@@ -172,11 +175,11 @@ impl Setup {
 
     /// The bank as it is created: three zones, each with every role.
     pub(crate) fn genesis(&self) -> View {
-        let View { mut charter, mut terms, members, placement, time, .. } = fixture::view(self.stores_per_zone);
+        let View { mut charter, mut terms, members, placement, .. } = fixture::view(self.stores_per_zone);
         let secrets = self.secrets(1);
         (charter.bank, charter.receipt_key) = (secrets.bank(), secrets.receipt_key());
         (terms.schedule, terms.fee_ppk) = (self.schedule, self.fee_ppk);
-        let time = time.saturating_add_signed(self.genesis_error);
+        let time = crate::world::true_wall_clock(Duration::ZERO).as_secs().saturating_add_signed(self.genesis_error);
         let treasury = Hex(self.treasury_key(0).public());
         View::genesis(charter, terms, seed_fingerprint(&self.coin_seed(0)), treasury, members, placement, time)
     }

@@ -3,7 +3,7 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
-use tallow_cashu::{Code, Refusal};
+use tallow_cashu::{Code, Reason, Refusal, Unanswered};
 
 /// What became of a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -58,6 +58,12 @@ fn is_final(code: u32) -> bool {
     is_of_a_swap || matches!(code, 20002 | 20006 | 20008 | 20009 | 90001..=90003)
 }
 
+/// What the bank says, if a request has met a limit or a pause. Only an operator can end those, so a prompt retry is no use.
+pub(crate) fn restriction(status: u16, body: &[u8]) -> Option<String> {
+    let Unanswered { detail, reason, .. } = (status == 503).then(|| serde_json::from_slice(body).ok())??;
+    matches!(reason, Reason::Limit | Reason::Paused).then(|| crate::text::quoted(&detail).to_string())
+}
+
 impl<T: DeserializeOwned> Outcome<T> {
     /// Reads an HTTP reply. Only a 400 that carries one of Cashu's codes is final: a proxy can produce anything else.
     pub fn from_http(status: u16, body: &[u8]) -> Self {
@@ -67,6 +73,7 @@ impl<T: DeserializeOwned> Outcome<T> {
         }
         match serde_json::from_slice::<Refused>(body) {
             Ok(refused) if status == 400 && is_final(refused.code) => Self::Refused(refused),
+            _ if let Some(why) = restriction(status, body) => Self::Unknown(why),
             _ => Self::Unknown(format!("HTTP {status}: {:?}", String::from_utf8_lossy(&body[..body.len().min(200)]))),
         }
     }

@@ -75,6 +75,9 @@ pub enum Command {
     Reseed(Fingerprint),
     /// Replaces [`Ledger::furthest_time`](crate::Ledger::furthest_time). The view stays as it is.
     FurthestTime(Timestamp),
+    /// From here on, log time closes the days that it passes. Old logs passed midnights too, and nodes replay those from
+    /// different checkpoints. The view stays as it is.
+    OpenDaybook,
     /// Replaces the bank's terms. Epochs that are open keep their fee and their dates.
     SetTerms(Box<Terms>),
     /// Stops or resumes deposits or payouts. Retries are still answered.

@@ -1,9 +1,9 @@
 //! The books: how much each keyset has issued and taken back.
 
 use crate::{
-    BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Entry, Epoch, EpochNumber, EpochState, FeedGap,
-    Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction, Timekeeping,
-    Timestamp, Turnover, View, Write, is_money, is_sales,
+    BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Daybook, Entry, Epoch, EpochNumber, EpochState,
+    FeedGap, Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction,
+    Timekeeping, Timestamp, Turnover, View, Write, day_of, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -129,6 +129,8 @@ pub struct Ledger {
     pub at_risk: Option<u64>,
     /// Who made the operators' latest changes.
     pub changes: crate::Changes,
+    /// The days that it has closed, from the first midnight under a release that keeps them.
+    pub daybook: Option<Daybook>,
 }
 
 impl Ledger {
@@ -151,6 +153,7 @@ impl Ledger {
             archive: None,
             at_risk: None,
             changes: Default::default(),
+            daybook: None,
         }
     }
 
@@ -319,11 +322,19 @@ impl Ledger {
 
     /// Applies the command that the log holds at `position`.
     pub fn apply_command(&mut self, position: Position, command: &Command) {
+        if let Command::Time(time) = command {
+            self.close_days(*time);
+        }
         self.view.apply(position, command);
         self.changes.apply(position, self.view.time, command);
         match command {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
-            Command::FurthestTime(time) => self.furthest_time = *time,
+            Command::OpenDaybook => self.daybook = Some(self.daybook_or_new()),
+            &Command::FurthestTime(time) => {
+                // Only an operator lowers it.
+                let is_lowered = time < std::mem::replace(&mut self.furthest_time, time);
+                self.daybook.iter_mut().filter(|_| is_lowered).for_each(|book| book.reopen(day_of(time)));
+            }
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
             Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
             Command::ResumeMints(hold) => _ = self.mint_hold.take_if(|held| held == hold),

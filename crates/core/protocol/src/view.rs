@@ -182,6 +182,7 @@ impl View {
         match command {
             Command::Audit
             | Command::Attribute(_)
+            | Command::OpenDaybook
             | Command::Timekeeping(_)
             | Command::FurthestTime(_)
             | Command::RaiseLoss(_)

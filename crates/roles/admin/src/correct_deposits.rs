@@ -1,18 +1,9 @@
 //! Adding up the deposit feed through a signer, and [correcting](tallow_protocol::Correction) the books by it.
 
+use crate::ask_signer::Asking;
 use crate::{Error, Procedure, Progress, Step, Survey};
-use std::sync::Arc;
-use std::time::Duration;
 use tallow_cashu::treasury::{Answer, Call, DepositSums};
-use tallow_protocol::flow::{Charge, Lane};
-use tallow_protocol::message::operation::{Moment, Operation, Outcome, RequestId, Requests};
-use tallow_protocol::{Command, Context, Ledger, Message, NoJob, NodeId, Role};
-
-/// How long a signer is given before another is asked.
-const ANSWER_WAIT: Duration = Duration::from_secs(2);
-
-/// Payments go first.
-const CHARGE: Charge = Charge { lane: Lane::Status, work: 100 };
+use tallow_protocol::{Command, Context, Ledger, Message, NoJob, NodeId};
 
 /// Brings the totals of deposits right, once mints are resumed after a loss. It does nothing in a bank that has had none.
 #[derive(Debug, Default)]
@@ -28,9 +19,8 @@ struct Pass {
     after: u64,
     sums: DepositSums,
     has_unlisted: bool,
-    /// The requests for what follows `after`, and when to send another.
-    asked: Vec<RequestId>,
-    ask_at: Duration,
+    /// For what follows `after`.
+    asking: Asking,
 }
 
 impl Pass {
@@ -38,20 +28,6 @@ impl Pass {
     fn fits(&self, now: &Ledger) -> bool {
         let facts = |it: &Ledger| (it.view.generation, it.deposit_floor, it.deposits_cancelled(), it.awaits_recount());
         facts(&self.books) == facts(now)
-    }
-
-    fn ask(&mut self, bank: &Survey, cx: &mut Context<NoJob>) {
-        let signers = bank.members().iter().filter(|member| member.role == Role::Signer);
-        let ready: Vec<_> =
-            signers.filter_map(|it| Some((it.id, bank.signer(it.id).filter(|pong| pong.ready)?))).collect();
-        let Some((signer, pong)) = cx.random.choice(ready).filter(|_| cx.now >= self.ask_at) else { return };
-        let (id, call) =
-            (cx.random.u64(..), Call::SumDeposits { after: self.after, through: self.books.last_deposit() });
-        let sent_after = Moment { boot: pong.boot, steady_millis: pong.steady_millis, time: pong.time };
-        let start = vec![(id, CHARGE, Arc::new(Operation::Treasury(call.into())))];
-        cx.send(signer, Requests { start, sent_after, ..Requests::default() });
-        self.asked.push(id);
-        self.ask_at = cx.now + ANSWER_WAIT;
     }
 }
 
@@ -67,11 +43,11 @@ impl Procedure for CorrectDeposits {
         }
         self.pass.take_if(|pass| !pass.fits(ledger));
         let pass = self.pass.get_or_insert_with(|| {
-            let (after, sums, has_unlisted, asked, ask_at) = Default::default();
-            Pass { books: ledger.clone(), after, sums, has_unlisted, asked, ask_at }
+            let (after, sums, has_unlisted, asking) = Default::default();
+            Pass { books: ledger.clone(), after, sums, has_unlisted, asking }
         });
         if pass.after < pass.books.last_deposit() {
-            pass.ask(bank, cx);
+            pass.asking.ask(Call::SumDeposits { after: pass.after, through: pass.books.last_deposit() }, bank, cx);
             return Ok(Step::Working(Progress {
                 text: format!("adding up the deposits after number {}", pass.after),
                 done: 0,
@@ -89,16 +65,10 @@ impl Procedure for CorrectDeposits {
     }
 
     fn handle(&mut self, _: NodeId, message: &Message) {
-        let (Some(pass), Message::Replies(replies)) = (&mut self.pass, message) else { return };
-        for (id, outcome) in &replies.outcomes {
-            if let Outcome::Treasury(answer) = outcome
-                && let Answer::DepositSums { end, sums, has_unlisted } = **answer
-                && pass.asked.contains(id)
-            {
-                (pass.after, pass.sums, pass.has_unlisted) =
-                    (end, pass.sums.zip(sums, u128::saturating_add), has_unlisted);
-                (pass.asked, pass.ask_at) = Default::default();
-            }
+        if let Some(pass) = &mut self.pass
+            && let Some(&Answer::DepositSums { end, sums, has_unlisted }) = pass.asking.hear(message)
+        {
+            (pass.after, pass.sums, pass.has_unlisted) = (end, pass.sums.zip(sums, u128::saturating_add), has_unlisted);
         }
     }
 }

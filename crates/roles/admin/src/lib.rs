@@ -9,6 +9,7 @@
 
 mod admin;
 mod archive;
+mod ask_signer;
 mod audit;
 mod change;
 mod confirm_time;
@@ -27,6 +28,7 @@ mod read_view;
 mod recover;
 mod replace_sequencer;
 mod resume_mints;
+mod statements;
 mod status;
 mod stores;
 mod survey;
@@ -50,6 +52,7 @@ pub use read_view::{ReadAnyView, ReadChanges, ReadView};
 pub use recover::{Ending, Exposure, LostKeyset, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
 pub use resume_mints::{ReadHold, ResumeMints};
+pub use statements::ReadStatements;
 pub use status::{ArchiveReport, Health, NodeStatus, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;
 pub use survey::Survey;

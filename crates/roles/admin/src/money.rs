@@ -45,6 +45,8 @@ pub struct Money {
     pub mints_held: bool,
     /// The id of that hold.
     pub mint_hold: Option<HoldId>,
+    /// Which of `deposits` and `payouts` an operator has paused.
+    pub paused: Vec<&'static str>,
 }
 
 impl Money {
@@ -69,6 +71,7 @@ impl Money {
             doubtful_payouts: payouts.doubtful().len(),
             mints_held: ledger.mint_hold.is_some(),
             mint_hold: ledger.mint_hold,
+            paused: ledger.view.paused.iter().map(|service| service.name()).collect(),
         }
     }
 }
@@ -100,7 +103,7 @@ impl fmt::Display for Money {
         if self.mints_held {
             write!(f, "\n{}", loss::MINTS_HELD)?;
         }
-        Ok(())
+        self.paused.iter().try_for_each(|what| write!(f, "\nThe bank has paused {what}, until `tallow resume {what}`."))
     }
 }
 

@@ -218,6 +218,7 @@ impl Sequencer {
                     .label("replica", node);
             }
         }
+        state.ledger.report(metrics);
         self.shipper.report(group, metrics);
         for (name, text) in self.alarms() {
             metrics.gauge("sequencer_alarm", "Whether an alarm is raised.", text.is_some().into()).label("alarm", name);

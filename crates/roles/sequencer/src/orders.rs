@@ -104,9 +104,11 @@ pub(crate) fn confirm_time(
 /// Checks that a command leaves a bank that works. `view` is as of the end of the log.
 fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), String> {
     match command {
-        Command::Time(_) | Command::Rewind(_) | Command::FurthestTime(_) | Command::Timekeeping(_) => {
-            Err("only the voters' clocks move log time".into())
-        }
+        Command::Time(_)
+        | Command::Rewind(_)
+        | Command::FurthestTime(_)
+        | Command::Timekeeping(_)
+        | Command::OpenDaybook => Err("only the voters' clocks move log time".into()),
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::ReseedInOrder(_) => Err("a new seed needs numbers of its own".into()),
         Command::Reseed(seed) if !view.has_numbers_for(*seed) => Err("the bank has had too many seeds".into()),

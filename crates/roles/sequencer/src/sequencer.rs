@@ -164,10 +164,11 @@ impl Sequencer {
             }
             Message::Seal(seal) => self.group.seal(seal),
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),
-            Message::PayoutsQuery(PayoutsQuery { id }) if self.group.leads() => {
+            Message::PayoutsQuery(PayoutsQuery { id, days }) if self.group.leads() => {
                 let (state, stamp) = (self.group.state(), self.group.stamp());
                 if let Some(payouts) = PayoutNumbers::new(&state.ledger, &state.history).map(Box::new) {
-                    cx.reply(from, PayoutsReply { id, stamp, payouts, deposits: (&state.ledger).into() });
+                    let statements = days.map(|days| state.ledger.statements(days));
+                    cx.reply(from, PayoutsReply { id, stamp, payouts, statements, deposits: (&state.ledger).into() });
                 }
             }
             Message::Order(order) => self.orders.push((from, order)),

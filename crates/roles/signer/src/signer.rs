@@ -404,7 +404,8 @@ impl Signer {
         } else {
             running.charge.lane.class()
         };
-        running.awaits_leader = matches!(need, Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Show(_));
+        running.awaits_leader =
+            matches!(need, Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Statements(..) | Need::Show(_));
         if let Some(since) = running.computing_since.take() {
             self.intake.leave_threads(running.charge, Some(cx.now - since), cx.now);
         }
@@ -433,7 +434,8 @@ impl Signer {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
             Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, running.task.deadline(), cx.now),
-            Need::Feeds(position_min) => self.payouts.push(id, position_min),
+            Need::Feeds(position_min) => self.payouts.push(id, position_min, None),
+            Need::Statements(position_min, days) => self.payouts.push(id, position_min, Some(days)),
             Need::Show(seen) => {
                 let has_room = self.follower.marks.show(&seen, self.barriers.next_id());
                 // Only a barrier makes room.

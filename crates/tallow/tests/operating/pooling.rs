@@ -18,7 +18,7 @@ pub fn recover(rig: &Rig, flags: &[&str]) -> Value {
 }
 
 /// A coin is spent that only zone c knows of. The other zones go back to their backups, and are recovered while it is off.
-fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
+pub fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
     rig.run(&["audit"]);

@@ -58,8 +58,9 @@ impl Keysets {
         let Some(expected) = self.expected.remove(&call).filter(|_| has_one_history) else { return Ok(()) };
         let page = Page::parse(body)?;
         let active = page.keysets.iter().find(|it| it.info.active).and_then(|it| it.info.final_expiry);
+        let mut since = world.log().view().epochs.iter().skip_while(|epoch| epoch.expires_at != expected);
         require!(
-            page.current == Some(false) || active >= Some(expected),
+            page.current == Some(false) || since.any(|epoch| active == Some(epoch.expires_at)),
             Forgotten,
             "an old keyset is listed as active"
         );

@@ -10,6 +10,7 @@ mod moves;
 mod treasury;
 mod wire;
 
+use crate::report::require;
 use crate::{Call, CallId, ClientEvent, Dice, Phase, Scenario, Violation, World};
 use history::{Answer, Exchange, Input, Question, Spend};
 use keysets::Keysets;
@@ -17,7 +18,7 @@ use moves::Move;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::treasury::SignedMark;
-use tallow_cashu::{Backing, BlindSignature, Hex, Proof, StatusRequest};
+use tallow_cashu::{Backing, BlindSignature, Hex, Proof, Reason, StatusRequest, Unanswered};
 use tallow_curve::schnorr::SecretKey;
 use tallow_curve::wallet;
 use tallow_gateway::Response;
@@ -135,6 +136,7 @@ impl Crowd {
         let answer = response.as_ref().map(|response| wire::answer(&open.question, response)).transpose()?.flatten();
         let Some(answer) = answer else {
             tracing::debug!("call {} has no answer: {response:?}", id.0);
+            response.iter().try_for_each(|response| self.check_not_restricted(&open, response, world))?;
             // Coins from a spend that was lost unnoticed can overdraw their keyset, and then only an operator can help.
             let is_hopeless = response == Some(Doubt::Alarm.into()) && world.observer.has_unnoticed_loss();
             world.coverage.hit(&response.map_or("answer: timeout".into(), |response| {
@@ -179,6 +181,25 @@ impl Crowd {
         }
         let Open { question, sent_at, .. } = open;
         self.exchanges.push(Exchange { call: id.0, sent_at, answered_at: world.now(), question, answer });
+        Ok(())
+    }
+
+    /// No limit and no pause stops a retry.
+    fn check_not_restricted(&self, open: &Open, response: &Response, world: &World) -> Result<(), Violation> {
+        if let Question::Spend { spend, .. } = open.question
+            && world.observer.tree.branches.len() == 1
+            && world.observer.excuses.stale_barriers.is_empty()
+            && let Ok(Unanswered { reason: Reason::Limit | Reason::Paused, .. }) =
+                serde_json::from_slice(&response.body)
+        {
+            let id = self.spends[spend].id;
+            let is_retry = world.log().spends().get(&id).is_some_and(|it| it.at < open.sent_at);
+            require!(
+                !is_retry || world.lost_spends().contains(&id),
+                RetryDiffers,
+                "a retry of spend {spend} was restricted"
+            );
+        }
         Ok(())
     }
 

@@ -333,7 +333,9 @@ impl Crowd {
     /// The inputs' value less the fee, unless that is nothing.
     pub(super) fn worth(&self, inputs: &[Input], world: &World) -> Option<u64> {
         let coins = inputs.iter().filter(|input| matches!(input.proof.backing, Backing::Coin(_)));
-        let fee = fee(coins.map(|_| world.setup.fee_ppk)) as u64;
+        let fee = fee(
+            coins.map(|it| self.keysets.find(&it.proof.id).map_or(world.setup.fee_ppk, |it| it.info.input_fee_ppk))
+        ) as u64;
         inputs.iter().map(|input| input.proof.amount).sum::<u64>().checked_sub(fee).filter(|worth| *worth > 0)
     }
 

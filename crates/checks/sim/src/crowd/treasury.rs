@@ -99,7 +99,10 @@ impl Crowd {
         match world.random.u8(..4) {
             0 => _ = self.overlap(world, self.spends.len() - 1),
             1 => {
-                let twin = self.purse.iter().rposition(|(_, _, signature)| signature.amount == inputs[0].proof.amount);
+                let terms = |amount, id| (amount, self.keysets.get(id).info.input_fee_ppk);
+                let twin = self.purse.iter().rposition(|(_, _, it)| {
+                    terms(it.amount, &it.id) == terms(inputs[0].proof.amount, &inputs[0].proof.id)
+                });
                 let twin = twin.and_then(|index| self.unblind(index));
                 twin.into_iter()
                     .for_each(|twin| self.pay(world, Form::Melt(quote.clone()), vec![twin], blanks.clone()));

@@ -6,11 +6,13 @@ use fastrand::Rng;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_admin::{
-    Applicant, Audit, AuditReport, Change, ChangeMembers, ChangeStores, Enrol, Error, Instruct, ReplaceSequencer,
-    Verdict, WithConsent,
+    Applicant, Audit, AuditReport, Change, ChangeMembers, ChangeStores, Enrol, Error, Instruct, ReadStatements,
+    ReplaceSequencer, Verdict, WithConsent,
 };
-use tallow_cashu::Hex;
-use tallow_protocol::{EpochNumber, EpochState, Member, NamedOperator, NodeId, Role, Switch, View};
+use tallow_cashu::{Hex, treasury::Statement};
+use tallow_protocol::{
+    EpochNumber, EpochState, Limits, Member, NamedOperator, NodeId, Role, Schedule, Service, Switch, Terms, View,
+};
 use tallow_signer::seed_fingerprint;
 
 pub(crate) struct Operator {
@@ -41,6 +43,10 @@ enum Wish {
     ChangeFeedKey,
     Hire,
     Upgrade,
+    Pause,
+    Limit,
+    Reprice,
+    Statements,
     Audit,
 }
 
@@ -56,6 +62,11 @@ enum Task {
     TreasuryKey(u64),
     /// A change of the controls, with the lowest role that may make it.
     Control(Role, Change),
+    Pause(Service, bool),
+    Limit(Limits),
+    /// Sets the fee and the schedule.
+    Reprice(u64, Schedule),
+    Statements,
     /// An audit must never fail. The last one must also pass, which one among faults need not.
     Audit {
         last: bool,
@@ -66,8 +77,19 @@ impl Operator {
     pub fn new(random: &mut Rng) -> Self {
         use Wish::*;
         let staffing = [ReplaceSequencer, AddStore, RemoveStore, ReplaceStore, ReplaceSigner];
-        let wishes =
-            staffing.into_iter().chain([Reseed, Freeze, ChangeTreasuryKey, ChangeFeedKey, Hire, Upgrade, Audit]);
+        let wishes = staffing.into_iter().chain([
+            Reseed,
+            Freeze,
+            ChangeTreasuryKey,
+            ChangeFeedKey,
+            Hire,
+            Upgrade,
+            Pause,
+            Limit,
+            Reprice,
+            Statements,
+            Audit,
+        ]);
         let mix = wishes.map(|wish| (wish, random.pick(&[0, 1, 4]))).chain([(HandOver, 1)]).collect();
         Self {
             mix,
@@ -86,7 +108,7 @@ impl Operator {
     }
 
     pub fn order_last_audit(&mut self) {
-        self.tasks.push_back(Task::Audit { last: true });
+        self.tasks.extend([Task::Audit { last: true }, Task::Statements]);
     }
 
     /// Takes on something new, or if busy may interrupt its command.
@@ -123,6 +145,9 @@ impl Operator {
     /// Begins to rotate the seed, unless it is busy.
     pub fn reseed(&mut self, world: &mut World) {
         if self.tasks.is_empty() {
+            if world.random.bool() {
+                self.take_on(Wish::Reprice, world);
+            }
             self.take_on(Wish::Reseed, world);
         }
     }
@@ -131,7 +156,9 @@ impl Operator {
     pub fn replace_several(&mut self, world: &mut World) {
         if self.tasks.is_empty() {
             self.take_on(world.random.pick(&[Wish::AddStore, Wish::ReplaceStore]), world);
-            for wish in [Wish::ReplaceSequencer, Wish::ReplaceSigner, Wish::Reseed, Wish::ChangeTreasuryKey] {
+            for wish in
+                [Wish::ReplaceSequencer, Wish::ReplaceSigner, Wish::Reprice, Wish::Reseed, Wish::ChangeTreasuryKey]
+            {
                 if world.random.percent(30) {
                     self.take_on(wish, world);
                 }
@@ -197,6 +224,27 @@ impl Operator {
                 let (number, to) = (world.wall_clock().as_secs(), Hex(world.random.u128(..).to_le_bytes()));
                 Task::Control(Role::Operator, Change::Switch(Switch { number, from: [Hex([0; 16])].into(), to }))
             }
+            Wish::Pause => {
+                let service = world.random.pick(&[Service::Deposits, Service::Payouts]);
+                self.tasks.push_back(Task::Pause(service, true));
+                Task::Pause(service, false)
+            }
+            Wish::Limit => {
+                let owed = world.log().ledger().liabilities() as u64;
+                let [deposit, payout, issue, outstanding] =
+                    [0, 0, 0, owed].map(|base| world.random.bool().then(|| base + world.random.u64(..20)));
+                self.tasks.push_back(Task::Limit(Limits { deposit, payout, issue, outstanding }));
+                Task::Limit(Limits::default())
+            }
+            Wish::Reprice if world.setup.has_gentle_terms => {
+                Task::Reprice(world.setup.fee_ppk * world.random.u64(..=2) / 2, world.setup.schedule)
+            }
+            Wish::Reprice => {
+                let first = world.setup.schedule;
+                let [active, spendable] = [first.active, first.spendable].map(|it| it + world.random.u64(..3));
+                Task::Reprice(world.random.pick(&[0, 100, 1000]), Schedule { active, spendable, ..first })
+            }
+            Wish::Statements => Task::Statements,
             Wish::Audit => Task::Audit { last: false },
         };
         world.coverage.hit(&format!("operator: {wish:?}"));
@@ -216,6 +264,14 @@ impl Operator {
             && !is_ordered(&|task| matches!(task, Task::Freeze(ordered, false) if *ordered == epoch))
         {
             return Some(Task::Freeze(epoch, false));
+        }
+        if let Some(&service) = view.paused.first()
+            && !is_ordered(&|task| matches!(task, Task::Pause(ordered, false) if *ordered == service))
+        {
+            return Some(Task::Pause(service, false));
+        }
+        if view.terms.limits != Limits::default() && !is_ordered(&|task| matches!(task, Task::Limit(_))) {
+            return Some(Task::Limit(Limits::default()));
         }
         let is_in_hand = |id: NodeId| {
             is_ordered(
@@ -257,7 +313,7 @@ impl Operator {
             self.has_met_lag = is_an_epoch_behind(world);
             return;
         };
-        self.has_met_lag |= matches!(task, Task::Reseed(_)) && is_an_epoch_behind(world);
+        self.has_met_lag |= matches!(task, Task::Reseed(_) | Task::Reprice(..)) && is_an_epoch_behind(world);
         let Some(conclusion) = world.conclusions.remove(&admin) else { return };
         (self.admin, self.rests_until) = (None, world.now() + world.random.millis(10, 400));
         tracing::info!("{task:?} ends at {:?}: {:?}", world.now(), conclusion.as_ref().err());
@@ -302,7 +358,9 @@ impl Operator {
                 return world.coverage.hit("operator: refused by a resumed leader");
             }
             // Log time catches up after a restore, or is confirmed. A refusal that lasts still fails the run.
-            (Err(Error::Refused(reason)), Task::Reseed(_)) if reason.contains("confirm-time") && self.has_met_lag => {
+            (Err(Error::Refused(reason)), Task::Reseed(_) | Task::Reprice(..))
+                if reason.contains("confirm-time") && self.has_met_lag =>
+            {
                 world.observer.outage.wants_time = true;
                 return world.coverage.hit("operator: a new seed waits for log time");
             }
@@ -328,6 +386,11 @@ impl Operator {
                 rack(&new, world);
                 self.tasks[0] = Task::Staff(new.role, Some(new), old);
                 return;
+            }
+            (Ok(output), Task::Statements) => {
+                let days: Box<Vec<Statement>> = output.downcast().expect("it gives statements");
+                world.coverage.add("operator: closed days stated", days.iter().filter(|day| day.closed).count() as u64);
+                world.observer.check_statements(&days).unwrap_or_else(|violation| world.fail(violation));
             }
             (Ok(_), Task::TreasuryKey(index)) => world.treasury = *index,
             (Ok(_), Task::Staff(_, _, old)) => finish_staffing(*old, world),
@@ -372,6 +435,14 @@ impl Task {
             }
             Self::Control(role, change) => world.administer_as(role, change),
             Self::Audit { last: false } if world.random.bool() => world.administer_as(Role::Auditor, Audit::new()),
+            Self::Pause(service, paused) => world.administer_as(Role::Operator, Change::Pause { service, paused }),
+            Self::Limit(limits) => {
+                world.administer(Change::Terms(Terms { limits, ..world.log().view().terms.clone() }.into()))
+            }
+            Self::Reprice(fee_ppk, schedule) => {
+                world.administer(Change::Terms(Terms { fee_ppk, schedule, ..world.log().view().terms.clone() }.into()))
+            }
+            Self::Statements => world.administer_as(Role::Auditor, ReadStatements::new(None, None)),
             Self::Audit { last } => world.administer(if last { Audit::recounting() } else { Audit::new() }),
         }
     }

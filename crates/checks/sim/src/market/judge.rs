@@ -34,7 +34,7 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
             let is_one = payment.kind != Kind::Sent || payment.name.is_some();
             let is_twice = is_one && payment.twins_token.as_ref().is_some_and(|other| other != token);
             require!(!is_twice, DoubleSpend, "payment {index} has two tokens");
-            let net = token.amount() - fee_for(token.coins.len(), world);
+            let net = token.amount() - fee_for(&token.coins, &market.expiries);
             require!(net == payment.amount.into(), Burned, "the token of payment {index} leaves its payee {net}");
         }
     }
@@ -133,18 +133,24 @@ pub fn most_payable(person: &User, expiries: &Expiries, world: &World) -> u64 {
 
 fn most_that_pays<'a>(coins: impl Iterator<Item = &'a Coin>, expiries: &Expiries, world: &World) -> u64 {
     let mut coins: Vec<_> = coins.filter(|coin| !is_expired(coin, expiries, world)).collect();
-    coins.sort_by_key(|coin| std::cmp::Reverse(coin.amount));
-    let buys = |count| value(coins[..count].iter().copied()).saturating_sub(fee_for(count, world));
+    coins
+        .sort_by_key(|coin| std::cmp::Reverse(1000 * i128::from(coin.amount) - i128::from(expiries.fee_ppk(&coin.id))));
+    let buys =
+        |count| value(coins[..count].iter().copied()).saturating_sub(fee_for(coins[..count].iter().copied(), expiries));
     let token = (0..=coins.len()).map(buys).max().unwrap_or(0);
-    token.saturating_sub(fee_for(token.count_ones() as usize, world)) as u64
+    // The token may be made in any keyset that issues by then.
+    let view = world.log().view();
+    let issuing = view.epochs.iter().filter(|epoch| epoch.state == tallow_protocol::EpochState::Issuing);
+    let fee_ppk = issuing.map(|epoch| epoch.fee_ppk).fold(view.terms.fee_ppk, u64::max);
+    token.saturating_sub(fee(std::iter::repeat_n(fee_ppk, token.count_ones() as usize))) as u64
 }
 
 pub fn value<'a>(coins: impl IntoIterator<Item = &'a Coin>) -> u128 {
     coins.into_iter().map(|coin| u128::from(coin.amount)).sum()
 }
 
-fn fee_for(coins: usize, world: &World) -> u128 {
-    fee(std::iter::repeat_n(world.setup.fee_ppk, coins))
+fn fee_for<'a>(coins: impl IntoIterator<Item = &'a Coin>, expiries: &Expiries) -> u128 {
+    fee(coins.into_iter().map(|coin| expiries.fee_ppk(&coin.id)))
 }
 
 pub fn is_expired(coin: &Coin, expiries: &Expiries, world: &World) -> bool {

@@ -5,6 +5,7 @@
 mod chances;
 mod closing;
 mod errand;
+mod expiries;
 mod judge;
 mod loss;
 mod payees;
@@ -20,12 +21,12 @@ use crate::{Breach, CallId, ClientEvent, Dice, Phase, Scenario, Setup, Violation
 use chances::Chances;
 use closing::Stage;
 use errand::Job;
+use expiries::Expiries;
 use payees::PastPayees;
 use plan::{Backup, Kind, Payment, TRADING_TIME, USERS};
 use spends::Swaps;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_cashu::KeysetId;
 use tallow_protocol::Schedule;
 use tallow_wallet::orders::{Error, MAIN, Ticket};
 use tallow_wallet::{Answer, Call, Id, Outcome};
@@ -52,9 +53,6 @@ const WEATHER: Weather = Weather {
     straggle_max: Duration::from_secs(2),
     latency_max: Duration::from_millis(10),
 };
-
-/// When each keyset that a wallet has been told of expires.
-type Expiries = BTreeMap<KeysetId, u64>;
 
 /// The scenario of payers and payees.
 pub struct Market {
@@ -131,7 +129,15 @@ impl Market {
         };
         // Keysets that were dated by a clock which was hours ahead would outlive the run.
         let genesis_error = if expires_in_a_run(schedule) { 0 } else { setup.genesis_error };
-        Setup { schedule, fee_ppk, genesis_error, outside: WEATHER, faults_for: TRADING_TIME * 3 / 2, ..setup }
+        Setup {
+            schedule,
+            fee_ppk,
+            has_gentle_terms: true,
+            genesis_error,
+            outside: WEATHER,
+            faults_for: TRADING_TIME * 3 / 2,
+            ..setup
+        }
     }
 
     /// Draws who pays whom, who loses a wallet, and when.
@@ -148,7 +154,7 @@ impl Market {
             core_calls: BTreeMap::new(),
             invoice_ids: BTreeSet::new(),
             swaps: Swaps::default(),
-            expiries: Expiries::new(),
+            expiries: Expiries::default(),
             has_expiry: expires_in_a_run(world.setup.schedule),
             gap,
             later: BTreeMap::new(),
@@ -204,7 +210,7 @@ impl Market {
 
     fn receive(&mut self, caller: Caller, outcome: Outcome<Answer>, world: &mut World) -> Result<(), Violation> {
         if let Outcome::Cleared(Answer::Keysets(keysets) | Answer::OldKeysets(keysets)) = &outcome {
-            self.expiries.extend(keysets.iter().map(|info| (info.id, info.final_expiry.unwrap_or(u64::MAX))));
+            keysets.iter().for_each(|info| self.expiries.note(info));
         }
         match (caller, outcome) {
             (Caller::Wallet { user, life, ticket }, outcome) => {

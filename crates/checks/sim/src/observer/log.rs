@@ -257,6 +257,10 @@ impl Log {
             Some(Entry::Command(command)) => self.apply_command(position, command, now, coverage)?,
             None => {}
         }
+        if !matches!(entry, Some(Entry::Claims(_))) {
+            let days = self.ledger.statement_days();
+            super::accounts::check_sums(&self.ledger.statements(days.start.max(days.end.saturating_sub(2))..days.end))?;
+        }
         if self.view().version == position {
             self.views.insert(position, self.view().clone());
         }
@@ -354,6 +358,7 @@ impl Log {
             same_key.push(Written { position, record, spend: claim.spend, lost_at: None });
         }
         self.ledger.apply_claim(claim);
+        super::accounts::check_restrictions(claim, &self.ledger)?;
         // A report that only lists its deposit again moves no money.
         let is_booked = claim.writes.iter().any(|write| write.epoch != DEPOSIT_FEED);
         let times = u64::from(is_booked) + self.spends.get(&claim.spend).map_or(0, |earlier| earlier.times);

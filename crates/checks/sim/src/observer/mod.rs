@@ -3,6 +3,7 @@
 //! A wrong "absent" or a lost entry harms a client only if a second spend of that very coin comes along. These checks
 //! catch the cause at once, which takes far fewer seeds.
 
+mod accounts;
 mod dates;
 mod deputies;
 mod excuses;
@@ -343,6 +344,7 @@ impl Observer {
                 let is_alarming = |objection| match objection {
                     Objection::MintsHeld => !may_hold,
                     Objection::HadExpired => !self.tree.has_noted_furthest_time(),
+                    Objection::Restricted(_) => false,
                     _ => true,
                 };
                 let alarm =

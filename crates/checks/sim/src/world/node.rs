@@ -121,7 +121,10 @@ impl Clock {
     }
 }
 
+/// When every run begins: six seconds before a midnight, so that a day closes among the faults.
+const BEGINNING: u64 = fixture::START.next_multiple_of(24 * 3600) - 6;
+
 /// Time since 1970, `now` after the run began.
 pub(crate) fn true_wall_clock(now: Duration) -> Duration {
-    Duration::from_secs(fixture::START) + now
+    Duration::from_secs(BEGINNING) + now
 }

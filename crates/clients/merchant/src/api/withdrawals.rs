@@ -66,6 +66,18 @@ fn look_at_withdrawal(id: &str, shop: &mut Shop, key: Key) -> Reply<Seen<Withdra
     ))
 }
 
+/// Once a melt is sent, its coins are tied up until the bank takes it. So a new withdrawal asks first.
+async fn refuse_if_restricted(Caller { shop, .. }: &Caller, name: OrderId, amount: u64) -> Reply<()> {
+    if shop.read(move |shop| Ok(shop.order(Key::Out(shop.id_of(&name)))?.is_some())).await? {
+        return Ok(());
+    }
+    let (client, unit) = (shop.partition.bank.client(), shop.unit.clone());
+    let why = tokio::task::spawn_blocking(move || client.restriction_on_payout(amount, &unit)).await.ok().flatten();
+    why.map_or(Ok(()), |why| {
+        Err(crate::problem::Code::BankUnavailable.because(format!("nothing was started, since the bank says {why}")))
+    })
+}
+
 pub async fn put(
     caller: Caller,
     Path(path): Path<WithdrawalPath>,
@@ -73,6 +85,7 @@ pub async fn put(
 ) -> Reply<Response> {
     let name = path.name()?;
     let handle = caller.shop.clone();
+    refuse_if_restricted(&caller, name.clone(), terms.amount).await?;
     let give = move |shop: &mut Shop| {
         handle.check_room(shop)?;
         Ok(shop.withdraw(Some(&name), terms.amount, &terms.destination)?)

@@ -154,6 +154,9 @@ impl Teller {
             _ if known.cancelled => return Ok(Progress::Cancelled),
             QuoteState::Paid => self.mint(ticket, quote)?,
             QuoteState::Issued => self.restore(ticket, quote)?,
+            _ if let Some(why) = self.client.restriction_on_deposit(quote.amount, &self.unit) => {
+                return Err(Code::BankUnavailable.because(format!("pay nothing yet, since the bank says {why}")));
+            }
             _ => return Ok(Progress::Waiting { reference: quote.request().to_string() }),
         };
         let mut token = Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins };

@@ -59,6 +59,11 @@ impl Online {
         Self { is_one_command: true, ..self }
     }
 
+    /// Its link to the bank, which makes one attempt at each call.
+    pub fn client(&self) -> &Client {
+        &self.client
+    }
+
     /// The URLs of the bank's gateways.
     pub fn gateways(&self) -> &[String] {
         self.client.gateways()

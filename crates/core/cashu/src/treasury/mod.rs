@@ -15,6 +15,7 @@ mod payouts;
 mod quote;
 mod rejection;
 mod request;
+mod statement;
 
 pub use deposits::{
     Cancellation, Deposit, DepositPage, DepositQuery, DepositSums, Gap, PAYMENT_BYTES_MAX, RecordedDeposit,
@@ -24,6 +25,7 @@ pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
 pub use rejection::{RefundQuery, Rejected, Rejection};
 pub use request::DepositRequest;
+pub use statement::Statement;
 
 use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -77,6 +79,8 @@ pub enum Call {
     },
     /// `POST /v1/melt/refund/treasury`
     Refund(RefundQuery),
+    /// Asks for the statements of some days, which are counted from 1970. Like [`Call::SumDeposits`], it has no path.
+    Statements(std::ops::Range<u64>),
 }
 
 /// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
@@ -109,6 +113,8 @@ pub enum Answer {
     Deposited(Attested),
     /// The rejection is committed.
     Rejected(Rejected),
+    /// The statements of the first of the days that were asked for.
+    Statements(Vec<Statement>),
     /// What some deposits add up to.
     DepositSums {
         /// The last number that this accounts for.

@@ -37,9 +37,9 @@ pub struct Requests {
 }
 
 impl Requests {
-    /// Whether it asks for sums of deposits, and for nothing else.
+    /// Whether it asks for sums of deposits or statements, and for nothing else.
     pub(crate) fn asks_only_sums(&self) -> bool {
-        let is_sum = |it: &Operation| matches!(it, Operation::Treasury(call) if matches!(**call, treasury::Call::SumDeposits { .. }));
+        let is_sum = |it: &Operation| matches!(it, Operation::Treasury(call) if matches!(**call, treasury::Call::SumDeposits { .. } | treasury::Call::Statements(_)));
         !self.start.is_empty() && self.start.iter().all(|(.., operation)| is_sum(operation))
     }
 }

@@ -1,16 +1,18 @@
 //! Between a signer and the leader: which numbers the two feeds have given out. The stores hold their items.
 
 use super::view::Stamp;
-use crate::{DEPOSIT_FEED, Doubtful, EarlyRejections, History, Ledger, Numbers, Position};
+use crate::{DEPOSIT_FEED, Day, Doubtful, EarlyRejections, History, Ledger, Numbers, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::ops::RangeInclusive;
-use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX};
+use std::ops::{Range, RangeInclusive};
+use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX, Statement};
 
 /// Asks a sequencer for the committed numbers.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct PayoutsQuery {
     /// Comes back in the answer.
     pub id: u64,
+    /// Present if the statements of these days are wanted too.
+    pub days: Option<Range<Day>>,
 }
 
 /// The feed as of a committed position.
@@ -24,6 +26,8 @@ pub struct PayoutsReply {
     pub payouts: Box<PayoutNumbers>,
     /// The numbers of the deposit feed.
     pub deposits: DepositNumbers,
+    /// The [statements](Ledger::statements), if any were asked for.
+    pub statements: Option<Vec<Statement>>,
 }
 
 /// Which numbers the payout feed has given out.

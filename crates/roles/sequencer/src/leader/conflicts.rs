@@ -23,6 +23,7 @@ impl Subject {
             | Command::Rewind(_)
             | Command::FurthestTime(_)
             | Command::Timekeeping(_)
+            | Command::OpenDaybook
             | Command::Audit => None,
             Command::Overdrawn(_) | Command::Attribute(_) => None,
             // It names the sum to reach, so a second copy changes nothing.

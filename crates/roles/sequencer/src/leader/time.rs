@@ -79,6 +79,7 @@ impl Pace {
                     commands.insert(0, Command::FurthestTime(time));
                 }
             } else if next > time && waited >= STEP_PERIOD {
+                commands.extend(ledger.lacks_daybook_at(next).then_some(Command::OpenDaybook));
                 commands.push(Command::Time(next));
             }
         }

@@ -1,12 +1,13 @@
-//! Reads the numbers of the feeds from the leader.
+//! Reads the numbers of the feeds, and statements, from the leader.
 
 use super::Follower;
 use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Duration;
-use tallow_protocol::Position;
 use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
+use tallow_protocol::{Day, Position};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
 /// The same after an answer that is too early. The leader hears of a deputy's commit within half a round trip.
@@ -20,6 +21,7 @@ pub(crate) struct Payouts {
 struct Waiting {
     task: TaskId,
     position_min: Position,
+    days: Option<Range<Day>>,
     send_at: Duration,
 }
 
@@ -28,14 +30,15 @@ impl Payouts {
         Self { next_id: super::first_id(random), waiting: BTreeMap::new() }
     }
 
-    pub fn push(&mut self, task: TaskId, position_min: Position) {
-        self.waiting.insert(self.next_id, Waiting { task, position_min, send_at: Duration::ZERO });
+    pub fn push(&mut self, task: TaskId, position_min: Position, days: Option<Range<Day>>) {
+        self.waiting.insert(self.next_id, Waiting { task, position_min, days, send_at: Duration::ZERO });
         self.next_id += 1;
     }
 
     pub fn handle(&mut self, reply: PayoutsReply, ready: &mut Vec<(TaskId, Progress)>) {
         if self.waiting.get(&reply.id).is_some_and(|waiting| reply.stamp.mark.position >= waiting.position_min) {
-            let progress = Progress::Feeds { payouts: reply.payouts, deposits: reply.deposits };
+            let feeds = Progress::Feeds { payouts: reply.payouts, deposits: reply.deposits };
+            let progress = reply.statements.map_or(feeds, Progress::Statements);
             ready.extend(self.waiting.remove(&reply.id).map(|waiting| (waiting.task, progress)));
         } else if let Some(waiting) = self.waiting.get_mut(&reply.id) {
             waiting.send_at = waiting.send_at.saturating_sub(RESEND_AFTER - RESEND_EARLY);
@@ -49,7 +52,7 @@ impl Payouts {
         for (&id, waiting) in &mut self.waiting {
             if cx.now >= waiting.send_at {
                 waiting.send_at = cx.now + RESEND_AFTER;
-                follower.send(leader, PayoutsQuery { id }, cx);
+                follower.send(leader, PayoutsQuery { id, days: waiting.days.clone() }, cx);
             }
         }
     }

@@ -17,6 +17,7 @@ mod reject;
 mod restore;
 mod sales;
 mod spend;
+mod statements;
 mod status;
 mod survey;
 mod terms;
@@ -35,16 +36,17 @@ use crate::compact::{Few, try_collect};
 use crate::keyring::{KeyName, Keyring};
 use crate::work::{Check, Checked, Decoded, Raw};
 use std::cell::RefCell;
+use std::ops::Range;
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote, RefundQuery};
-use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList};
+use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList, Statement};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::payouts::{DepositNumbers, PayoutNumbers};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{Claim, EpochNumber, Generation, LastSeen, Position, Timestamp, View};
+use tallow_protocol::{Claim, Day, EpochNumber, Generation, LastSeen, Position, Timestamp, View};
 
 /// What a task needs next.
 #[derive(Debug)]
@@ -68,6 +70,8 @@ pub(crate) enum Need {
     /// The numbers of both feeds, as of at least this position. Answered by
     /// [`Progress::Feeds`].
     Feeds(Position),
+    /// The statements of these days, as of at least this position. Answered by [`Progress::Statements`].
+    Statements(Position, Range<Day>),
     /// Like [`Need::Refresh`], but only a leader whose log holds this commit can answer.
     Show(LastSeen),
     /// Follows [`Progress::Refreshed`]. Answered at once by [`Progress::Mark`].
@@ -89,6 +93,7 @@ pub(crate) enum Progress {
     Attested(Few<Signature>),
     /// The commit that the leader has just confirmed.
     Mark(LastSeen),
+    Statements(Vec<Statement>),
     Feeds {
         payouts: Box<PayoutNumbers>,
         deposits: DepositNumbers,
@@ -154,6 +159,7 @@ enum State {
     Deposit(deposit::Deposit),
     Cancel(cancel::Cancel),
     DepositSum(Box<deposit_sums::DepositSum>),
+    Statements(statements::Statements),
     Reject(Box<reject::Reject>),
     PayoutFeed(Box<payout_feed::PayoutFeed>),
     Mark(mark::MarkExchange),
@@ -231,6 +237,9 @@ impl Task {
             {
                 task.advance(progress, after..=through, known)
             }
+            (State::Statements(task), Operation::Treasury(call), progress) if let Call::Statements(days) = &**call => {
+                Ok(task.advance(progress, days))
+            }
             (State::Reject(task), Operation::Treasury(call), progress) if let Call::Reject(order) = &**call => {
                 task.advance(progress, order, &setting)
             }
@@ -288,6 +297,7 @@ impl Task {
                     cancel::Cancel::start(order, &setting).map(|(task, need)| (State::Cancel(task), need))?
                 }
                 Call::SumDeposits { .. } => (State::DepositSum(deposit_sums::DepositSum::Asking.into()), Need::Refresh),
+                Call::Statements(_) => (State::Statements(Default::default()), Need::Refresh),
                 Call::Reject(order) => {
                     reject::Reject::start(order, &setting).map(|(task, need)| (State::Reject(task.into()), need))?
                 }
@@ -344,7 +354,11 @@ pub(crate) fn is_evidence(operation: &Operation) -> bool {
 pub(crate) fn size(operation: &Operation) -> usize {
     match operation {
         Operation::Treasury(call) if Deal::of(operation).is_none() => match **call {
-            Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) | Call::SumDeposits { .. } => PAGE_ITEMS_MAX,
+            Call::Deposits(_)
+            | Call::Payouts(_)
+            | Call::Doubtful(_)
+            | Call::SumDeposits { .. }
+            | Call::Statements(_) => PAGE_ITEMS_MAX,
             // The books hold a record for each power of two of an amount.
             Call::MintQuote(MintQuote { amount, .. })
             | Call::MeltQuote(MeltQuote { amount, .. })

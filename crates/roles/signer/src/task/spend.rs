@@ -118,9 +118,11 @@ impl Spend {
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
                 Ok(Need::Reply(deal.success(signatures.collect(), setting.known)))
             }
-            Progress::Refreshed(_) | Progress::Attested(_) | Progress::Mark(_) | Progress::Feeds { .. } => {
-                unexpected(&progress)
-            }
+            Progress::Refreshed(_)
+            | Progress::Attested(_)
+            | Progress::Mark(_)
+            | Progress::Feeds { .. }
+            | Progress::Statements(_) => unexpected(&progress),
         }
     }
 

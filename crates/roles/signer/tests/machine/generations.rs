@@ -92,12 +92,15 @@ fn a_page_of_payouts_from_another_generation_is_not_signed() {
     let digest = PayoutQuery::digest(&rig.log.view.charter.receipt_key, after, expiry);
     let query = PayoutQuery { after, expiry, signature: Hex(rig.treasury.sign(&digest.0)) };
     let request = rig.ask(Operation::Treasury(Box::new(Call::Payouts(query))));
-    let query =
-        rig.sent.iter().find_map(|it| if let Message::PayoutsQuery(it) = it { Some(*it) } else { None }).unwrap();
+    let query = rig
+        .sent
+        .iter()
+        .find_map(|it| if let Message::PayoutsQuery(it) = it { Some(it.clone()) } else { None })
+        .unwrap();
     let ledger = Ledger::new(rig.log.view.clone());
     for (stamp, is_signed) in [(old, false), (rig.log.stamp(), true)] {
         let (payouts, deposits) = (Default::default(), (&ledger).into());
-        rig.tell(LEADER, PayoutsReply { id: query.id, stamp, payouts, deposits });
+        rig.tell(LEADER, PayoutsReply { id: query.id, stamp, payouts, deposits, statements: None });
         rig.run(20);
         assert_eq!(rig.outcome(request).is_some(), is_signed);
     }

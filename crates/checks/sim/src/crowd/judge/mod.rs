@@ -339,8 +339,10 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetExpired) {
             spend.inputs.iter().any(|input| has_come(self.world, self.expiry(&input.proof.id), exchange))
         } else if refused.is(Code::KeysetInactive) {
-            let schedule = view.terms.schedule;
-            let retires_at = |id| self.expiry(id) - schedule.spendable + schedule.overlap();
+            let retires_at = |id| {
+                let epochs = view.epochs.iter().filter(|epoch| epoch.expires_at == self.expiry(id));
+                epochs.map(|epoch| epoch.ends_at + epoch.schedule(0).overlap()).min().unwrap_or(u64::MAX)
+            };
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))

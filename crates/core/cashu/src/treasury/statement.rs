@@ -1,0 +1,90 @@
+//! The bank's signed account of one day.
+
+use crate::{Digest, Hex, Point, Signature};
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+
+/// Lists the fields once, so that the JSON, the CSV and the signature cannot differ on them.
+macro_rules! statement {
+    ($($(#[$doc:meta])* $name:ident: $type:ty,)*) => {
+        /// What a bank owed its customers as one day began and ended, and what made the difference.
+        ///
+        /// Amounts count the minor unit. A movement is negative if it takes back what an earlier day counted twice.
+        #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+        #[serde(deny_unknown_fields)]
+        pub struct Statement {
+            $($(#[$doc])* pub $name: $type,)*
+            /// By `bank`, over [`Statement::digest`].
+            pub signature: Signature,
+        }
+
+        impl Statement {
+            /// The first line of a CSV file.
+            pub const CSV_HEADER: &str = concat!($(stringify!($name), ",",)* "signature");
+
+            /// Its line of CSV, through the comma before the signature. No field needs quotes.
+            fn signed_text(&self) -> String {
+                [$(format!("{},", self.$name)),*].concat()
+            }
+        }
+    };
+}
+
+statement! {
+    /// The bank's key, which `/v1/info` gives as `pubkey`.
+    bank: Point,
+    /// The unit of every amount.
+    unit: String,
+    /// The day of log time in UTC, such as `2027-01-05`.
+    date: String,
+    /// Whether the day is over. If not, this accounts for it so far.
+    closed: bool,
+    /// How many recoveries the bank had had when it gave this. A recovery that loses history can change past days.
+    generation: u32,
+    /// The liabilities as the day began: coins that could be spent, and deposits that were not minted.
+    opening: i128,
+    /// Added by the treasury's notes.
+    issues: i128,
+    /// Added by reports of the core system.
+    deposits: i128,
+    /// Added by rejections of payouts.
+    refunds: i128,
+    /// Added with nothing in return: what was honoured twice, or taken back and never issued.
+    losses: i128,
+    /// Taken off by cancellations of deposits.
+    cancellations: i128,
+    /// Taken off by melts.
+    payouts: i128,
+    /// Taken off by fees.
+    fees: i128,
+    /// Taken off as coins expired unspent.
+    expiries: i128,
+    /// The liabilities as the day ended.
+    closing: i128,
+    /// The part of those that is unminted deposits.
+    deposits_owed: i128,
+    /// Beside those, the payouts that awaited acknowledgement.
+    payouts_owed: i128,
+    /// How many losses of unknown size had been accepted by then. The figures lack whatever those took.
+    unknown_losses: i128,
+}
+
+impl Statement {
+    /// What the bank signs.
+    pub fn digest(&self) -> Digest {
+        Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(self.signed_text()).finalize().into())
+    }
+
+    /// Its line of CSV.
+    pub fn to_csv(&self) -> String {
+        format!("{}{}", self.signed_text(), self.signature)
+    }
+
+    /// Whether the movements lead from the opening to the closing.
+    pub fn adds_up(&self) -> bool {
+        let sum = |amounts: [i128; 5]| amounts.into_iter().try_fold(0, i128::checked_add);
+        let added = sum([self.opening, self.issues, self.deposits, self.refunds, self.losses]);
+        added.is_some() && added == sum([self.cancellations, self.payouts, self.fees, self.expiries, self.closing])
+    }
+}

@@ -1,0 +1,69 @@
+//! Fetching signed statements.
+
+use crate::ask_signer::Asking;
+use crate::{Error, Procedure, Progress, Step, Survey};
+use std::ops::Range;
+use tallow_cashu::treasury::{Answer, Call, Statement};
+use tallow_protocol::{Context, Day, Message, NoJob, NodeId, format_day};
+
+/// Yields the statements of some days, in order.
+#[derive(Debug)]
+pub struct ReadStatements {
+    first: Option<Day>,
+    last: Option<Day>,
+    read: Vec<Statement>,
+    asking: Asking,
+}
+
+impl ReadStatements {
+    /// Without `first` they begin with the bank's first, and without `last` they end with today's so far.
+    pub fn new(first: Option<Day>, last: Option<Day>) -> Self {
+        Self { first, last, read: Vec::new(), asking: Asking::default() }
+    }
+
+    /// The days to read, of those that the bank has `kept`.
+    fn days(&self, kept: Range<Day>) -> Result<Range<Day>, String> {
+        let (first, last) = (self.first.unwrap_or(kept.start), self.last.unwrap_or(kept.end - 1));
+        if first.min(last) < kept.start {
+            let why = "before then it did not exist, or ran a release that closed no days";
+            Err(format!("this bank's statements begin with {}; {why}", format_day(kept.start)))
+        } else if first.max(last) >= kept.end {
+            Err(format!(
+                "{} has not begun; by log time it is {}",
+                format_day(first.max(last)),
+                format_day(kept.end - 1)
+            ))
+        } else if first > last {
+            Err("the first day is after the last".into())
+        } else {
+            Ok(first..last + 1)
+        }
+    }
+}
+
+impl Procedure for ReadStatements {
+    type Output = Vec<Statement>;
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Self::Output>, Error> {
+        let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
+        let days = self.days(leader.ledger.statement_days()).map_err(Error::Refused)?;
+        // A recovery, or a leap back in log time, may have come between two pages.
+        let generation = leader.ledger.view.generation.number;
+        if self.read.iter().zip(days.start..).any(|(it, day)| it.generation != generation || it.date != format_day(day))
+        {
+            (self.read, self.asking) = Default::default();
+        }
+        let (done, total) = (self.read.len() as u64, days.end - days.start);
+        if done >= total {
+            return Ok(Step::Done(std::mem::take(&mut self.read)));
+        }
+        self.asking.ask(Call::Statements(days.start + done..days.end), bank, cx);
+        Ok(Step::Working(Progress { text: "waiting for a signer to sign the statements".into(), done, total }))
+    }
+
+    fn handle(&mut self, _: NodeId, message: &Message) {
+        if let Some(Answer::Statements(page)) = self.asking.hear(message) {
+            self.read.extend_from_slice(page);
+        }
+    }
+}

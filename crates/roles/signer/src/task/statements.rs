@@ -1,0 +1,29 @@
+//! Signs statements. Their figures come from the leader, so whoever asks cannot choose what is signed.
+
+use super::{Need, Progress, treasury, unexpected};
+use std::ops::Range;
+use tallow_cashu::treasury::{Answer, Statement};
+use tallow_protocol::Day;
+
+/// The statements that await their signatures.
+#[derive(Default)]
+pub(super) struct Statements(Vec<Statement>);
+
+impl Statements {
+    /// It begins with a refresh.
+    pub fn advance(&mut self, progress: Progress, days: &Range<Day>) -> Need {
+        match progress {
+            Progress::Refreshed(position) => Need::Statements(position, days.clone()),
+            Progress::Statements(none) if none.is_empty() => treasury::reply(Answer::Statements(none)),
+            Progress::Statements(unsigned) => {
+                self.0 = unsigned;
+                Need::Attest(self.0.iter().map(Statement::digest).collect())
+            }
+            Progress::Attested(signatures) => {
+                let signed = self.0.drain(..).zip(signatures).map(|(day, signature)| Statement { signature, ..day });
+                treasury::reply(Answer::Statements(signed.collect()))
+            }
+            progress => unexpected(&progress),
+        }
+    }
+}
