@@ -746,7 +746,7 @@ components:
               detail: { type: string }
               reason:
                 description: Take a word that you do not know for `unavailable`.
-                enum: [overloaded, unavailable, locktime, unpaid, frozen, books, archived]
+                enum: [overloaded, unavailable, locktime, unpaid, frozen, books, paused, limit, archived]
               opens_at: { type: integer, description: "With `locktime`, the Unix time at which every lock is open." }
 
   schemas:
@@ -792,6 +792,12 @@ components:
         description: { type: string }
         demo: { const: true, description: "Present if the bank's plan has `dev = true`, as that of `tallow dev` does." }
         contact: { type: array }
+        motd: { type: string, description: The operator's notice. }
+        limits:
+          type: object
+          description: Those that the bank has, in the minor unit.
+          propertyNames: { enum: [deposit, payout, issue, outstanding] }
+          additionalProperties: { type: integer }
         max_array_length: { type: integer }
         nuts: { type: object, propertyNames: { pattern: "^[0-9]+$" }, additionalProperties: { type: object } }
     Keyset:
