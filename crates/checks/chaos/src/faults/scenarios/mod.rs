@@ -1,5 +1,6 @@
 //! The faults. Each scenario starts on a healthy bank under load, and leaves it healthy.
 
+mod at_risk;
 mod disks;
 mod generations;
 mod links;
@@ -71,6 +72,7 @@ pub const SCENARIOS: &[Scenario] = &[
         "Restores every log and store, and restarts the signers",
         generations::signers_remember,
     )),
+    plain("at-risk", "With `at_risk = 0`, loses the bucket, the power, and then every disk", at_risk::nothing_at_risk),
     plain("recover-raced", "Runs `tallow recover` twice at once", recovery::raced),
     plain("recover-undone", "Puts back disks from before a recovery", recovery::undone),
     plain("old-logs", "Rolls back the only two logs that hold some spends", rollback::old_logs),
