@@ -2,7 +2,8 @@
 """Loses packets between distant zones, or slows every disk's syncs, and reports how much of a steady load clears.
 
 It makes a network namespace of its own, so it needs root, `ip` and /dev/net/tun. Packets between zones pass a relay
-there. The fault begins after 5 s of load. It exits with 1 if under 90% clears from 5 s after that.
+there. The bank has six cores, and the relay and the load need as many more. The fault begins after 5 s of load. It exits
+with 1 if, from 5 s after that, the bank clears under 90% of what it did before.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import multiprocessing
 import os
 import random
 import select
+import statistics
 import struct
 import subprocess
 import sys
@@ -35,6 +37,7 @@ IPV4 = 0x45
 CALM_SECONDS = 5
 SETTLING_SECONDS = 5
 SHARE_MIN = 0.9
+BANK_CORES = 6
 
 
 def relay(tun: int, delay: float, loss: ctypes.c_double) -> None:
@@ -67,7 +70,7 @@ def start_relay(args: argparse.Namespace) -> ctypes.c_double:
 
 
 @contextlib.contextmanager
-def bank(tallow: str, folder: Path) -> Iterator[list[int]]:
+def bank(tallow: str, folder: Path, cores: list[int]) -> Iterator[list[int]]:
     """Runs twelve nodes whose disks can be made slow, and gives their process ids."""
     plan = 'version = 1\n[bank]\nname = "Lossy"\ndev = true\n[public]\nproxy = true\n'
     for zone in ZONES:
@@ -86,7 +89,8 @@ def bank(tallow: str, folder: Path) -> Iterator[list[int]]:
     with contextlib.ExitStack() as stack:
         pids = []
         for name in NODES:
-            node = [tallow, "node", f"{folder}/machines/{name[0]}/{name}", "--threads=1"]
+            node = ["taskset", "-c", ",".join(map(str, cores))]
+            node += [tallow, "node", f"{folder}/machines/{name[0]}/{name}", "--threads=2"]
             node += [f"--route={other}={FAR}:{PORTS[other]}" for other in NODES if other[0] != name[0]]
             node += [f"--memory-dir={folder}/memory/{name}"] if "sequencer" in name else []
             log = stack.enter_context((folder / f"{name}.log").open("w"))
@@ -99,10 +103,12 @@ def bank(tallow: str, folder: Path) -> Iterator[list[int]]:
 
 def measure(args: argparse.Namespace, folder: Path) -> list[Any]:
     """The load's figures for each second."""
+    cores = sorted(os.sched_getaffinity(0))
+    os.sched_setaffinity(0, cores[BANK_CORES:])
     loss, seconds = start_relay(args), CALM_SECONDS + args.seconds
-    with bank(args.tallow, folder) as pids:
+    with bank(args.tallow, folder, cores[:BANK_CORES]) as pids:
         command = [args.tallow, "load", "soak", f"--dir={folder}", f"--json={folder}/report.json", "--wait"]
-        command += [f"--rate={args.rate}", f"--duration={seconds}s", "--shape=wallet", "--audit=0.01", "--threads=3"]
+        command += [f"--rate={args.rate}", f"--duration={seconds}s", "--shape=wallet", "--audit=0.01", "--threads=5"]
         command += ["--http2", "--connections=48", "--streams=1000", "--hedge-after=1h"]
         with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as load:
             if load.stdout is None or "ready\n" not in load.stdout:
@@ -142,11 +148,12 @@ def main() -> int:
         seconds = measure(args, Path(folder))
     # While the waits grow, more falls due than clears even if the bank keeps up.
     settled = seconds[CALM_SECONDS + SETTLING_SECONDS :]
-    share = sum(second["cleared"] for second in settled) / sum(second["due"] for second in settled)
+    before, after = (statistics.mean(it["cleared"] for it in part) for part in (seconds[1:CALM_SECONDS], settled))
+    share = after / before
     print("cleared:", *(second["cleared"] for second in seconds))
     print("median, ms:", *(round(second["latency"]["p50_ms"]) for second in seconds))
     print("longest, ms:", *(round(second["latency"]["max_ms"]) for second in seconds))
-    print(f"{share:.0%} cleared, with {sum(second['failed'] for second in seconds)} errors")
+    print(f"{share:.0%} of {before:.0f} a second cleared, with {sum(second['failed'] for second in seconds)} errors")
     return int(share < SHARE_MIN)
 
 
