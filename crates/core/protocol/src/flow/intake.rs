@@ -306,10 +306,9 @@ mod tests {
         let mut bank = Bank::default();
         bank.run(3000, 3, 1);
         bank.intake.floor = Duration::from_millis(600);
-        bank.run(5, 3, 1);
-        bank.intake.floor = Duration::ZERO;
-        let (_, slowest) = bank.run(5000, 3, 1);
-        assert!(slowest <= 2100, "a payment took {slowest} ms, which is more than that floor's horizon");
+        let [spare, _] = bank.intake.spare(Lane::Payment, bank.now);
+        let millis = spare / f64::from(PAYMENT.work);
+        assert!(millis < 2000.0, "it would take {millis} ms more of work, which is past that floor's horizon");
     }
 
     #[test]
