@@ -2,8 +2,8 @@
 """Loses packets between distant zones, or slows every disk's syncs, and reports how much of a steady load clears.
 
 It makes a network namespace of its own, so it needs root, `ip` and /dev/net/tun. Packets between zones pass a relay
-there. The bank has six cores, and the relay and the load need as many more. The fault begins after 5 s of load. It exits
-with 1 if, from 5 s after that, the bank clears under 90% of what it did before.
+there. The bank has six cores, and the relay and the load need as many more. The fault begins after 5 s of load.
+It exits with 1 if, from 5 s after that, the bank clears under 90% of what it did before.
 """
 
 import argparse
