@@ -6,12 +6,13 @@ use crate::meter::Metered;
 use crate::tasks::Lender;
 use crate::worker::Worker;
 use crate::{http1, http2, socket, tls};
+use std::future::poll_fn;
 use std::io;
+use std::net::TcpStream;
 use std::rc::Rc;
 use tallow_gateway::Caller;
 use tallow_runtime::{Gather, Pace};
-use tokio::io::{AsyncRead, AsyncWrite, Interest};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite};
 
 /// What a connection holds before its buffers grow, with room for one record of TLS.
 const HTTP1_BYTES: usize = 30 << 10;
@@ -45,9 +46,8 @@ impl Drop for Connection {
 
 impl Connection {
     /// Serves it to its end. What goes wrong with a client's connection is the client's affair, and is not logged.
-    async fn serve(&self, socket: std::net::TcpStream) {
-        // Each stage is boxed so that a connection holds memory only for the one that it is in.
-        let Ok((mut stream, version)) = Box::pin(self.greet(socket)).await else {
+    async fn serve(&self, socket: TcpStream) {
+        let Ok((mut session, version)) = self.greet(socket).await else {
             return self
                 .worker
                 .front
@@ -58,39 +58,48 @@ impl Connection {
             account.since = self.worker.tasks.now();
             account.meter.note_handshake_done();
         });
+        let stream: &mut dyn Stream = match &mut session {
+            Some(session) => &mut **session,
+            None => &mut Metered(self.worker.tasks.clone()),
+        };
+        // The larger stages are boxed, so that a connection holds memory only for the one that it is in.
         match version {
-            Version::Http2(pace) => Box::pin(http2::serve(self, Gather::new(&mut *stream, pace))).await,
+            Version::Http2(pace) => Box::pin(http2::serve(self, Gather::new(stream, pace))).await,
             Version::Http1 => {
-                let Some(unread) = Box::pin(http1::serve(self, &mut *stream)).await else { return };
+                let Some(unread) = http1::serve(self, stream).await else { return };
                 Box::pin(socket::serve(&self.worker, self.caller.connection, stream, unread)).await;
             }
         }
     }
 
     /// Makes any handshake, and learns which version of HTTP follows.
-    async fn greet(&self, socket: std::net::TcpStream) -> io::Result<(Box<dyn Stream>, Version)> {
-        let stream = Metered::new(TcpStream::from_std(socket)?, self.worker.tasks.clone());
-        let version = |is_http2, socket| if is_http2 { Version::Http2(Pace::of(socket)) } else { Version::Http1 };
+    async fn greet(&self, socket: TcpStream) -> io::Result<(Option<Box<tls::Session>>, Version)> {
+        let tasks = &self.worker.tasks;
+        tasks.watch(socket, &self.worker.poller)?;
+        let pace = |stream: &TcpStream| Pace::between(stream.local_addr(), stream.peer_addr());
+        let version = |is_http2| {
+            if is_http2 { Version::Http2(tasks.own(|it| pace(&it.meter.socket().stream))) } else { Version::Http1 }
+        };
+        poll_fn(|_| tasks.own(|it| it.meter.socket().poll_readable())).await;
         // What a client sent before it gave up is not worth reading, and least of all a hello. The poller knows that already.
-        let has_left = stream.socket.ready(Interest::READABLE).await?.is_read_closed();
+        let has_left = tasks.own(|it| it.meter.socket().has_left);
         let left = || Err(io::ErrorKind::UnexpectedEof.into());
         let Some(acceptor) = &self.worker.tls else {
             // HTTP/2 opens with a fixed preface, which clients write in one piece.
             let mut first = [0; 3];
-            stream.socket.peek(&mut first).await?;
-            return match version(first == *b"PRI", &stream.socket) {
+            poll_fn(|_| tasks.own(|it| it.meter.socket().poll_peek(&mut first))).await?;
+            return match version(first == *b"PRI") {
                 // Over HTTP/1.1, tools such as `nc` close their side and still wait for the response.
                 Version::Http2(_) if has_left => left(),
-                version => Ok((Box::new(stream), version)),
+                version => Ok((None, version)),
             };
         };
         if has_left {
             return left();
         }
-        let stream = acceptor.accept(stream).await?;
-        let (metered, session) = stream.get_ref();
-        let version = version(session.alpn_protocol() == Some(b"h2"), &metered.socket);
-        Ok((Box::new(tls::Session(stream)), version))
+        let stream = Box::pin(acceptor.accept(Metered(tasks.clone()))).await?;
+        let version = version(stream.get_ref().1.alpn_protocol() == Some(b"h2"));
+        Ok((Some(Box::new(tls::Session(stream))), version))
     }
 
     /// The client of a request that has these lines of `X-Forwarded-For`. Only a trusted proxy's are believed.

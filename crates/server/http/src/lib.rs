@@ -25,6 +25,7 @@ mod limits;
 mod lines;
 mod meter;
 mod nap;
+mod poller;
 mod reply;
 mod server;
 mod socket;

@@ -3,14 +3,15 @@
 //! The libraries do not say how large their buffers are, and most never shrink them. But a buffer grows only with what passes
 //! through the socket: the most that was read before it made a whole request, and the most that waited to be written.
 
+use crate::poller::Socket;
 use crate::tasks::Tasks;
-use std::io::{self, IoSlice};
-use std::os::fd::AsFd;
+use std::io::{self, IoSlice, Write};
+use std::mem::MaybeUninit;
+use std::net::{Shutdown, TcpStream};
 use std::pin::Pin;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::task::{Context, Poll, ready};
-use tokio::io::{AsyncRead, AsyncWrite, Interest, ReadBuf};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
 /// The buffers that a connection begins with are enough for this much each way. Their limits keep them within the next.
 const PASSED_BYTES_MIN: usize = 4 << 10;
@@ -34,14 +35,19 @@ pub(crate) struct Meter {
     pub(crate) only_writes: bool,
     /// Whether the socket will still be read after our side of it has been shut.
     pub(crate) lingers: bool,
-    pub(crate) socket: Option<Weak<dyn AsFd>>,
+    /// A stream has none.
+    pub(crate) socket: Option<Socket>,
 }
 
 impl Meter {
     /// What waits in the kernel, as far as the next step would read it.
     pub(crate) fn unread_bytes(&self) -> u64 {
-        let socket = self.socket.as_ref().and_then(Weak::upgrade);
-        socket.and_then(|socket| rustix::io::ioctl_fionread(socket).ok()).unwrap_or(0).min(STEP_BYTES_MAX as u64)
+        let bytes = self.socket.as_ref().and_then(|socket| rustix::io::ioctl_fionread(&socket.stream).ok());
+        bytes.unwrap_or(0).min(STEP_BYTES_MAX as u64)
+    }
+
+    pub(crate) fn socket(&mut self) -> &mut Socket {
+        self.socket.as_mut().expect("a connection has its socket from its first step")
     }
 
     /// Returns what was read in the step.
@@ -83,88 +89,65 @@ impl Meter {
     }
 }
 
-/// A socket that keeps the meter of the task that uses it. It reads nothing while its client takes no more, since each
-/// request adds to what waits.
-pub(crate) struct Metered {
-    pub(crate) socket: Rc<TcpStream>,
-    pub(crate) tasks: Rc<Tasks>,
-}
+/// The socket of the task that is taking a step, whose meter it keeps. It reads nothing while its client takes no more, since
+/// each request adds to what waits.
+pub(crate) struct Metered(pub(crate) Rc<Tasks>);
 
 impl Metered {
-    pub(crate) fn new(socket: TcpStream, tasks: Rc<Tasks>) -> Self {
-        let socket = Rc::new(socket);
-        tasks.own(|account| account.meter.socket = Some(Rc::<TcpStream>::downgrade(&socket)));
-        Self { socket, tasks }
-    }
-
     fn poll_send(
         &self,
-        cx: &mut Context,
         offered: usize,
-        send: impl Fn() -> io::Result<usize>,
+        write: impl FnOnce(&TcpStream) -> io::Result<usize>,
     ) -> Poll<io::Result<usize>> {
-        let sent = when_ready(|| self.socket.poll_write_ready(cx), send);
-        let is_blocked = sent.is_pending();
-        self.tasks.own(|account| {
+        self.0.own(|account| {
             let meter = &mut account.meter;
-            meter.written_max = meter.written_max.max(if is_blocked { PASSED_BYTES_MAX } else { offered });
-            meter.is_blocked = is_blocked;
-        });
-        sent
-    }
-}
-
-/// Makes a system call once the poller says that it can be made, which may be out of date.
-fn when_ready(
-    mut poll_ready: impl FnMut() -> Poll<io::Result<()>>,
-    mut call: impl FnMut() -> io::Result<usize>,
-) -> Poll<io::Result<usize>> {
-    loop {
-        ready!(poll_ready())?;
-        match call() {
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => {}
-            result => return Poll::Ready(result),
-        }
+            let written = meter.socket().poll_write(write);
+            meter.is_blocked = written.is_pending();
+            meter.written_max = meter.written_max.max(if meter.is_blocked { PASSED_BYTES_MAX } else { offered });
+            written
+        })
     }
 }
 
 impl AsyncRead for Metered {
     fn poll_read(self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        let (is_blocked, only_writes, has_read_enough) = self.tasks.peek(|account| {
+        self.0.own(|account| {
             // The step that finds a head to be long was not meant for one.
             let enough = if account.has_long_head() { 1 } else { STEP_BYTES_MAX };
-            (account.meter.is_blocked, account.meter.only_writes, account.meter.read_in_step >= enough)
-        });
-        if is_blocked {
-            ready!(self.socket.poll_write_ready(cx))?;
-        }
-        if only_writes || has_read_enough {
-            ready!(self.socket.poll_read_ready(cx))?;
-            cx.waker().wake_by_ref();
-            return Poll::Pending;
-        }
-        let bytes = ready!(when_ready(|| self.socket.poll_read_ready(cx), || self.socket.try_read_buf(buffer)))?;
-        if bytes > 0 && buffer.remaining() > 0 {
-            // A short read has emptied the socket. Telling the poller so saves the call that would find that out.
-            _ = self.socket.try_io(Interest::READABLE, || Err::<(), _>(io::ErrorKind::WouldBlock.into()));
-        }
-        self.tasks.own(|account| {
             let meter = &mut account.meter;
+            if meter.is_blocked {
+                ready!(meter.socket().poll_writable());
+            }
+            ready!(meter.socket().poll_readable());
+            if meter.only_writes || meter.read_in_step >= enough {
+                cx.waker().wake_by_ref();
+                return Poll::Pending;
+            }
+            let bytes = ready!(read_into(meter.socket(), buffer))?;
             meter.read_in_step += bytes;
             meter.unfinished = meter.unfinished.saturating_add(bytes);
             meter.read_max = meter.read_max.max(meter.unfinished);
-        });
-        Poll::Ready(Ok(()))
+            Poll::Ready(Ok(()))
+        })
     }
 }
 
+/// A copy costs less than to zero the whole buffer, which safe code would have to do first.
+#[inline(never)]
+fn read_into(socket: &mut Socket, buffer: &mut ReadBuf) -> Poll<io::Result<usize>> {
+    let mut space = [MaybeUninit::uninit(); STEP_BYTES_MAX];
+    let bytes = ready!(socket.poll_read(&mut space[..buffer.remaining().min(STEP_BYTES_MAX)]))?;
+    buffer.put_slice(bytes);
+    Poll::Ready(Ok(bytes.len()))
+}
+
 impl AsyncWrite for Metered {
-    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, bytes.len(), || self.socket.try_write(bytes))
+    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_send(bytes.len(), |mut stream| stream.write(bytes))
     }
 
-    fn poll_write_vectored(self: Pin<&mut Self>, cx: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
-        self.poll_send(cx, parts.iter().map(|part| part.len()).sum(), || self.socket.try_write_vectored(parts))
+    fn poll_write_vectored(self: Pin<&mut Self>, _: &mut Context, parts: &[IoSlice]) -> Poll<io::Result<usize>> {
+        self.poll_send(parts.iter().map(|part| part.len()).sum(), |mut stream| stream.write_vectored(parts))
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -177,11 +160,8 @@ impl AsyncWrite for Metered {
 
     /// Unless a body has yet to be drained, the socket is closed next, which does the same and saves a system call.
     fn poll_shutdown(self: Pin<&mut Self>, _: &mut Context) -> Poll<io::Result<()>> {
-        let lingers = self.tasks.peek(|account| account.meter.lingers);
-        Poll::Ready(if lingers {
-            socket2::SockRef::from(&self.socket).shutdown(std::net::Shutdown::Write)
-        } else {
-            Ok(())
-        })
+        let shut =
+            |meter: &mut Meter| if meter.lingers { meter.socket().stream.shutdown(Shutdown::Write) } else { Ok(()) };
+        Poll::Ready(self.0.own(|account| shut(&mut account.meter)))
     }
 }

@@ -56,7 +56,7 @@ impl Drop for Open<'_> {
 /// Serves a WebSocket to its end. What is `unread` came behind the request that opened it.
 ///
 /// Nothing is read while there is something to send, and a coin earns at most two notices. That bounds the queue.
-pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: Box<dyn Stream>, unread: Vec<u8>) {
+pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: &mut dyn Stream, unread: Vec<u8>) {
     let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
     let (read, written) = (&RefCell::<Frames<Messages>>::default(), &RefCell::<Frames<()>>::default());

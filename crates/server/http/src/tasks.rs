@@ -9,7 +9,8 @@ use crate::account::{Account, Judging, Kind};
 use crate::eviction;
 use crate::exchange::held_bytes;
 use crate::lines::{Line, Lines, Spot};
-use slotmap::SlotMap;
+use crate::poller::Poller;
+use slotmap::{Key, KeyData, SlotMap};
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -148,6 +149,23 @@ impl Tasks {
             Task { account, parent, work: Some((work, waker)), spot: None, will_write: false, response: None }
         });
         self.woken.push(id);
+    }
+
+    /// Gives a socket to the task that is taking a step.
+    pub(crate) fn watch(&self, stream: std::net::TcpStream, poller: &Poller) -> std::io::Result<()> {
+        let socket = poller.watch(stream, self.current().data().as_ffi())?;
+        self.own(|account| account.meter.socket = Some(socket));
+        Ok(())
+    }
+
+    /// Wakes the tasks whose sockets have become ready. A round must follow.
+    pub(crate) fn take_events(&self, poller: &Poller) {
+        let (mut tasks, mut woken) = (self.tasks.borrow_mut(), self.woken.lock());
+        poller.take_events(|name, event| {
+            let id = KeyData::from_ffi(name).into();
+            let socket = tasks.get_mut(id).and_then(|task| task.account.meter.socket.as_mut());
+            woken.extend(socket.is_some_and(|socket| socket.note(event)).then_some(id));
+        });
     }
 
     /// Reads or changes an account, if its task has not ended.
@@ -357,8 +375,11 @@ impl Tasks {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::poller::Socket;
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
     use std::io::Write;
-    use std::os::fd::AsFd;
+    use std::os::fd::OwnedFd;
+    use std::os::unix::net::UnixStream;
     use std::rc::Rc;
     use std::time::Duration;
 
@@ -391,16 +412,20 @@ mod tests {
     ) -> u32 {
         let (tasks, served) = (Rc::new(Tasks::new(Limits::default())), Rc::new(RefCell::new(Vec::new())));
         let crowd = (1..=connections).map(|connection| (Caller { connection, network: 0 }, requests));
+        // Each connection takes a descriptor.
+        let limit = getrlimit(Resource::Nofile);
+        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
         let sockets = [requests, 1].map(|requests| {
-            let (reader, mut writer) = std::io::pipe().unwrap();
-            writer.write_all(&vec![0; 400 * requests]).unwrap();
-            Rc::new(reader) as Rc<dyn AsFd>
+            let (reader, mut writer) = UnixStream::pair().unwrap();
+            writer.write_all(&vec![0; 2000 * requests]).unwrap();
+            OwnedFd::from(reader)
         });
         for (caller, requests) in crowd.chain([(client, 1)]) {
             let (thread, served) = (tasks.clone(), served.clone());
             let opened = Instant::now() + if caller == client { Duration::ZERO } else { lead };
             let mut account = Account::new(caller, kind, 0, opened);
-            account.meter.socket = Some(Rc::downgrade(&sockets[usize::from(caller == client)]));
+            let socket = || Socket::new(sockets[usize::from(caller == client)].try_clone().unwrap().into());
+            account.meter.socket = (kind == Kind::Client).then(socket);
             tasks.spawn(account, None, async move {
                 for served in std::iter::repeat_n(served, requests) {
                     thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async move {

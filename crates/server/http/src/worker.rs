@@ -5,6 +5,7 @@ use crate::account::Kind;
 use crate::callers::Callers;
 use crate::front::Front;
 use crate::nap::Naps;
+use crate::poller::Poller;
 use crate::reply::Date;
 use crate::tasks::{Lender, Tasks};
 use crate::{Config, Handover, Limits, connection, eviction, handover};
@@ -30,6 +31,7 @@ const TICK: Duration = Duration::from_millis(100);
 pub(crate) struct Worker {
     pub(crate) front: Handle<Front>,
     pub(crate) tasks: Rc<Tasks>,
+    pub(crate) poller: Poller,
     pub(crate) limits: Limits,
     /// Present if the port speaks TLS.
     pub(crate) tls: Option<TlsAcceptor>,
@@ -54,6 +56,10 @@ pub(crate) fn run(intake: Intake, config: Config, settings: Settings) -> std::io
 
 async fn work(intake: Intake, config: Config, settings: Settings, naps: Arc<Naps>) -> Halt {
     let Config { tls, limits, trusted_proxies, is_demo, .. } = config;
+    let poller = match Poller::new() {
+        Ok(poller) => poller,
+        Err(error) => return Halt::Failed(format!("cannot watch sockets: {error}")),
+    };
     let (mut cx, stop, tasks) = (new_context(), Rc::new(Notify::new()), Rc::new(Tasks::new(limits)));
     let gateway =
         Gateway::new(settings.credentials.identity().id, &settings.members, cx.random.u64(..)).with_demo(is_demo);
@@ -61,6 +67,7 @@ async fn work(intake: Intake, config: Config, settings: Settings, naps: Arc<Naps
     let worker = Rc::new(Worker {
         front: driver.handle(),
         tasks,
+        poller,
         limits,
         tls: tls.map(|tls| tls.config().into()),
         callers: Callers::new(trusted_proxies),
@@ -103,6 +110,7 @@ impl Worker {
                 tokio::select! {
                     biased;
                     () = tasks.until_ready() => None,
+                    () = self.poller.until_ready() => None,
                     Some(accepted) = intake.accepted.recv(), if has_room() => Some(accepted),
                     _ = ticks.tick() => None,
                 }
@@ -120,6 +128,7 @@ impl Worker {
                 while intake.accepted.try_recv().is_ok() {}
             }
 
+            tasks.take_events(&self.poller);
             tasks.run_round(&*self).await;
 
             let now = tasks.now();

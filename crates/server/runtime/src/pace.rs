@@ -3,6 +3,8 @@
 //! A packet costs both machines about the same however little it holds, and a node with time to spare makes ever
 //! smaller ones, until the network's threads are the longest queue in the bank. A quiet connection never waits.
 
+use std::io;
+use std::net::SocketAddr;
 use std::pin::Pin;
 use std::rc::Rc;
 use std::task::{Context, Poll, ready};
@@ -58,10 +60,14 @@ pub struct Pace {
 }
 
 impl Pace {
-    /// Within one machine packets are cheap, so there is no limit.
+    /// The pace of this socket.
     pub fn of(socket: &TcpStream) -> Self {
-        let is_local =
-            matches!((socket.local_addr(), socket.peer_addr()), (Ok(own), Ok(peer)) if own.ip() == peer.ip());
+        Self::between(socket.local_addr(), socket.peer_addr())
+    }
+
+    /// The pace between two addresses. Within one machine packets are cheap, so there is no limit.
+    pub fn between(own: io::Result<SocketAddr>, peer: io::Result<SocketAddr>) -> Self {
+        let is_local = matches!((own, peer), (Ok(own), Ok(peer)) if own.ip() == peer.ip());
         Self::new(if is_local { Duration::ZERO } else { PERIOD })
     }
 

@@ -188,8 +188,8 @@ fn is_field(line: &[u8]) -> bool {
 /// Gives the meaning of a whole head, and how its body begins (RFC 9112, 6.3 and 9.3).
 fn interpret(request: &httparse::Request) -> Result<(Http1Head, Part), HeadError> {
     let method = Method::try_from(request.method.unwrap_or_default()).map_err(|_| HeadError::Invalid("method"))?;
-    let target = Uri::try_from(request.path.unwrap_or_default()).map_err(|_| HeadError::Invalid("target"))?;
-    let mut head = Head { method, path: target.path().to_owned(), has_client_version: false };
+    let path = path_of(request.path.unwrap_or_default()).ok_or(HeadError::Invalid("target"))?;
+    let mut head = Head { method, path, has_client_version: false };
     let (mut length, mut is_chunked, mut forwarded_for) = (None, None, Vec::new());
     let (mut asks_close, mut asks_keep, mut expects_continue) = (false, false, false);
     for &Header { name, value } in &*request.headers {
@@ -232,6 +232,12 @@ fn interpret(request: &httparse::Request) -> Result<(Http1Head, Part), HeadError
         head,
     };
     Ok((head, awaited))
+}
+
+fn path_of(target: &str) -> Option<String> {
+    // The library would first copy it.
+    let is_plain = target.starts_with('/') && target.bytes().all(|byte| byte == b'/' || byte.is_ascii_alphanumeric());
+    Some(if is_plain { target.to_owned() } else { Uri::try_from(target).ok()?.path().to_owned() })
 }
 
 /// Only digits, where Rust's own parser would take a sign too.
