@@ -50,6 +50,13 @@ pub struct Ticket {
     pub(crate) call: Option<RequestId>,
 }
 
+impl Ticket {
+    /// It is above that of every earlier ticket.
+    pub fn number(self) -> u64 {
+        self.number
+    }
+}
+
 /// A response.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Response {

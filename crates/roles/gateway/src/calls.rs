@@ -6,7 +6,7 @@
 
 use crate::batches::{Encoding, Part};
 use crate::screen::Fingerprint;
-use crate::{Caller, Ticket};
+use crate::{Caller, Numbered, Ticket};
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
@@ -51,7 +51,7 @@ impl Call {
 /// Every operation that a client waits for.
 #[derive(Default)]
 pub(crate) struct Calls {
-    by_id: Map<RequestId, Call>,
+    by_id: Numbered<Call>,
     by_fingerprint: Map<Fingerprint, RequestId>,
     /// The tickets whose operation is being run again, and so has another id than the one that they name.
     moved: Map<Ticket, RequestId>,
@@ -65,7 +65,7 @@ impl Calls {
         operation: &Operation,
     ) -> Option<(RequestId, &mut Call)> {
         let id = *self.by_fingerprint.get(&fingerprint?)?;
-        let call = self.by_id.get_mut(&id)?;
+        let call = self.by_id.get_mut(id)?;
         (*call.operation == *operation && call.waiters.len() < WAITERS_MAX).then_some((id, call))
     }
 
@@ -78,11 +78,11 @@ impl Calls {
     }
 
     pub(crate) fn get(&self, id: RequestId) -> Option<&Call> {
-        self.by_id.get(&id)
+        self.by_id.get(id)
     }
 
     pub(crate) fn remove(&mut self, id: RequestId) -> Option<Call> {
-        let call = self.by_id.remove(&id)?;
+        let call = self.by_id.remove(id)?;
         if let Some(fingerprint) = call.fingerprint
             && let Some(other) = self.by_fingerprint.remove(&fingerprint).filter(|&other| other != id)
         {
@@ -95,13 +95,13 @@ impl Calls {
     /// Takes a waiter away. If it was the last of its operation, that is removed and its id returned.
     pub(crate) fn leave(&mut self, ticket: Ticket) -> Option<RequestId> {
         let id = self.moved.remove(&ticket).or(ticket.call)?;
-        let call = self.by_id.get_mut(&id)?;
+        let call = self.by_id.get_mut(id)?;
         call.waiters.retain(|waiter| waiter.ticket != ticket);
         (call.waiters.is_empty() && self.remove(id).is_some()).then_some(id)
     }
 
     pub(crate) fn waiters(&self) -> impl Iterator<Item = (RequestId, &Operation, &Waiter)> {
-        self.by_id.iter().flat_map(|(&id, call)| call.waiters.iter().map(move |waiter| (id, &*call.operation, waiter)))
+        self.by_id.iter().flat_map(|(id, call)| call.waiters.iter().map(move |waiter| (id, &*call.operation, waiter)))
     }
 
     pub(crate) fn is_empty(&self) -> bool {

@@ -3,7 +3,6 @@
 use crate::Response;
 use crate::batches::Encoding;
 use serde::Serialize;
-use std::io::Write;
 use tallow_cashu::treasury::{Answer, Attested};
 use tallow_cashu::{BlindSignature, Code, Digest, KeysetId, Point, Receipt, Spent, binary};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -61,8 +60,10 @@ pub(crate) fn batch(encoding: Encoding, responses: &[Response]) -> Response {
     }
     body.extend_from_slice(br#"{"results":["#);
     for (index, response) in responses.iter().enumerate() {
-        let comma = if index > 0 { "," } else { "" };
-        write!(body, r#"{comma}{{"status":{},"body":"#, response.status).expect("a vector takes any write");
+        body.extend((index > 0).then_some(b','));
+        body.extend_from_slice(br#"{"status":"#);
+        write_json(&mut body, &response.status);
+        body.extend_from_slice(br#","body":"#);
         body.extend_from_slice(&response.body);
         body.push(b'}');
     }
@@ -107,7 +108,8 @@ fn list<T>(name: &str, items: impl ExactSizeIterator<Item = T>, write: impl Fn(&
         write(&mut body, item);
     }
     body.extend_from_slice(b"]}");
-    Response::new(200, body)
+    // With room to spare, it would need a second block to say how much.
+    Response::new(200, body.into_boxed_slice())
 }
 
 // The two most frequent items are written by hand, since the JSON library looks for escapes in each hex digit. A test

@@ -8,13 +8,13 @@ use crate::worker::Worker;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
-use tallow_gateway::{Answer, Gateway, Request, Response, SocketId, SocketMessage, Ticket};
+use tallow_gateway::{Answer, Gateway, Numbered, Request, Response, SocketId, SocketMessage, Ticket};
 use tallow_protocol::{Context, Event, Machine, Map, Metrics, NoJob, Stoppage, Timestamp};
 use tokio::sync::{Notify, mpsc};
 
 pub(crate) struct Front {
     pub(crate) gateway: Gateway,
-    waiting: Map<Ticket, TaskId>,
+    waiting: Numbered<TaskId>,
     pub(crate) sockets: Map<SocketId, Outgoing>,
     tasks: Rc<Tasks>,
     naps: Arc<Naps>,
@@ -43,7 +43,7 @@ impl Front {
     pub(crate) fn new(gateway: Gateway, tasks: Rc<Tasks>, tls: Option<Tls>, stop: Rc<Notify>, naps: Arc<Naps>) -> Self {
         Self {
             gateway,
-            waiting: Map::default(),
+            waiting: Numbered::default(),
             sockets: Map::default(),
             tasks,
             naps,
@@ -78,7 +78,7 @@ impl Held {
                 Err(response)
             }
             Answer::Later(ticket) => {
-                front.waiting.insert(ticket, front.tasks.current());
+                front.waiting.insert(ticket.number(), front.tasks.current());
                 Ok(Self { worker: worker.clone(), ticket: Some(ticket) })
             }
         })
@@ -94,7 +94,7 @@ impl Drop for Held {
     fn drop(&mut self) {
         if let Some(ticket) = self.ticket {
             self.worker.front.with(|front, _| {
-                if front.waiting.remove(&ticket).is_some() {
+                if front.waiting.remove(ticket.number()).is_some() {
                     front.gateway.cancel(ticket);
                 }
             });
@@ -117,7 +117,7 @@ impl Machine for Front {
     fn flush(&mut self, cx: &mut Context<NoJob>) -> Duration {
         let due = self.gateway.flush(cx);
         while let Some((ticket, response)) = self.gateway.poll_response() {
-            if let Some(task) = self.waiting.remove(&ticket) {
+            if let Some(task) = self.waiting.remove(ticket.number()) {
                 self.tasks.deliver(task, ticket, response);
             }
         }

@@ -33,7 +33,7 @@ pub(super) struct Flight {
 #[derive(Clone, Copy)]
 pub(super) enum Stage {
     /// In its lane's queue.
-    Queued(Place),
+    Queued(Option<Place>),
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
     Sent { at: Duration, repeated_at: Option<Duration> },
     /// Signers have turned it down or cannot commit, and it is tried again at this time, or when an outage ends.
@@ -43,7 +43,13 @@ pub(super) enum Stage {
 }
 
 impl Flight {
-    pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, place: Place) -> Self {
+    pub(super) fn queued(
+        operation: Arc<Operation>,
+        lane: Lane,
+        origin: Origin,
+        size: Size,
+        place: Option<Place>,
+    ) -> Self {
         Self { operation, lane, origin, size, stage: Stage::Queued(place), tried: SmallVec::new(), rebuffs: 0 }
     }
 

@@ -19,9 +19,9 @@ mod window;
 pub(crate) use flight::Origin;
 pub(crate) use lane::is_spend;
 
-use crate::Caller;
 use crate::screen::Screen;
 use crate::watch::Haste;
+use crate::{Caller, Numbered};
 use flight::{Flight, Stage};
 use flood::Flood;
 use lane::{LaneRules, Size};
@@ -33,7 +33,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::flow::{Lane, Rooms};
 use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
-use tallow_protocol::{Context, Edition, Map, Member, Metrics, NoJob, NodeId, Stoppage};
+use tallow_protocol::{Context, Edition, Member, Metrics, NoJob, NodeId, Stoppage};
 use timing::Timing;
 
 /// How often rates are measured and late operations looked for.
@@ -50,7 +50,7 @@ const BATCH_WORK: u32 = 64;
 pub(crate) struct Dispatcher {
     gateway: Option<Member>,
     signers: Signers,
-    flights: Map<RequestId, Flight>,
+    flights: Numbered<Flight>,
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
     displaced: Vec<RequestId>,
@@ -75,7 +75,7 @@ impl Dispatcher {
         let mut dispatcher = Self {
             gateway: members.iter().find(|member| member.id == gateway).cloned(),
             signers: Signers::new(),
-            flights: Map::default(),
+            flights: Numbered::default(),
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
             displaced: Vec::new(),
@@ -230,14 +230,14 @@ impl Dispatcher {
 
     /// If this signer is working on an operation: when it was sent there, and whether a signer has failed it before.
     pub(crate) fn sent_to(&self, signer: NodeId, id: RequestId) -> Option<(Duration, bool)> {
-        let flight = self.flights.get(&id).filter(|flight| flight.is_with(signer))?;
+        let flight = self.flights.get(id).filter(|flight| flight.is_with(signer))?;
         let Stage::Sent { at, .. } = flight.stage else { return None };
         Some((at, flight.tried.len() > 1 || flight.rebuffs > 0))
     }
 
     /// Whether a signer is working on an operation, and none has given it back.
     pub(crate) fn is_at_first_try(&self, id: RequestId) -> bool {
-        self.flights.get(&id).is_some_and(|flight| matches!(flight.stage, Stage::Sent { .. }) && flight.rebuffs == 0)
+        self.flights.get(id).is_some_and(|flight| matches!(flight.stage, Stage::Sent { .. }) && flight.rebuffs == 0)
     }
 
     /// Takes in a pong, and returns when its ping was sent. One for an earlier life is ignored.
@@ -343,11 +343,11 @@ impl Dispatcher {
 
     /// Forgets an operation, and tells every signer that may hold it to do so, but for the one that answered.
     fn remove(&mut self, id: RequestId, answered_by: Option<NodeId>) -> Option<Flight> {
-        let mut flight = self.flights.remove(&id)?;
+        let mut flight = self.flights.remove(id)?;
         let queue = &mut self.queues[flight.lane as usize];
         queue.bytes -= flight.size.bytes;
         match flight.stage {
-            Stage::Queued(place) => queue.remove(place),
+            Stage::Queued(place) => queue.remove(id, place),
             Stage::Again => _ = self.again[flight.lane as usize].remove(&id),
             _ => flight.enter(Stage::Again, &mut self.signers),
         }
@@ -362,7 +362,7 @@ impl Dispatcher {
     /// A signer has turned an operation down. At first it goes straight to another, unless that has no leader either.
     fn rebuffed(&mut self, from: NodeId, id: RequestId, doubt: Doubt, now: Duration) {
         let must_wait = doubt == Doubt::NoLeader && self.is_outage(now);
-        let Some(flight) = self.flights.get_mut(&id).filter(|flight| flight.is_with(from)) else { return };
+        let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_with(from)) else { return };
         flight.rebuffs += 1;
         if must_wait {
             flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
@@ -378,7 +378,7 @@ impl Dispatcher {
 
     /// Has all that a signer is working on sent to another.
     fn hand_over(&mut self, from: NodeId) {
-        for (&id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_with(from)) {
+        for (id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_with(from)) {
             flight.enter(Stage::Again, &mut self.signers);
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
@@ -400,7 +400,7 @@ impl Dispatcher {
         self.timings.iter_mut().for_each(|timing| timing.update(now));
         let is_outage = self.is_outage(now);
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
-        for (&id, flight) in &mut self.flights {
+        for (id, flight) in self.flights.iter_mut() {
             let limit = self.timings[flight.lane as usize].limit;
             let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
             let without_store = signer.filter(|signer| signer.stoppage == Some(Stoppage::NoStore));
@@ -450,7 +450,11 @@ impl Dispatcher {
 
     fn start_again(&mut self, lane: Lane, has_waited: bool, cx: &mut Context<NoJob>) {
         while let Some(&id) = self.again[lane as usize].first() {
-            let Some(index) = self.signers.choose(lane, &self.flights[&id].tried, has_waited) else { return };
+            let Some(index) =
+                self.signers.choose(lane, &self.flights.get(id).expect("only flights are queued").tried, has_waited)
+            else {
+                return;
+            };
             self.again[lane as usize].remove(&id);
             self.send(id, index, cx);
         }
@@ -508,7 +512,7 @@ impl Dispatcher {
     /// Moves an operation to the suspects' lane if it has become one while it waited. A forger can have
     /// thousands admitted before the first is refused.
     fn demote(&mut self, id: RequestId, screen: &Screen, now: Duration) -> bool {
-        let flight = self.flights.get_mut(&id).expect("only flights are queued");
+        let flight = self.flights.get_mut(id).expect("only flights are queued");
         let Origin { caller, spend } = flight.origin;
         let is_suspect =
             screen.is_suspect(caller, spend) && Lane::of(&flight.operation, flight.size.work, true) == Lane::Suspect;
@@ -523,7 +527,7 @@ impl Dispatcher {
 
     /// Gives an operation to a signer, and returns its work.
     fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
-        let (flight, signer) = (self.flights.get_mut(&id).expect("only flights are queued"), &mut self.signers[index]);
+        let (flight, signer) = (self.flights.get_mut(id).expect("only flights are queued"), &mut self.signers[index]);
         flight.stage = Stage::Sent { at: cx.now, repeated_at: None };
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);

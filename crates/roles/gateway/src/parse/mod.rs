@@ -8,6 +8,7 @@ pub(crate) mod binary;
 pub(crate) mod treasury;
 
 use serde::de::{self, Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
+use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
@@ -243,7 +244,7 @@ impl Amount {
 
 /// An array of which at most [`ARRAY_ITEMS_MAX`] items are kept.
 struct Items<T> {
-    items: Vec<T>,
+    items: SmallVec<[T; 6]>,
     too_many: bool,
 }
 
@@ -270,7 +271,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Items<T> {
             }
 
             fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Items<T>, A::Error> {
-                let mut items = Vec::new();
+                let mut items = SmallVec::new();
                 while items.len() < ARRAY_ITEMS_MAX {
                     match array.next_element()? {
                         Some(item) => items.push(item),
