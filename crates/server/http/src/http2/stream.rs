@@ -1,6 +1,6 @@
 //! One HTTP/2 request and its response.
 
-use crate::exchange::{self, BodyError, CLIENT_VERSION, Head, InProgress, held_bytes};
+use crate::exchange::{self, BodyError, CLIENT_VERSION, Head, InProgress, REQUEST_BYTES, held_bytes};
 use crate::reply::{CHUNK_BYTES_MAX, Reply};
 use crate::socket;
 use crate::tasks::{TaskId, Tasks};
@@ -84,13 +84,16 @@ async fn write(
     has_body: bool,
 ) -> Option<()> {
     let body = reply.body().filter(|body| has_body && !body.is_empty());
-    let mut stream = respond.send_response(encode(worker, reply), body.is_none()).ok()?;
+    let mut stream = respond.send_response(encode(worker, reply, has_body), body.is_none()).ok()?;
     let Some(body) = body else { return Some(()) };
     let mut pieces = body.chunks(CHUNK_BYTES_MAX);
     while let Some(piece) = pieces.next() {
-        stream.reserve_capacity(1);
-        while stream.capacity() == 0 {
-            poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+        // A short body takes less memory in the library than its task would while it waited.
+        if body.len() > REQUEST_BYTES {
+            stream.reserve_capacity(1);
+            while stream.capacity() == 0 {
+                poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+            }
         }
         // A slice would keep the whole body alive.
         let bytes = if piece.len() < body.len() { Bytes::copy_from_slice(piece) } else { body.clone() };
@@ -101,12 +104,13 @@ async fn write(
     Some(())
 }
 
-fn encode(worker: &Worker, reply: &Reply) -> http::Response<()> {
+fn encode(worker: &Worker, reply: &Reply, has_body: bool) -> http::Response<()> {
     let mut head = http::Response::new(());
     *head.status_mut() = reply.status();
     let headers = head.headers_mut();
     reply.headers(worker, |name, value| _ = headers.insert(name, value.clone()));
-    reply.body().inspect(|body| _ = headers.insert(CONTENT_LENGTH, body.len().into()));
+    // The end of the stream is that of the body, so only a response to HEAD needs to state its length.
+    reply.body().filter(|_| !has_body).inspect(|body| _ = headers.insert(CONTENT_LENGTH, body.len().into()));
     head
 }
 
