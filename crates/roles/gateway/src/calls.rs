@@ -5,7 +5,7 @@
 //! it may have committed elsewhere, with a better witness, after it was judged and before that client came.
 
 use crate::batches::{Encoding, Part};
-use crate::screen::Fingerprint;
+use crate::screen::{Fingerprint, Screen};
 use crate::{Caller, Numbered, Ticket};
 use smallvec::SmallVec;
 use std::sync::Arc;
@@ -79,6 +79,15 @@ impl Calls {
 
     pub(crate) fn get(&self, id: RequestId) -> Option<&Call> {
         self.by_id.get(id)
+    }
+
+    /// Reads the memory that ending a call will need. In a loop of its own, the processor waits for many calls' at once.
+    pub(crate) fn warm(&self, id: RequestId, screen: &Screen) {
+        let Some(Call { operation, fingerprint: Some(fingerprint), .. }) = self.by_id.get(id) else { return };
+        let Operation::Swap(swap) = &**operation else { return };
+        let secret = swap.inputs.first().and_then(|input| input.secret.bytes().next());
+        let amount = swap.outputs.first().map(|output| output.amount);
+        std::hint::black_box((secret, amount, screen.is_replay(Some(*fingerprint))));
     }
 
     pub(crate) fn remove(&mut self, id: RequestId) -> Option<Call> {

@@ -26,6 +26,7 @@ mod lines;
 mod meter;
 mod nap;
 mod poller;
+mod prefetch;
 mod reply;
 mod server;
 mod socket;

@@ -136,6 +136,11 @@ impl<T> Lines<T> {
         Some((line, item?))
     }
 
+    /// The one that is likely to be served next.
+    pub(crate) fn peek(&self) -> Option<&T> {
+        self.begun.front().or_else(|| self.front.waiting().next())
+    }
+
     /// Whether nothing can be served now.
     pub(crate) fn is_empty(&self) -> bool {
         self.begun.is_empty() && self.front.is_empty() && self.door.is_empty() && !self.has_any_at_back()

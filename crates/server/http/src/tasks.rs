@@ -10,6 +10,7 @@ use crate::eviction;
 use crate::exchange::held_bytes;
 use crate::lines::{Line, Lines, Spot};
 use crate::poller::Poller;
+use crate::prefetch::prefetch;
 use slotmap::{Key, KeyData, SlotMap};
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
@@ -302,6 +303,7 @@ impl Tasks {
         let end = self.now() + self.lines.borrow().time(line);
         while self.now() < end {
             let Some((line, id)) = self.lines.borrow_mut().pop(line) else { break };
+            self.prefetch_next();
             let stepped =
                 lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, line, work));
             lender.credits(|credits| {
@@ -309,6 +311,15 @@ impl Tasks {
                 self.line_up(credits);
             });
             self.now.set(Instant::now());
+        }
+    }
+
+    /// A task's memory has left the caches while it waited. It can come back during the system calls of the step before.
+    fn prefetch_next(&self) {
+        let tasks = self.tasks.borrow();
+        if let Some(task) = self.lines.borrow().peek().and_then(|&id| tasks.get(id)) {
+            prefetch(task);
+            task.work.iter().for_each(|(work, _)| prefetch(&**work));
         }
     }
 
