@@ -13,7 +13,7 @@ fn requests(stream: &[u8], piece_bytes: usize) -> Vec<(String, String, bool, Vec
             }
         };
         loop {
-            assert!(parser.bytes() <= 4 * stream.len(), "it holds {} bytes", parser.bytes());
+            assert!(parser.bytes() <= 4096.max(4 * stream.len()), "it holds {} bytes", parser.bytes());
             match parser.body(<[u8]>::to_vec).ok()? {
                 Some(body) => {
                     return Some((request.head.method.to_string(), request.head.path, request.keeps_alive, body));

@@ -4,7 +4,7 @@
 //! payment. Here its flushes do nothing, and [`Gather::poll_send`] is called once the library has no more to say.
 //! It also reads for as long as there is anything to read, which from a busy proxy is thousands of requests.
 
-use crate::Pace;
+use crate::{Pace, Spare};
 use std::cell::RefCell;
 use std::io;
 use std::pin::Pin;
@@ -15,6 +15,8 @@ use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 const BUFFER_BYTES: usize = 16 << 10;
 /// A step reads no more once it has this much.
 const STEP_BYTES: usize = 16 << 10;
+
+thread_local!(static SPARE: Spare<BUFFER_BYTES> = Spare::default());
 
 /// A stream whose writes wait in a buffer. Clones share it.
 pub struct Gather<S>(Rc<RefCell<Shared<S>>>);
@@ -59,7 +61,7 @@ impl<S: AsyncWrite + Unpin> Shared<S> {
                 sent => _ = self.unsent.drain(..sent),
             }
         }
-        self.unsent = Vec::new();
+        SPARE.with(|spare| spare.give(std::mem::take(&mut self.unsent)));
         Poll::Ready(Ok(()))
     }
 }
@@ -82,6 +84,9 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Gather<S> {
         let shared = &mut *self.0.borrow_mut();
         if shared.unsent.len() + bytes.len() > BUFFER_BYTES {
             ready!(shared.poll_unsent(cx))?;
+        }
+        if shared.unsent.capacity() == 0 {
+            shared.unsent = SPARE.with(Spare::take);
         }
         shared.unsent.reserve(BUFFER_BYTES.saturating_sub(shared.unsent.len()));
         shared.unsent.extend_from_slice(bytes);

@@ -27,6 +27,7 @@ pub mod process;
 mod prometheus;
 mod remote;
 mod switching;
+mod spare;
 mod transport;
 pub mod web;
 
@@ -39,4 +40,5 @@ pub use pace::Pace;
 pub use prometheus::Exposition;
 pub use remote::{Remote, Report};
 pub use switching::{Summons, Switching};
+pub use spare::Spare;
 pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen, wire_version};

@@ -12,6 +12,7 @@ use crate::reply::{CHUNK_BYTES_MAX, Reply};
 use crate::socket;
 use crate::worker::Worker;
 use http::Method;
+use parser::SPARE;
 use std::future::poll_fn;
 use std::mem::MaybeUninit;
 use std::pin::Pin;
@@ -19,6 +20,7 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use tallow_cashu::{Code, Refusal};
 use tallow_gateway::Response;
+use tallow_runtime::Spare;
 use tokio::io::{AsyncWriteExt, ReadBuf};
 
 const READ_BYTES: usize = 8 << 10;
@@ -188,7 +190,9 @@ impl Client<'_> {
     async fn write(&mut self, reply: &Reply, connection: Option<&str>, has_body: bool) -> Option<()> {
         let body = reply.body().filter(|_| has_body).map_or(&[][..], |body| body);
         let mut chunks = body.chunks(CHUNK_BYTES_MAX);
-        self.send(&encode(self.worker, reply, connection, chunks.next().unwrap_or_default())).await?;
+        let start = encode(self.worker, reply, connection, chunks.next().unwrap_or_default());
+        self.send(&start).await?;
+        SPARE.with(|spare| spare.give(start));
         for chunk in chunks {
             self.send(chunk).await?;
         }
@@ -227,7 +231,8 @@ impl Client<'_> {
 
 /// The head of a response, and so much of its body.
 fn encode(worker: &Worker, reply: &Reply, connection: Option<&str>, body: &[u8]) -> Vec<u8> {
-    let (status, mut bytes) = (reply.status(), Vec::with_capacity(HEAD_BYTES + body.len()));
+    let (status, mut bytes) = (reply.status(), SPARE.with(Spare::take));
+    bytes.reserve_exact(HEAD_BYTES + body.len());
     for part in ["HTTP/1.1 ", status.as_str(), " ", status.canonical_reason().unwrap_or_default(), "\r\n"] {
         bytes.extend_from_slice(part.as_bytes());
     }

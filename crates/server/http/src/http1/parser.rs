@@ -8,12 +8,15 @@ use http::{HeaderValue, Method, Uri};
 use httparse::{Header, Status};
 use std::mem::MaybeUninit;
 use tallow_cashu::limits::BODY_BYTES_MAX;
+use tallow_runtime::Spare;
 
 const HEAD_BYTES_MAX: usize = 64 << 10;
 /// A little more than fit in the limit of HTTP/2, which counts 32 bytes for each besides its text.
 const HEADERS_MAX: usize = 512;
 /// The longest line in a chunked body: a chunk's size with its extensions, or a trailer.
 const LINE_BYTES_MAX: usize = 16 << 10;
+
+thread_local!(pub(super) static SPARE: Spare<4096> = Spare::default());
 
 /// The bytes that have come on one connection, and are not yet part of a whole request.
 ///
@@ -75,6 +78,9 @@ pub enum HeadError {
 impl Parser {
     /// Takes the next bytes of the connection.
     pub fn extend(&mut self, bytes: &[u8]) {
+        if self.buffer.capacity() == 0 && !bytes.is_empty() {
+            self.buffer = SPARE.with(Spare::take);
+        }
         // Moving the rest only once it is the smaller part keeps a long pipeline's cost linear.
         if self.used >= self.unread().len() {
             self.buffer.drain(..std::mem::take(&mut self.used));
@@ -154,7 +160,9 @@ impl Parser {
         };
         self.awaited = Part::Nothing;
         if self.used >= self.unread().len() {
-            (self.buffer, self.used) = (self.unread().to_vec(), 0);
+            let rest = self.unread().to_vec();
+            SPARE.with(|spare| spare.give(std::mem::replace(&mut self.buffer, rest)));
+            self.used = 0;
         }
         Ok(Some(taken))
     }
