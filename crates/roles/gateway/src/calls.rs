@@ -113,6 +113,10 @@ impl Calls {
         self.by_id.iter().flat_map(|(id, call)| call.waiters.iter().map(move |waiter| (id, &*call.operation, waiter)))
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.by_id.len()
+    }
+
     pub(crate) fn is_empty(&self) -> bool {
         self.by_id.is_empty()
     }
