@@ -13,7 +13,7 @@ use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::lock::{Condition, Signers, Witness, secret_digest};
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::MintQuote;
-use tallow_cashu::{Code, Hex, Point, SwapResponse};
+use tallow_cashu::{Code, Hex, Point, SwapResponse, binary};
 use tallow_curve::schnorr::SecretKey;
 use tallow_setup::BankFolder;
 use tallow_wallet::{Client, CoreSystem, Keyset, Outcome, Output, Swap, note, random, serial};
@@ -46,6 +46,10 @@ fn main() -> Result<()> {
         print(&format!("Swap of {coins}"), swaps.iter().map(|swap| bench.swap(swap)))?;
         print(&format!("Retry of {coins}"), swaps.iter().map(|swap| bench.swap(swap)))?;
         print(&format!("Status of {coins}, spent"), swaps.iter().map(|swap| bench.status(swap, "SPENT")))?;
+        print(&format!("Receipts for {coins}"), swaps.iter().map(|swap| bench.receipts(swap)))?;
+        print(&format!("Names of {coins} sales"), (0..repeats).map(|_| bench.sales(coins)))?;
+        print(&format!("Batch of {coins}"), (0..repeats).map(|_| bench.batch(coins)))?;
+        print(&format!("Binary batch of {coins}"), (0..repeats).map(|_| bench.binary_batch(coins)))?;
         let unsent = bench.swaps(coins, repeats, None)?;
         print(&format!("Status of {coins}, unspent"), unsent.iter().map(|swap| bench.status(swap, "UNSPENT")))?;
         let outputs = coins.min(500);
@@ -56,6 +60,10 @@ fn main() -> Result<()> {
         print(&format!("Deposit of {coins}"), quotes.iter().map(|quote| bench.deposit(quote)))?;
         print(&format!("Mint of {coins}"), quotes.iter().map(|quote| bench.mint(quote)))?;
         print(&format!("Melt of {coins}"), unsent.iter().map(|swap| bench.melt(swap)))?;
+    }
+
+    for path in ["/v1/info", "/v1/time", "/v1/keysets", "/v1/keys", &format!("/v1/keys/{}", bench.keyset.info.id)] {
+        print(&format!("GET {path:.12}"), (0..SMALL_REPEATS / 3).map(|_| Ok(bench.exchange(path, None)?.1)))?;
     }
 
     let last = bench.core().payouts(0).into_result()?.last;
@@ -115,14 +123,68 @@ impl Bench {
     }
 
     fn send<T: DeserializeOwned>(&self, path: &str, request: &Value) -> Result<(T, Duration)> {
-        let body = serde_json::to_vec(request)?;
+        let (reply, took) = self.exchange(path, Some(&serde_json::to_vec(request)?))?;
+        Ok((serde_json::from_slice(&reply)?, took))
+    }
+
+    fn exchange(&self, path: &str, body: Option<&[u8]>) -> Result<(Vec<u8>, Duration)> {
         std::thread::sleep(PAUSE);
         let began = Instant::now();
-        let (status, reply) =
-            self.client.attempt(path, Some(&body), Duration::from_secs(30)).map_err(|e| anyhow!(e))?;
+        let (status, reply) = self.client.attempt(path, body, Duration::from_secs(30)).map_err(|e| anyhow!(e))?;
         let took = began.elapsed();
         ensure!(status == 200, "{path} answered {status}: {}", String::from_utf8_lossy(&reply));
-        Ok((serde_json::from_slice(&reply)?, took))
+        Ok((reply, took))
+    }
+
+    fn one_coin_swaps(&self, count: usize) -> Result<Vec<Swap>> {
+        self.coins(count, None)?
+            .iter()
+            .map(|coin| Ok(Swap::new(vec![coin.to_input()], self.outputs(1, None)?)))
+            .collect()
+    }
+
+    /// Gives the signatures of each swap, which have been checked.
+    fn send_batch(&self, swaps: &[Swap]) -> Result<(Vec<SwapResponse>, Duration)> {
+        let request = json!({"swaps": Vec::from_iter(swaps.iter().map(Swap::request))});
+        let (mut reply, took) = self.send::<Value>("/v1/swaps", &request)?;
+        let check = |(index, swap): (usize, &Swap)| {
+            let response: SwapResponse = serde_json::from_value(reply["results"][index]["body"].take())?;
+            swap.finish(&self.keyset, &response.signatures)?;
+            Ok(response)
+        };
+        Ok((swaps.iter().enumerate().map(check).collect::<Result<_>>()?, took))
+    }
+
+    fn batch(&self, count: usize) -> Result<Duration> {
+        Ok(self.send_batch(&self.one_coin_swaps(count)?)?.1)
+    }
+
+    fn binary_batch(&self, count: usize) -> Result<Duration> {
+        let (swaps, mut body) = (self.one_coin_swaps(count)?, Vec::new());
+        binary::write_count(count, &mut body);
+        swaps.iter().for_each(|swap| binary::write_swap(&swap.request(), &mut body));
+        let (reply, took) = self.exchange("/v1/swaps/binary", Some(&body))?;
+        let mut expected = Vec::new();
+        binary::write_count(count, &mut expected);
+        for retry in self.send_batch(&swaps)?.0 {
+            binary::write_result(200, &binary::signatures(&retry.signatures), &mut expected);
+        }
+        ensure!(reply == expected, "a binary batch differs from its retry");
+        Ok(took)
+    }
+
+    fn receipts(&self, swap: &Swap) -> Result<Duration> {
+        let ys: Vec<_> = swap.inputs.iter().map(|input| serial(&input.secret)).collect();
+        let (reply, took) = self.send::<Value>("/v1/checkstate", &json!({"Ys": ys, "receipts": true}))?;
+        ensure!((0..ys.len()).all(|index| reply["states"][index]["receipt"].is_object()), "a receipt is missing");
+        Ok(took)
+    }
+
+    fn sales(&self, count: usize) -> Result<Duration> {
+        let sales = Vec::from_iter((0..count).map(|_| json!({"sale": Hex(random())})));
+        let (reply, took) = self.send::<Value>("/v1/sales", &json!({"sales": sales}))?;
+        ensure!(reply["states"] == json!(vec!["UNUSED"; count]), "a new name is not unused");
+        Ok(took)
     }
 
     fn swap(&self, swap: &Swap) -> Result<Duration> {
