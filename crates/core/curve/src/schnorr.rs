@@ -7,7 +7,9 @@ use secp256k1::schnorr::{self, Signature};
 use secp256k1::{Keypair, PublicKey};
 use sha2::{Digest, Sha256};
 
-use crate::PointBytes;
+use crate::{Backend, PointBytes};
+
+const FAULTY: &str = "a fresh signature does not verify, so this machine cannot be trusted";
 
 /// The claim that a key signed a digest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,8 +63,20 @@ impl SecretKey {
     pub fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
         let signature = schnorr::sign_no_aux_rand(digest, &self.0);
         let checked = schnorr::verify(&signature, digest, &self.0.x_only_public_key().0);
-        assert!(checked.is_ok(), "a fresh signature does not verify, so this machine cannot be trusted");
+        assert!(checked.is_ok(), "{FAULTY}");
         signature.to_byte_array()
+    }
+
+    /// Gives what [`sign`](Self::sign) would for each digest, and panics as it does. Checking a signature by itself costs more
+    /// than making it, so `backend` checks them together.
+    pub fn sign_all(&self, digests: impl Iterator<Item = [u8; 32]>, backend: Backend) -> Vec<[u8; 64]> {
+        let public = self.public();
+        let claim =
+            |digest| Claim { public, digest, signature: schnorr::sign_no_aux_rand(&digest, &self.0).to_byte_array() };
+        let claims = Vec::from_iter(digests.map(claim));
+        let mut verdicts = claims.iter().zip(backend.verify_signatures(&claims));
+        assert!(verdicts.all(|(claim, verdict)| verdict.unwrap_or_else(|| claim.holds())), "{FAULTY}");
+        claims.iter().map(|claim| claim.signature).collect()
     }
 }
 
@@ -83,4 +97,21 @@ pub fn verify(public: &PointBytes, digest: &[u8; 32], signature: &[u8; 64]) -> b
     PublicKey::from_byte_array_compressed(*public).is_ok_and(|public| {
         schnorr::verify(&Signature::from_byte_array(*signature), digest, &public.x_only_public_key().0).is_ok()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn digests_that_are_signed_together_get_the_same_signatures() {
+        // One of these has an odd y, and the other an even one.
+        let keys = [1, 2].map(|byte| SecretKey::new(&[byte; 32]).unwrap());
+        assert_ne!(keys[0].public()[0], keys[1].public()[0]);
+        for (key, count) in keys.iter().flat_map(|key| [0, 1, 70].map(|count| (key, count))) {
+            let digests = || (0..count).map(|byte| [byte; 32]);
+            let alone = Vec::from_iter(digests().map(|digest| key.sign(&digest)));
+            Backend::all().for_each(|backend| assert_eq!(key.sign_all(digests(), backend), alone));
+        }
+    }
 }

@@ -252,7 +252,12 @@ impl Tools {
     }
 
     pub fn attest(&self, receipts: &[Digest]) -> Vec<Signature> {
-        receipts.iter().map(|digest| Hex(self.secrets.receipts.sign(&digest.0))).collect()
+        self.secrets
+            .receipts
+            .sign_all(receipts.iter().map(|digest| digest.0), self.backend)
+            .into_iter()
+            .map(Hex)
+            .collect()
     }
 }
 

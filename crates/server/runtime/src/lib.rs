@@ -26,8 +26,8 @@ mod pool;
 pub mod process;
 mod prometheus;
 mod remote;
-mod switching;
 mod spare;
+mod switching;
 mod transport;
 pub mod web;
 
@@ -39,6 +39,6 @@ pub use gather::Gather;
 pub use pace::Pace;
 pub use prometheus::Exposition;
 pub use remote::{Remote, Report};
-pub use switching::{Summons, Switching};
 pub use spare::Spare;
+pub use switching::{Summons, Switching};
 pub use transport::{Rejection, VersionConflict, has_only_ipv6, identify, listen, wire_version};
