@@ -43,5 +43,5 @@ audits compare ledgers, and two releases might word a change differently. The le
 
 A recovery is not in that list: its entry is made by the command, not the leader, and only `admin/` can make one. Audits state its loss.
 
-The simulator found a mistake at once. The leader took an attribution for a change of configuration, and before a command that leaves the view's version alone,
+The simulator found a mistake before this landed, in seeds 30, 45 and 62. The leader took an attribution for a change of configuration, and before a command that leaves the view's version alone,
 such as `resume-mints`, that made every later change of members stale for good.

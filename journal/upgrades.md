@@ -36,6 +36,18 @@ that takes over 0.7 s more to send its request is cut off too, since everybody w
 
 The port is passed as standard output, the one descriptor that is free and can be taken up without `unsafe`.
 
+## The pause
+
+A dev bank of a debug build, on 32 cores at a load average of 150, went from wire version 5 to 6 under `tallow load` at 1,000 payments a second.
+
+| Clients | Failed requests | Slowest payment, each run |
+|---|---|---|
+| HTTP/1.1 | 0 of 59,681 | 717, 823, 598 ms |
+| HTTP/2 | 0 of 40,434 | 852, 510 ms |
+
+In an earlier run at 500 a second, connections that had never been used made the pause 1.1 s. Two other early runs showed faults of the generator: it backed off for
+up to 1.9 s after a close, and counted 48 requests as failed that it began after GOAWAY. Large stores, which take longer to open, were not tried.
+
 ## The test
 
 A second build would add minutes to CI, and a variable that sets the version would be in the release. The version instead stands once in the file,

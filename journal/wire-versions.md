@@ -15,6 +15,6 @@ node can read them, and keeping the old protocol's logic alive beside the new, u
 
 ## What was chosen
 
-One number again. A release that keeps it is rolled out a zone at a time, and one that changes it stops the bank once, for a few seconds.
+One number again. A release that keeps it is rolled out a zone at a time, and one that changes it stopped the bank once, until [all nodes could switch together](upgrades.md).
 The number stands where both earlier releases had their first, so this release names their version with no code for them. Operators'
 commands keep no log, so they report the conflict themselves when no sequencer answers.
