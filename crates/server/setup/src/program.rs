@@ -15,6 +15,8 @@ use tallow_protocol::{Fingerprint, Switch};
 use tempfile::TempPath;
 
 const PREFIX: &str = "program-";
+/// Holds copies while they are made, so that the next run clears away those of one that was killed.
+const DRAFTS: &str = ".staging";
 const SWITCH: &str = "switch";
 const SWITCH_MAGIC: &[u8; 8] = b"TALLOWSW";
 /// The program that is installed reads what later ones write, so this must not rise.
@@ -73,16 +75,18 @@ impl BankFolder {
     pub fn stage(&self, source: &Path) -> Result<Fingerprint, Error> {
         let read = |path: &Path| File::open(path).and_then(|file| fingerprint(&file));
         let (program, mut copies) = (read(source).at(source)?, BTreeMap::new());
+        let drafts = self.path().join(DRAFTS);
+        files::create_folder(&drafts).at(&drafts)?;
         for machine in self.bundle_paths()?.chunk_by(|one, other| one.parent() == other.parent()) {
             let paths = machine.iter().map(|bundle| path_in(bundle, program)).enumerate();
             for (index, path) in paths.filter(|(_, path)| read(path).ok() != Some(program)) {
-                let copy = copies.remove(&index).map_or_else(|| copy_into(self.path(), source), Ok)?;
+                let copy = copies.remove(&index).map_or_else(|| copy_into(&drafts, source), Ok)?;
                 _ = fs::remove_file(&path);
                 fs::hard_link(&copy, &path).at(&path)?;
                 copies.insert(index, copy);
             }
         }
-        Ok(program)
+        fs::remove_dir_all(&drafts).at(&drafts).map(|()| program)
     }
 
     /// Takes all programs but these out of the bundles.
