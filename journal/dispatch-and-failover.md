@@ -35,7 +35,7 @@ The delay that each fault adds, in the gateway's tests against model signers 1 m
 | A message is lost | The hedge | 550 ms |
 
 On real machines at 50,000 payments a second, a paused signer delayed no payment by more than 204 ms, and a killed one was hard to see
-([docs/storms.md](../docs/storms.md#faults-at-peak)).
+([docs/storms.md](past-storms.md#faults-at-peak)).
 
 ## Whose second it was
 

@@ -72,7 +72,7 @@ None was kept.
 
 ## The storms
 
-On the [same layout](../docs/storms.md#the-retry-storms) as today's figures, 47% of the gateways' bytes went to signers on other machines, which were just as full.
+On the [same layout](past-storms.md#the-retry-storms) as today's figures, 47% of the gateways' bytes went to signers on other machines, which were just as full.
 [Earlier attempts](admission.md#a-zone-down-on-smaller-machines) had judged a farther signer by its own queue, but there the queue is in the network. So now a gateway whose payments are waiting says so to its nearest signers, and
 they tell the others.
 
