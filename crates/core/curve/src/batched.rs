@@ -109,7 +109,7 @@ impl Arithmetic for Engine {
             (points(proofs, |proof| proof.public.negated()), points(proofs, |proof| proof.c.negated()));
         let bs = points(proofs, |proof| proof.b);
         let r1 = each(proofs.len(), || self.add(Terms::Generator(&s), Terms::Products(&minus_a, &e)));
-        let r2 = each(proofs.len(), || self.add(Terms::Products(&bs, &s), Terms::Products(&minus_c, &e)));
+        let r2 = each(proofs.len(), || self.add_public([(&bs, &s), (&minus_c, &e)]));
         (0..proofs.len()).map(|i| Some(proofs[i].holds_with([r1[i]?, r2[i]?]))).collect()
     }
 
@@ -173,7 +173,7 @@ fn commitments(engine: &Engine, signatures: &[Signature]) -> Option<Vec<Option<X
     let hash = signatures.iter().map(|it| it.s.bytes()).chain(&es).fold(Sha256::new(), Sha256::chain_update);
     let t = Secret::new(&hash.finalize().into())?;
     let shifted: Vec<_> = signatures.iter().map(|it| Some(*it.s.plus(&t)?.bytes())).collect::<Option<_>>()?;
-    let mut sums = engine.add(Terms::Generator(&shifted), Terms::SharedProducts(&qs, &es))?;
+    let mut sums = engine.add(Terms::Generator(&shifted), Terms::Products(&qs, &es))?;
     let shift = library::multiply_generator(&t);
     let is_finite: Vec<_> = sums.iter().map(|sum| *sum != shift.xy).collect();
     sums.retain(|sum| *sum != shift.xy);

@@ -18,15 +18,17 @@ impl<T: Copy> Buffer<T> {
     /// The first `count` items. They keep their values, unless the buffer has never been that long.
     pub fn take(&mut self, count: usize) -> &mut [T] {
         if self.items.len() < count {
-            self.wipe();
+            self.wipe(self.blank);
             self.items = vec![self.blank; count];
         }
         self.used = self.used.max(count);
         &mut self.items[..count]
     }
 
-    fn wipe(&mut self) {
-        self.items[..self.used].fill(self.blank);
+    /// Given a blank that it can see to be all zeros, the compiler makes this one `memset`.
+    #[inline(always)]
+    fn wipe(&mut self, blank: T) {
+        self.items[..self.used].iter_mut().for_each(|item| *item = blank);
         // The writes would otherwise be dead if the vector is freed next.
         std::hint::black_box(&self.items);
         self.used = 0;
@@ -93,10 +95,11 @@ impl<F: Field> Space<F> {
 
     pub fn wipe(&mut self) {
         kernel!(self.cpu(), {
-            self.scratch.wipe();
-            self.tables.wipe();
-            self.terms.wipe();
-            self.sums.wipe();
+            let [x, y, z] = [F::zero(self.cpu()); 3];
+            self.scratch.wipe(x);
+            self.tables.wipe(Affine { x, y });
+            self.terms.wipe(Affine { x, y });
+            self.sums.wipe(Jacobian { x, y, z });
         });
     }
 

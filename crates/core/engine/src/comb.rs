@@ -16,8 +16,8 @@ use crate::{Scalar, Xy};
 /// Items that share their inversions. More gain nothing, and their combs would leave the cache.
 pub const ITEMS_MAX: usize = 128;
 const COLUMNS: usize = 26;
-/// Sixteen entries, five teeth and eight partial sums.
-const SLOTS: usize = 29;
+/// Sixteen entries, and the x of λ times each. Five teeth and eight partial sums first use the slots of those.
+const SLOTS: usize = 32;
 /// The slot of the first tooth.
 const TEETH: usize = 16;
 
@@ -72,42 +72,24 @@ pub fn finish<F: Field>(
     done.map(|()| points)
 }
 
-/// For each digit, hands `out` that limb of the entry it names. The table's limbs stay in registers meanwhile.
+/// The entry of a comb for these bits of `words`, lowest tooth first, and all ones in the lanes that need its negative.
 #[inline(always)]
-pub fn look_up<V: Simd, const ENTRIES: usize, const BITS: usize>(
-    entry: impl Fn(usize) -> V,
-    digits: &[[V; BITS]],
-    mut out: impl FnMut(usize, V),
-) {
-    let mut entries = [digits[0][0]; ENTRIES];
-    for i in 0..ENTRIES {
-        entries[i] = entry(i);
+pub fn signed_entry<F: Field, const N: usize>(
+    words: &[F::V],
+    teeth: [usize; N],
+    xs: &[Affine<F>],
+    ys: &[Affine<F>],
+) -> (Affine<F>, F::V) {
+    let (mut digit, entries) = (words[0].all(0), 1 << (N - 1));
+    for i in 0..N {
+        digit = digit.or(words[teeth[i] / 64].shr(teeth[i] % 64).and(digit.all(1)).shl(i));
     }
-    for (d, index) in digits.iter().enumerate() {
-        let (mut left, mut count) = (entries, ENTRIES);
-        for bit in 0..BITS - 1 {
-            count /= 2;
-            for i in 0..count {
-                left[i] = index[bit].pick(left[2 * i + 1], left[2 * i]);
-            }
-        }
-        out(d, left[0]);
+    let (minus, xs, ys) = (digit.mask_of(N - 1).xor(digit.all(!0)), &xs[..entries], &ys[..entries]);
+    let (index, mut entry) = (digit.xor(minus).and(digit.all(entries as u64 - 1)), Affine { x: xs[0].x, y: ys[0].y });
+    for i in 1..entries {
+        entry.take_if(index.equals(digit.all(i as u64)), &xs[i].x, &ys[i].y);
     }
-}
-
-/// The masks of a digit's index, and last the mask of the lanes where it is negative.
-#[inline(always)]
-pub fn digit<V: Simd, const BITS: usize>(half: &[V], first: usize, stride: usize) -> [V; BITS] {
-    let mut masks = [half[0]; BITS];
-    for i in 0..BITS {
-        let position = first + stride * i;
-        masks[i] = half[position / 64].mask_of(position % 64);
-    }
-    masks[BITS - 1] = masks[BITS - 1].xor(half[0].all(!0));
-    for i in 0..BITS - 1 {
-        masks[i] = masks[i].xor(masks[BITS - 1]);
-    }
-    masks
+    (entry, minus)
 }
 
 /// Both halves of the scalar in each lane, as three words each.
@@ -137,7 +119,9 @@ pub fn fill_combs<F: Field>(space: &mut Space<F>, points: &[Affine<F>]) -> Optio
     minus_and_plus(tables, SLOTS, &[[17, 16, 21, 22], [20, 19, 23, 24]], &mut space.scratch)?;
     minus_and_plus(tables, SLOTS, &[[23, 18, 25, 26], [24, 18, 27, 28]], &mut space.scratch)?;
     let last: [_; 8] = std::array::from_fn(|i| [25 + i / 2, 21 + i % 2, i / 2 * 4 + 1 - i % 2, i / 2 * 4 + 2 + i % 2]);
-    minus_and_plus(tables, SLOTS, &last, &mut space.scratch)
+    minus_and_plus(tables, SLOTS, &last, &mut space.scratch)?;
+    tables.chunks_mut(SLOTS).for_each(|table| (0..16).for_each(|i| table[16 + i].x = times_beta(&table[i].x)));
+    Some(())
 }
 
 /// Each comb's point times its scalar. The two entries of each column are first added in affine form.
@@ -147,23 +131,14 @@ pub fn comb_times<F: Field>(space: &mut Space<F>, scalars: &[Words], sums: &mut 
     for (g, (table, scalars)) in
         space.tables.take(count * SLOTS).chunks(SLOTS).zip(scalars.chunks(F::LANES)).enumerate()
     {
-        let (table, beta_x) = (&table[..16], &mut space.scratch.take(16)[..16]);
-        beta_x.iter_mut().zip(table).for_each(|(x, entry)| *x = times_beta(&entry.x));
         kernel!(cpu, {
-            let halves = halves::<F::V>(cpu, scalars, 5 * COLUMNS);
-            let mut digits = [[halves[0]; 5]; COLUMNS];
+            let (halves, entries) = (halves::<F::V>(cpu, scalars, 5 * COLUMNS), &table[..16]);
             for (half, terms) in [&mut plain[g..], &mut twisted[g..]].into_iter().enumerate() {
+                let (words, xs) = (&halves[3 * half..][..3], &table[16 * half..][..16]);
                 for column in 0..COLUMNS {
-                    digits[column] = digit(&halves[3 * half..], column, COLUMNS);
-                }
-                for limb in 0..F::LIMBS {
-                    let x = |i: usize| if half == 0 { &table[i].x } else { &beta_x[i] }.limbs()[limb];
-                    look_up::<_, 16, 5>(x, &digits, |d, x| terms[d * count].x.limbs_mut()[limb] = x);
-                    let y = |i: usize| table[i].y.limbs()[limb];
-                    look_up::<_, 16, 5>(y, &digits, |d, y| terms[d * count].y.limbs_mut()[limb] = y);
-                }
-                for d in 0..COLUMNS {
-                    terms[d * count].y = terms[d * count].y.neg_if(digits[d][4]);
+                    let teeth = [0, 1, 2, 3, 4].map(|i| column + COLUMNS * i);
+                    let (entry, minus) = signed_entry(words, teeth, xs, entries);
+                    terms[column * count].set(&Affine { x: entry.x, y: entry.y.neg_if(minus) });
                 }
             }
         });

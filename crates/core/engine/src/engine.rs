@@ -37,9 +37,9 @@ static ENGINES: &[Engine] = &[
     #[cfg(target_arch = "x86_64")]
     engine!("ifma", field::Ifma),
     #[cfg(target_arch = "x86_64")]
-    engine!("avx512", field::Narrow<crate::simd::Avx512>),
+    engine!("avx512", field::Float<crate::simd::Avx512>),
     #[cfg(target_arch = "x86_64")]
-    engine!("avx2", field::Narrow<crate::simd::Avx2>),
+    engine!("avx2", field::Float<crate::simd::Avx2>),
     engine!("portable", field::Portable),
 ];
 
@@ -98,6 +98,11 @@ impl Engine {
     /// The sum of the two sides for each item. The sides must be of one length.
     pub fn add(&self, left: Terms, right: Terms) -> Option<Vec<Xy>> {
         self.run(|workspace| workspace.add(left, right))
+    }
+
+    /// The same for two sides of public products, in less time. An item whose points are related may be an exceptional case.
+    pub fn add_public(&self, sides: [(&[Xy], &[Scalar]); 2]) -> Option<Vec<Xy>> {
+        self.run(|workspace| workspace.add_public(sides))
     }
 
     fn run<R>(&self, work: impl FnOnce(&mut dyn Operations) -> R) -> R {

@@ -6,9 +6,9 @@
 //! journal/locks-in-batches.md.
 
 use crate::Equation;
-use crate::audit::Auditor;
 use crate::buffer::Space;
-use crate::deal::Costs;
+use crate::combination::Combiner;
+use crate::deal::{deal_evenly, rows};
 use crate::field::Field;
 use crate::lanes::{load, padded};
 use crate::scalar::{plus, times};
@@ -17,33 +17,36 @@ use crate::verify::WEIGHT_TERMS;
 use crate::weight::Weights;
 use crate::words::words;
 
-/// A Q has its table and an addition for each digit, and an R an addition for each term of its weight.
-const COSTS: Costs = Costs { lane: 700, item: 11 * WEIGHT_TERMS };
+/// The product with a Q costs about as much as weighting so many R.
+const OVERHEAD: usize = 3;
 
 /// For each equation, whether all in its lane hold. There must be at least one.
-pub fn confirm<F: Field>(auditor: &mut Auditor<F>, space: &mut Space<F>, equations: &[Equation]) -> Option<Vec<bool>> {
+pub fn confirm<F: Field>(
+    combiner: &mut Combiner<F>,
+    space: &mut Space<F>,
+    equations: &[Equation],
+) -> Option<Vec<bool>> {
     let (cpu, order) = (space.cpu(), Vec::from_iter(0..equations.len()));
-    let groups = COSTS.deal::<F>(order.chunk_by(|&i, &j| equations[i].q == equations[j].q));
-    let bases = load::<F, _>(cpu, &groups, |group| &equations[group[0]].q)?;
-    let weights = Weights::draw(groups.iter().step_by(F::LANES).map(|longest| longest.len()).sum(), WEIGHT_TERMS);
-    let (factors, mut weighted) = (weights.factors(), Vec::new());
-    let (mut t, mut u) = (vec![[0; 4]; bases.len() * F::LANES], [[0; 4]; LANES_MAX]);
-    for (groups, t) in groups.chunks(F::LANES).zip(t.chunks_mut(F::LANES)) {
-        for row in 0..groups[0].len() {
-            // A group that is shorter than others in its vector repeats its last equation, under further weights.
-            let members: Vec<_> = groups.iter().map(|group| &equations[*padded(group, row)]).collect();
+    let hands = deal_evenly::<F>(order.chunk_by(|&i, &j| equations[i].q == equations[j].q), OVERHEAD);
+    let weights = Weights::draw(hands.iter().map(|hand| hand[0].len()).sum(), WEIGHT_TERMS);
+    let factors = weights.factors();
+    let (mut bases, mut weighted) = (Vec::with_capacity(hands.len()), Vec::with_capacity(factors.len()));
+    let (mut t, mut u) = (vec![[0; 4]; hands.len() * F::LANES], [[0; 4]; LANES_MAX]);
+    for (hand, t) in hands.iter().zip(t.chunks_mut(F::LANES)) {
+        bases.extend(load::<F, _>(cpu, hand, |lane| &equations[lane[0]].q)?);
+        for row in rows(hand) {
             let z = factors[weighted.len()];
             for l in 0..F::LANES {
-                let Equation { s, e, .. } = *padded(&members, l);
+                let Equation { s, e, .. } = &equations[*padded(&row, l)];
                 (t[l], u[l]) = (plus(t[l], times(words(e), z)), plus(u[l], times(words(s), z)));
             }
-            weighted.extend(load::<F, _>(cpu, &members, |equation| &equation.r)?);
+            weighted.extend(load::<F, _>(cpu, &row, |&i| &equations[i].r)?);
         }
     }
-    let holding = auditor.lanes_that_hold(space, (&bases, &t), u, &weighted, weights.terms)?;
+    let holding = combiner.lanes_that_hold(space, (&bases, &t), u, (&weighted, &weights.terms))?;
     let mut confirmed = vec![false; equations.len()];
-    for (place, group) in groups.iter().enumerate() {
-        group.iter().for_each(|&i| confirmed[i] = holding >> (place % F::LANES) & 1 == 1);
+    for (l, lane) in hands.iter().flat_map(|hand| hand.iter().enumerate()) {
+        lane.iter().for_each(|&i| confirmed[i] = holding >> l & 1 == 1);
     }
     Some(confirmed)
 }

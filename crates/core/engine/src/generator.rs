@@ -4,21 +4,18 @@ use crate::Xy;
 use crate::buffer::{Space, Wiped};
 use crate::field::{Cpu, Field};
 use crate::lanes::{gather, load};
-use crate::points::{Affine, Jacobian, add_affine, add_mixed, lift};
+use crate::points::{AFFINE_MIN, Affine, Jacobian, add_affine, add_mixed, lift};
 use crate::scalar;
 use crate::simd::Simd;
-use crate::words::{Words, bytes};
+use crate::words::{Words, bytes, words};
 use secp256k1::{PublicKey, SecretKey};
-
-/// Below this many additions of vectors, an inversion costs more than affine additions save.
-const AFFINE_MIN: usize = 32;
 
 /// For each digit, the odd multiples of its power of G, laid across the lanes.
 pub struct GeneratorTable<F>(pub Vec<Affine<F>>);
 
 impl<F: Field> GeneratorTable<F> {
     /// Bits in a digit. Wider vectors can read a longer row in the time that an addition would take.
-    const BITS: usize = if F::LANES == 8 { 7 } else { 5 };
+    const BITS: usize = 5 + F::LANES / 4;
     const DIGITS: usize = 257usize.div_ceil(Self::BITS);
     const VECTORS: usize = (1 << (Self::BITS - 1)) / F::LANES;
 
@@ -56,13 +53,13 @@ impl<F: Field> GeneratorTable<F> {
                         let vector = index.and(F::V::splat(cpu, (1 << (bits - 1)) - 1)).shr(F::LANES.ilog2() as usize);
                         let mut entry = Affine { x: F::zero(cpu), y: F::zero(cpu) };
                         for (v, Affine { x, y }) in row.iter().enumerate() {
-                            let here = vector.xor(F::V::splat(cpu, v as u64)).sub(F::V::splat(cpu, 1)).mask_of(63);
+                            let here = vector.equals(index.all(v as u64));
                             for i in 0..F::LIMBS {
                                 entry.x.limbs_mut()[i] = here.pick(x.limbs()[i].spread(index), entry.x.limbs()[i]);
                                 entry.y.limbs_mut()[i] = here.pick(y.limbs()[i].spread(index), entry.y.limbs()[i]);
                             }
                         }
-                        terms[d * count + 4 * block + g] = Affine { x: entry.x, y: entry.y.neg_if(minus).carry() };
+                        terms[d * count + 4 * block + g].set(&Affine { x: entry.x, y: entry.y.neg_carried_if(minus) });
                     }
                 }
             }
@@ -83,8 +80,14 @@ impl<F: Field> GeneratorTable<F> {
 }
 
 /// k·G from the library, in constant time, for tables that are built once.
-pub fn library_multiple(k: Words) -> PublicKey {
+fn library_multiple(k: Words) -> PublicKey {
     PublicKey::from_secret_key(&SecretKey::from_secret_bytes(bytes(k)).expect("the scalar is in range"))
+}
+
+/// The same as x and y.
+pub fn coordinates(k: Words) -> [Words; 2] {
+    let point = library_xy(library_multiple(k));
+    [words(&point[..32]), words(&point[32..])]
 }
 
 pub fn library_xy(point: PublicKey) -> Xy {

@@ -21,13 +21,14 @@
 //!
 //! # Safety
 //!
-//! All `unsafe` code is in `simd`. A vector can only be made from a value that proves that the processor has its
+//! All `unsafe` code is in `simd`, which includes `field/product.s`. A vector can only be made from a value that proves that the processor has its
 //! instructions, so holding a vector is itself that proof.
 //!
 //! # Layers
 //!
 //! `simd` (instructions); `words`, `scalar` and `inverse` (one number at a time); `field`; `lanes` and `points` (formulas
-//! over slices); `deal`, `comb` and `generator` (exact products); `weight`, `verify`, `audit` and `equations` (random linear combinations);
+//! over slices); `deal`, `comb`, `pairs` and `generator` (exact products); `weight`, `window`, `buckets` and `combination`, and on them
+//! `verify`, `audit` and `equations` (random linear combinations);
 //! `workspace` and `engine` (the public face).
 
 #![expect(clippy::needless_range_loop, reason = "limbs are combined by index, as on paper")]
@@ -50,8 +51,10 @@ macro_rules! each {
 }
 
 mod audit;
+mod buckets;
 mod buffer;
 mod comb;
+mod combination;
 mod deal;
 mod engine;
 mod equations;
@@ -59,6 +62,7 @@ mod field;
 mod generator;
 mod inverse;
 mod lanes;
+mod pairs;
 mod points;
 mod scalar;
 #[expect(unsafe_code, reason = "calls instructions that need processor features")]
@@ -67,6 +71,7 @@ mod simd;
 mod tests;
 mod verify;
 mod weight;
+mod window;
 mod words;
 mod workspace;
 
@@ -141,10 +146,8 @@ pub enum Terms<'a> {
     Points(&'a [Xy]),
     /// These multiples of the generator.
     Generator(&'a [Scalar]),
-    /// Each point times its scalar.
+    /// Each point times its scalar. The points are public: equal ones share their tables, and the time taken shows that.
     Products(&'a [Xy], &'a [Scalar]),
-    /// The same for public points that often repeat. Equal points share their tables, and the time taken shows that.
-    SharedProducts(&'a [Xy], &'a [Scalar]),
 }
 
 /// Gives the nonce of the item with this index from its first product. It is called for each item in order.

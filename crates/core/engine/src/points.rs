@@ -8,11 +8,13 @@
 use crate::buffer::Buffer;
 use crate::field::{Cpu, Field, Portable};
 use crate::lanes::{gather, scatter, zeros};
-use crate::simd::LANES_MAX;
+use crate::simd::{LANES_MAX, Simd};
 use crate::words::{BETA, same};
 
 /// Vectors in one pass.
 const BLOCK: usize = 8;
+/// Below this many additions of vectors, an inversion costs more than affine additions save.
+pub const AFFINE_MIN: usize = 32;
 /// Independent chains of products in a shared inversion.
 const CHAINS: usize = 4;
 
@@ -21,6 +23,30 @@ const CHAINS: usize = 4;
 pub struct Affine<F> {
     pub x: F,
     pub y: F,
+}
+
+impl<F: Field> Affine<F> {
+    /// An assignment through registers. A plain one would be a call of `memcpy`.
+    #[inline(always)]
+    pub fn set(&mut self, p: &Self) {
+        for i in 0..F::LIMBS {
+            (self.x.limbs_mut()[i], self.y.limbs_mut()[i]) = (p.x.limbs()[i].opaque(), p.y.limbs()[i].opaque());
+        }
+    }
+
+    /// Times 1, -1, λ, -λ, λ² or -λ². Flipping the lowest bit of `unit` negates it.
+    #[inline(always)]
+    pub fn times_unit(&self, beta_x: &F, unit: usize) -> Self {
+        let cpu = beta_x.cpu();
+        let x = if unit < 4 { *[&self.x, beta_x][unit / 2] } else { F::zero(cpu).sub(self.x).sub(*beta_x).carry() };
+        Self { x, y: self.y.neg_carried_if(F::V::splat(cpu, 0u64.wrapping_sub(unit as u64 % 2))) }
+    }
+
+    /// Becomes (x, y) in the lanes where `mask` is all ones.
+    #[inline(always)]
+    pub fn take_if(&mut self, mask: F::V, x: &F, y: &F) {
+        (self.x, self.y) = (self.x.or_if(mask, x), self.y.or_if(mask, y));
+    }
 }
 
 /// The point (x/z², y/z³), with all three carried. z is zero after an exceptional case, and stays so.
@@ -32,17 +58,17 @@ pub struct Jacobian<F> {
 }
 
 fn product<F: Field>(a: &F, b: &F) -> F {
-    kernel!(a.cpu(), a.mul(*b))
+    kernel!(a.cpu(), a.mul(b))
 }
 
 /// The x of λ times the point with this x.
 pub fn times_beta<F: Field>(x: &F) -> F {
-    kernel!(x.cpu(), x.mul(F::constant(x.cpu(), BETA)))
+    kernel!(x.cpu(), x.mul(&F::constant(x.cpu(), BETA)))
 }
 
 /// x³ + 7.
 pub fn y_squared<F: Field>(x: &F) -> F {
-    kernel!(x.cpu(), x.square().mul_loose(*x).add(F::constant(x.cpu(), [7, 0, 0, 0])).carry_unsigned())
+    kernel!(x.cpu(), x.square().mul_loose(x).add(F::constant(x.cpu(), [7, 0, 0, 0])).carry_unsigned())
 }
 
 /// One bit for each lane that is on the curve.
@@ -53,10 +79,10 @@ pub fn on_curve<F: Field>(p: &Affine<F>) -> u8 {
 
 /// Inverts every lane of `a` with one inversion of a single number.
 fn invert_lanes<F: Field>(a: &F) -> Option<F> {
-    let lanes = scatter(a).map(Portable);
+    let lanes = scatter(&kernel!(a.cpu(), a.carry())).map(Portable);
     let mut before = lanes;
     for l in 1..F::LANES {
-        before[l] = before[l - 1].mul(lanes[l]);
+        before[l] = before[l - 1].mul(&lanes[l]);
     }
     let total = scatter(&before[F::LANES - 1])[0];
     if same(total, [0; 4]) {
@@ -64,7 +90,7 @@ fn invert_lanes<F: Field>(a: &F) -> Option<F> {
     }
     let mut inverses = [Portable(Portable::canonical(crate::inverse::inverse(total))); LANES_MAX];
     for l in (1..F::LANES).rev() {
-        (inverses[l], inverses[0]) = (inverses[0].mul(before[l - 1]), inverses[0].mul(lanes[l]));
+        (inverses[l], inverses[0]) = (inverses[0].mul(&before[l - 1]), inverses[0].mul(&lanes[l]));
     }
     Some(kernel!(a.cpu(), F::from_words(gather(a.cpu(), |l| inverses[l].0))))
 }
@@ -83,7 +109,7 @@ fn invert_few<F: Field>(values: &mut [F]) -> Option<()> {
     Some(())
 }
 
-/// Inverts all of `values`. `before` is as long, and is overwritten.
+/// Inverts all of `values`, lazily. `before` is as long, and is overwritten.
 fn invert_all<F: Field>(values: &mut [F], before: &mut [F]) -> Option<()> {
     let (count, chains) = (values.len(), CHAINS.min(values.len()));
     let cpu = values[0].cpu();
@@ -93,7 +119,7 @@ fn invert_all<F: Field>(values: &mut [F], before: &mut [F]) -> Option<()> {
         cpu,
         for i in CHAINS..count {
             before[i] = totals[i % CHAINS];
-            totals[i % CHAINS] = totals[i % CHAINS].mul(values[i]);
+            totals[i % CHAINS] = totals[i % CHAINS].mul(&values[i]);
         }
     );
     invert_few(&mut totals[..chains])?;
@@ -101,8 +127,8 @@ fn invert_all<F: Field>(values: &mut [F], before: &mut [F]) -> Option<()> {
         cpu,
         for i in (CHAINS..count).rev() {
             let total = totals[i % CHAINS];
-            totals[i % CHAINS] = total.mul(values[i]);
-            values[i] = total.mul(before[i]);
+            totals[i % CHAINS] = total.mul(&values[i]);
+            values[i] = total.mul_lazy(&before[i]);
         }
     );
     values[..chains].copy_from_slice(&totals[..chains]);
@@ -116,7 +142,7 @@ pub fn add_affine<F: Field>(sums: &mut [Affine<F>], others: &[Affine<F>], scratc
     kernel!(
         cpu,
         for ((run, p), q) in slopes.iter_mut().zip(&*sums).zip(others) {
-            *run = q.x.sub(p.x).carry();
+            *run = q.x.sub_lazy(p.x);
         }
     );
     invert_all(slopes, spare)?;
@@ -124,15 +150,15 @@ pub fn add_affine<F: Field>(sums: &mut [Affine<F>], others: &[Affine<F>], scratc
         cpu,
         for ((ps, qs), slopes) in sums.chunks_mut(BLOCK).zip(others.chunks(BLOCK)).zip(slopes.chunks_mut(BLOCK)) {
             for ((p, q), slope) in ps.iter().zip(qs).zip(&mut *slopes) {
-                *slope = q.y.sub(p.y).carry().mul(*slope);
+                *slope = q.y.sub_lazy(p.y).mul(slope);
             }
             for (((p, q), slope), run) in ps.iter_mut().zip(qs).zip(&*slopes).zip(&mut *spare) {
                 let x = slope.square_loose().sub(p.x).sub(q.x);
-                *run = p.x.sub(x).carry();
+                *run = p.x.sub_lazy(x);
                 p.x = x.carry();
             }
             for ((p, slope), run) in ps.iter_mut().zip(&*slopes).zip(&*spare) {
-                p.y = slope.mul_loose(*run).sub(p.y).carry();
+                p.y = slope.mul_loose(run).sub(p.y).carry();
             }
         }
     );
@@ -153,7 +179,7 @@ pub fn minus_and_plus<F: Field>(
         cpu,
         for (table, runs) in tables.chunks(slots).zip(inverses.chunks_mut(steps.len())) {
             for (&[a, b, ..], run) in steps.iter().zip(runs) {
-                *run = table[a].x.sub(table[b].x).carry();
+                *run = table[a].x.sub_lazy(table[b].x);
             }
         }
     );
@@ -163,8 +189,8 @@ pub fn minus_and_plus<F: Field>(
         for (table, inverses) in tables.chunks_mut(slots).zip(inverses.chunks(steps.len())) {
             // Each slope waits in the y of its result.
             for (&[a, b, minus, plus], inverse) in steps.iter().zip(inverses) {
-                table[minus].y = table[a].y.add(table[b].y).carry_unsigned().mul(*inverse);
-                table[plus].y = table[a].y.sub(table[b].y).carry().mul(*inverse);
+                table[minus].y = table[a].y.add(table[b].y).carry_unsigned().mul(inverse);
+                table[plus].y = table[a].y.sub_lazy(table[b].y).mul(inverse);
             }
             for &[a, b, minus, plus] in steps {
                 let both = table[a].x.add(table[b].x);
@@ -173,7 +199,7 @@ pub fn minus_and_plus<F: Field>(
             }
             for &[a, _, minus, plus] in steps {
                 for out in [minus, plus] {
-                    table[out].y = table[out].y.mul_loose(table[a].x.sub(table[out].x).carry()).sub(table[a].y).carry();
+                    table[out].y = table[out].y.mul_loose(&table[a].x.sub_lazy(table[out].x)).sub(table[a].y).carry();
                 }
             }
         }
@@ -196,17 +222,17 @@ pub fn double<F: Field>(points: &mut [Jacobian<F>], times: usize, scratch: &mut 
                 for (p, [slope, _]) in block.iter_mut().zip(&mut *spare) {
                     let (xx, y) = (p.x.square_loose(), p.y);
                     *slope = xx.add(xx).add(xx).carry_unsigned();
-                    p.y = y.square();
-                    p.z = y.mul_loose(p.z).shl(1).carry_unsigned();
+                    p.y = y.square_lazy();
+                    p.z = y.mul_loose(&p.z).shl(1).carry_unsigned();
                 }
                 for (p, [slope, run]) in block.iter_mut().zip(&mut *spare) {
-                    let s = p.x.mul_loose(p.y).shl(2);
+                    let s = p.x.mul_loose(&p.y).shl(2);
                     let x = slope.square_loose().sub(s).sub(s);
-                    *run = s.sub(x).carry();
                     p.x = x.carry();
+                    *run = s.sub_lazy(if F::IS_LAZY { p.x } else { x });
                 }
                 for (p, [slope, run]) in block.iter_mut().zip(&*spare) {
-                    p.y = slope.mul_loose(*run).sub(p.y.square_loose().shl(3)).carry();
+                    p.y = slope.mul_loose(run).sub(p.y.square_loose().shl(3)).carry();
                 }
             }
         }
@@ -221,22 +247,22 @@ pub fn add_mixed<F: Field>(sums: &mut [Jacobian<F>], others: &[Affine<F>], scrat
         cpu,
         for (ps, qs) in sums.chunks_mut(BLOCK).zip(others.chunks(BLOCK)) {
             for ((p, q), [zz, yz, _]) in ps.iter().zip(qs).zip(&mut *spare) {
-                (*zz, *yz) = (p.z.square(), q.y.mul(p.z));
+                (*zz, *yz) = (p.z.square_lazy(), q.y.mul_lazy(&p.z));
             }
             for ((p, q), [h, r, _]) in ps.iter().zip(qs).zip(&mut *spare) {
-                (*h, *r) = (q.x.mul_loose(*h).sub(p.x).carry(), r.mul_loose(*h).sub(p.y).carry());
+                (*h, *r) = (q.x.mul_loose(h).sub(p.x).carry(), r.mul_loose(h).sub(p.y).carry());
             }
             for (p, [h, _, hh]) in ps.iter_mut().zip(&mut *spare) {
-                (*hh, p.z) = (h.square(), p.z.mul(*h));
+                (*hh, p.z) = (h.square_lazy(), p.z.mul(h));
             }
             for (p, [h, r, hh]) in ps.iter_mut().zip(&mut *spare) {
-                *h = hh.mul(*h);
-                let v = p.x.mul_loose(*hh);
+                *h = hh.mul_lazy(h);
+                let v = p.x.mul_loose(hh);
                 let x = r.square_loose().sub(*h).sub(v).sub(v);
-                (*hh, p.x) = (v.sub(x).carry(), x.carry());
+                (*hh, p.x) = (v.sub_lazy(x), x.carry());
             }
             for (p, [hhh, r, run]) in ps.iter_mut().zip(&*spare) {
-                p.y = r.mul_loose(*run).sub(p.y.mul_loose(*hhh)).carry();
+                p.y = r.mul_loose(run).sub(p.y.mul_loose(hhh)).carry();
             }
         }
     )
@@ -259,7 +285,7 @@ pub fn normalize<F: Field>(
         }
     );
     for (i, p) in points.iter().enumerate() {
-        out(i, &kernel!(cpu, Affine { x: p.x.mul(squares[i]), y: p.y.mul(inverses[i]).mul(squares[i]) }));
+        out(i, &kernel!(cpu, Affine { x: p.x.mul(&squares[i]), y: p.y.mul_lazy(&inverses[i]).mul(&squares[i]) }));
     }
     Some(())
 }
@@ -273,9 +299,9 @@ pub fn root_candidates<F: Field>(cpu: Cpu<F>, values: &mut [F]) {
     let square = |block: &mut [F], times| {
         kernel!(
             cpu,
-            for _ in 0..times {
+            for left in (0..times).rev() {
                 for x in block.iter_mut() {
-                    *x = x.square();
+                    *x = if left % 2 == 1 { x.square_lazy() } else { x.square() };
                 }
             }
         )

@@ -74,6 +74,20 @@ pub fn split(k: Words, bits: usize) -> [[u64; 3]; 2] {
     halves.map(halve)
 }
 
+/// k1 and k2 with k1 + λ·k2 = k, in two's complement. (k1, k2) is at most half of each short vector from zero.
+#[inline]
+pub fn shortest(k: Words) -> [[u64; 3]; 2] {
+    let mut halves = [[k[0], k[1], k[2]], [0; 3]];
+    for i in 0..2 {
+        let product = wide_product(k, COORDINATES[i]);
+        let rounded = add_words([product[5], product[6], product[7], 0], [1 << 63, 0, 0, 0]).0;
+        for half in 0..2 {
+            multiply_add(&mut halves[half], &rounded[1..3], &NEGATED_BASIS[i][half]);
+        }
+    }
+    halves
+}
+
 /// Whichever of k and k + n is odd, in `bits` bits that stand for ±1.
 pub fn whole(k: Words, bits: usize) -> [u64; 5] {
     let mut odd = [k[0], k[1], k[2], k[3], 1 << (bits - 256)];

@@ -23,9 +23,10 @@ pub trait Simd: Copy + Send + Sync + 'static {
     /// A shift by 64 or more gives zero, in either direction.
     fn shl(self, bits: usize) -> Self;
     fn shr(self, bits: usize) -> Self;
-    /// The product of the low 32 bits of each.
-    #[cfg(target_arch = "x86_64")]
-    fn mul32(self, b: Self) -> Self;
+    /// Shifts each lane by that lane of `bits`, which must be below 64.
+    fn shr_each(self, bits: Self) -> Self;
+    /// All ones in the lanes that are equal, for numbers below 2^63.
+    fn equals(self, b: Self) -> Self;
     /// `set` where `self` is all ones, and `clear` where it is zero.
     fn pick(self, set: Self, clear: Self) -> Self;
     /// For each lane, the lane of `self` that the low bits of `index` name.
@@ -43,6 +44,24 @@ pub trait Simd: Copy + Send + Sync + 'static {
     #[inline(always)]
     fn mask_of(self, bit: usize) -> Self {
         self.all(0).sub(self.shr(bit).and(self.all(1))).opaque()
+    }
+}
+
+/// A vector whose lanes can also be read as doubles.
+#[cfg(target_arch = "x86_64")]
+pub trait Doubles: Simd {
+    fn plus(self, b: Self) -> Self;
+    fn minus(self, b: Self) -> Self;
+    fn times(self, b: Self) -> Self;
+    /// `self·b + c`, rounded once.
+    fn mul_add(self, b: Self, c: Self) -> Self;
+    /// Runs `field/product.s`. For a square, `b` is twice `a`.
+    fn product<const IS_SQUARE: u8>(a: [Self; 6], b: &[Self; 6]) -> [Self; 6];
+
+    /// `x` in every lane of a vector like this one.
+    #[inline(always)]
+    fn number(self, x: f64) -> Self {
+        self.all(x.to_bits())
     }
 }
 
@@ -84,8 +103,8 @@ impl Simd for u64 {
         xor(self, b: Self) -> Self = self ^ b;
         shl(self, bits: usize) -> Self = self.unbounded_shl(bits as u32);
         shr(self, bits: usize) -> Self = self.unbounded_shr(bits as u32);
-        #[cfg(target_arch = "x86_64")]
-        mul32(self, b: Self) -> Self = u64::from(self as u32) * u64::from(b as u32);
+        shr_each(self, bits: Self) -> Self = self.wrapping_shr(bits as u32).opaque();
+        equals(self, b: Self) -> Self = (self ^ b).opaque().wrapping_sub(1).mask_of(63);
         pick(self, set: Self, clear: Self) -> Self = clear ^ (self & (set ^ clear));
         spread(self, _index: Self) -> Self = self;
     }
@@ -96,7 +115,8 @@ pub use x86::{Avx2, Avx512, Ifma};
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use super::{LANES_MAX, Simd};
+    use super::{Doubles, LANES_MAX, Simd};
+    use crate::field::CONSTANTS;
     use std::arch::asm;
     use std::arch::x86_64::*;
     use std::marker::PhantomData;
@@ -165,7 +185,7 @@ mod x86 {
         };
     }
 
-    vector!(Avx2(__m256i), ymm_reg, ["avx2"], {
+    vector!(Avx2(__m256i), ymm_reg, ["avx2", "fma"], {
         splat(_: Self::Cpu, x: u64) -> Self = Self(_mm256_set1_epi64x(x as i64));
         load(_: Self::Cpu, lanes: &[u64; LANES_MAX]) -> Self = Self(transmute::<[u64; 8], [__m256i; 2]>(*lanes)[0]);
         store(self) -> [u64; LANES_MAX] = transmute::<[__m256i; 2], [u64; 8]>([self.0, self.all(0).0]);
@@ -176,7 +196,8 @@ mod x86 {
         xor(self, b: Self) -> Self = Self(_mm256_xor_si256(self.0, b.0));
         shl(self, bits: usize) -> Self = Self(_mm256_sllv_epi64(self.0, self.all(bits as u64).0));
         shr(self, bits: usize) -> Self = Self(_mm256_srlv_epi64(self.0, self.all(bits as u64).0));
-        mul32(self, b: Self) -> Self = Self(_mm256_mul_epu32(self.0, b.0));
+        shr_each(self, bits: Self) -> Self = Self(_mm256_srlv_epi64(self.0, bits.0));
+        equals(self, b: Self) -> Self = Self(_mm256_cmpeq_epi64(self.0, b.0)).opaque();
         pick(self, set: Self, clear: Self) -> Self = Self(_mm256_blendv_epi8(clear.0, set.0, self.0));
         spread(self, index: Self) -> Self = {
             let low = index.and(self.all(3)).shl(1);
@@ -197,7 +218,8 @@ mod x86 {
                 xor(self, b: Self) -> Self = Self(_mm512_xor_si512(self.0, b.0));
                 shl(self, bits: usize) -> Self = Self(_mm512_sllv_epi64(self.0, self.all(bits as u64).0));
                 shr(self, bits: usize) -> Self = Self(_mm512_srlv_epi64(self.0, self.all(bits as u64).0));
-                mul32(self, b: Self) -> Self = Self(_mm512_mul_epu32(self.0, b.0));
+                shr_each(self, bits: Self) -> Self = Self(_mm512_srlv_epi64(self.0, bits.0));
+                equals(self, b: Self) -> Self = Self(_mm512_srai_epi64::<63>(self.xor(b).sub(b.all(1)).0)).opaque();
                 pick(self, set: Self, clear: Self) -> Self = Self(_mm512_ternarylogic_epi64::<0xca>(self.0, set.0, clear.0));
                 spread(self, index: Self) -> Self = Self(_mm512_permutexvar_epi64(index.0, self.0));
             });
@@ -206,6 +228,57 @@ mod x86 {
 
     wide_vector!(Avx512, ["avx512f"]);
     wide_vector!(Ifma, ["avx512f", "avx512ifma"]);
+
+    macro_rules! doubles {
+        (
+            $name:ident, $features:literal, $prefix:literal,
+            [$from:ident $to:ident $add:ident $sub:ident $mul:ident $fused:ident],
+            [$($i:literal $factor:tt $limb:tt),*], [$($spare:tt)*]
+        ) => {
+            impl Doubles for $name {
+                instructions! {
+                    plus(self, b: Self) -> Self = Self($to($add($from(self.0), $from(b.0))));
+                    minus(self, b: Self) -> Self = Self($to($sub($from(self.0), $from(b.0))));
+                    times(self, b: Self) -> Self = Self($to($mul($from(self.0), $from(b.0))));
+                    mul_add(self, b: Self, c: Self) -> Self = Self($to($fused($from(self.0), $from(b.0), $from(c.0))));
+                }
+
+                #[inline(always)]
+                fn product<const IS_SQUARE: u8>(a: [Self; 6], b: &[Self; 6]) -> [Self; 6] {
+                    #[inline]
+                    #[target_feature(enable = $features)]
+                    fn inside<const IS_SQUARE: u8>(mut a: [$name; 6], b: &[$name; 6]) -> [$name; 6] {
+                        // SAFETY: it reads only `b` and the constants, and writes only the registers that are named here.
+                        unsafe {
+                            asm!(
+                                concat!(".irp V, ", $prefix), include_str!("field/product.s"), ".endr",
+                                is_square = const IS_SQUARE, stride = const size_of::<$name>(),
+                                b = in(reg) b, constants = in(reg) &CONSTANTS.0,
+                                $(in($factor) a[$i].0, out($limb) a[$i].0,)* $(out($spare) _,)*
+                                options(pure, readonly, nostack, preserves_flags),
+                            );
+                        }
+                        a
+                    }
+                    // SAFETY: the vectors prove these features.
+                    unsafe { inside::<IS_SQUARE>(a, b) }
+                }
+            }
+        };
+    }
+
+    doubles! {
+        Avx2, "avx2,fma", "ymm",
+        [_mm256_castsi256_pd _mm256_castpd_si256 _mm256_add_pd _mm256_sub_pd _mm256_mul_pd _mm256_fmadd_pd],
+        [0 "ymm0" "ymm10", 1 "ymm1" "ymm11", 2 "ymm2" "ymm12", 3 "ymm3" "ymm13", 4 "ymm4" "ymm14", 5 "ymm5" "ymm15"],
+        ["ymm6" "ymm7"]
+    }
+    doubles! {
+        Avx512, "avx512f", "zmm",
+        [_mm512_castsi512_pd _mm512_castpd_si512 _mm512_add_pd _mm512_sub_pd _mm512_mul_pd _mm512_fmadd_pd],
+        [0 "zmm0" "zmm10", 1 "zmm1" "zmm11", 2 "zmm2" "zmm12", 3 "zmm3" "zmm13", 4 "zmm4" "zmm14", 5 "zmm5" "zmm15"],
+        ["zmm6" "zmm7"]
+    }
 
     /// Adding the low or the high half of a product of 52-bit numbers, and a shift that keeps the sign.
     impl Ifma {

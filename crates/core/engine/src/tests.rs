@@ -106,6 +106,10 @@ fn agrees_at_every_size<F: Field>(cpu: Cpu<F>) {
         let (bases, nonces): (Vec<_>, Vec<_>) = items.iter().map(|item| (item.base, item.nonce)).unzip();
         let sums = items.iter().map(|item| plus(&item.points[1], &item.points[2])).collect();
         assert_eq!(engine.add(Terms::Generator(&nonces), Terms::Products(&bases, &nonces)), Some(sums));
+        let (publics, secrets): (Vec<_>, Vec<_>) =
+            items.iter().map(|item| (*item.key.public, *item.key.secret)).unzip();
+        let sums = items.iter().map(|item| plus(&item.points[0], &times(item.key.public, item.nonce))).collect();
+        assert_eq!(engine.add_public([(&bases, &secrets), (&publics, &nonces)]), Some(sums));
 
         for n in 0..count.min(1 + count % 5) {
             let item = &mut items[draw("victim", 8 * count + n, count)];
@@ -220,7 +224,9 @@ fn misses_as_often_as_predicted<F: Field>(cpu: Cpu<F>) {
     let (mut items, error) = (items(&keys, 2 * F::LANES, 0), multiple(bytes("error", 0)));
     let mut misses = |items: &[Item], terms, trials| {
         let transcripts = transcripts(items);
-        (0..trials).filter(|_| engine.auditor.audit(&mut engine.space, &transcripts, terms) == Some(true)).count()
+        (0..trials)
+            .filter(|_| crate::audit::audit(&mut engine.combiner, &mut engine.space, &transcripts, terms) == Some(true))
+            .count()
     };
     items[0].points[2] = plus(&items[0].points[2], &error);
     assert_eq!(misses(&items, 1, TRIALS / 4), 0);
@@ -238,8 +244,7 @@ fn field_holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
     let p = big(&PRIME);
     let limit = |i: usize| match (F::LIMB_BITS, i + 1 == F::LIMBS) {
         (64, _) => u64::MAX,
-        (52, top) => (1 << if top { 50 } else { 52 }) - 1,
-        (_, top) => (1 << if top { 24 } else { 29 }) + (1 << 21),
+        (_, top) => (1 << if top { 50 } else { 52 }) - 1,
     };
     let element = |n: usize| {
         let limb = |i| match draw("kind", 16 * n + i, 1 + n % 5) {
@@ -258,8 +263,8 @@ fn field_holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
             for i in 0..F::LIMBS {
                 (x.limbs_mut()[i], y.limbs_mut()[i]) = (F::V::splat(cpu, a[i]), F::V::splat(cpu, b[i]));
             }
-            let sixteen = x.mul_loose(y).shl(4);
-            [x.mul(y), x.square(), sixteen.carry(), sixteen.neg_if(F::V::splat(cpu, !0)).carry(), x.sub(y).carry()]
+            let sixteen = x.mul_loose(&y).shl(4);
+            [x.mul(&y), x.square(), sixteen.carry(), sixteen.neg_if(F::V::splat(cpu, !0)).carry(), x.sub(y).carry()]
         });
         let (a, b) = (value(&a) % &p, value(&b) % &p);
         let expected = [&a * &b, &a * &a, &a * &b * 16u8, (&p - &a) * &b * 16u8, &p + &a - &b];
@@ -268,6 +273,13 @@ fn field_holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
             assert_eq!(big(&Portable::canonical(result.to_words().map(|word| word.store()[0]))), expected % &p);
         }
     }
+}
+
+#[test]
+fn integers_are_exact_up_to_the_bounds() {
+    field_holds_at_its_bounds::<Portable>(());
+    #[cfg(target_arch = "x86_64")]
+    crate::simd::Ifma::detect().into_iter().for_each(field_holds_at_its_bounds::<crate::field::Ifma>);
 }
 
 #[test]
@@ -291,8 +303,8 @@ macro_rules! on_every_field {
             on_every_field!(@ $test portable: Portable);
             #[cfg(target_arch = "x86_64")]
             on_every_field!(@ $test
-                avx2: crate::field::Narrow<crate::simd::Avx2>,
-                avx512: crate::field::Narrow<crate::simd::Avx512>,
+                avx2: crate::field::Float<crate::simd::Avx2>,
+                avx512: crate::field::Float<crate::simd::Avx512>,
                 ifma: crate::field::Ifma
             );
         }
@@ -308,7 +320,8 @@ macro_rules! on_every_field {
 on_every_field! {
     agrees_at_every_size parses_edge_encodings takes_related_points multiplies_no_point_that_is_off_the_curve
     refuses_forgeries_that_cancel notices_every_wrong_point notices_a_wrong_entry_in_the_generators_table
-    misses_as_often_as_predicted field_holds_at_its_bounds
+    misses_as_often_as_predicted
 }
 
+mod bounds;
 mod combinations;

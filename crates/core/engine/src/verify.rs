@@ -1,43 +1,38 @@
-//! Tests claims that C = k·Y, many of one key at a time.
+//! Tests claims that C = k·Y, with one random linear combination in each lane of the vectors:
 //!
-//! A lane holds claims of one key and tests k·Σ z·Y = Σ z·C, so that it needs only one product with the key. Only public
-//! points meet the weights z; that product and the comparison take constant time. The claims of a lane that fails are
-//! then tested one by one, so a forgery never makes a true claim fail, and at worst doubles the cost of testing all one by one.
+//! Σ (z·k)·Y = Σ z·C
+//!
+//! Where many claims have one key, their part of the left side is k·Σ z·Y, in which only public points meet the weights z.
+//! Every product with a key takes constant time. The claims of a lane that fails are then tested one by one, so a forgery never
+//! makes a true claim fail, and at worst doubles the cost of testing all one by one.
 
-use crate::buffer::{Buffer, Space};
+use crate::Claim;
+use crate::buckets::Buckets;
+use crate::buffer::{Space, Wiped};
 use crate::comb::multiply;
-use crate::deal::Costs;
+use crate::combination::Combiner;
+use crate::deal::{deal_evenly, rows};
 use crate::field::Field;
-use crate::lanes::{broadcast, compress, decompress, load, padded, scalars, store};
-use crate::points::{Affine, Jacobian, add_mixed, double, lift, normalize, times_beta};
-use crate::weight::{POSITIONS, Term, Weights, times_unit};
-use crate::words::GENERATOR;
-use crate::{Claim, Xy};
+use crate::lanes::{compress, decompress, load, padded, scalars};
+use crate::points::normalize;
+use crate::scalar::times;
+use crate::simd::LANES_MAX;
+use crate::weight::Weights;
+use crate::words::words;
 use subtle::ConstantTimeEq;
 
 /// There are 2^118 such weights. A forger can try without end, and each try succeeds with probability at most 2^-118.
 pub const WEIGHT_TERMS: usize = 19;
-
-// Costs in products of vectors, from which the cheaper way is chosen.
-/// One exact product.
-const COST_EXACT: usize = 1900;
-/// A lane has the doublings of both sums, and an exact product. A claim has its C parsed, and that and its Y added for each
-/// term of their weight.
-const COSTS: Costs = Costs { lane: 3600, item: 250 + 22 * WEIGHT_TERMS };
+/// With fewer vectors of claims, exact products take less time than a combination.
+const VECTORS_MIN: usize = 5;
+/// From so many claims of one key in each lane, it takes less time to sum them first, in a chain of doublings of their own.
+const DEPTH_MIN: usize = 8;
 
 /// Whether each claim is true.
-pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {
+pub fn verify<F: Field>(combiner: &mut Combiner<F>, space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {
     let mut verdicts = vec![false; claims.len()];
-    let mut order: Vec<usize> = (0..claims.len()).collect();
-    order.sort_unstable_by_key(|&i| claims[i].key.address());
-    if COSTS.of::<F>(&deal::<F>(claims, &order)) < COST_EXACT * claims.len().div_ceil(F::LANES) {
-        let cs = decompress::<F>(space.cpu(), &claims.iter().map(|claim| *claim.c).collect::<Vec<_>>());
-        // The others are false, and the exact test will say so.
-        order.retain(|&i| cs[i].is_some());
-        let lanes = deal::<F>(claims, &order);
-        for (lane, holds) in lanes.iter().zip(test_lanes(space, claims, &cs, &lanes).unwrap_or_default()) {
-            lane.iter().for_each(|&i| verdicts[i] = holds);
-        }
+    if claims.len() >= VECTORS_MIN * F::LANES {
+        confirmed(combiner, space, claims).into_iter().flatten().for_each(|i| verdicts[i] = true);
     }
     let doubtful: Vec<_> = (0..claims.len()).filter(|&i| !verdicts[i]).collect();
     let ys = load(space.cpu(), &doubtful, |&i| claims[i].y)?;
@@ -48,52 +43,39 @@ pub fn verify<F: Field>(space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bo
     Some(verdicts)
 }
 
-/// `order` is sorted by key.
-fn deal<'a, F: Field>(claims: &[Claim], order: &'a [usize]) -> Vec<&'a [usize]> {
-    COSTS.deal::<F>(order.chunk_by(|&i, &j| claims[i].key.address() == claims[j].key.address()))
-}
-
-/// Whether each lane's equation holds.
-///
-/// The sums start from G and k·G, which are a true pair, so that a claim that is sent twice is no exceptional case.
-/// A lane that is shorter than others in its vector repeats its last claim, under further weights.
-fn test_lanes<F: Field>(
-    space: &mut Space<F>,
-    claims: &[Claim],
-    cs: &[Option<Xy>],
-    lanes: &[&[usize]],
-) -> Option<Vec<bool>> {
-    let (cpu, depth) = (space.cpu(), lanes.first()?.len());
-    let mut rows = Vec::with_capacity(depth);
-    for row in 0..depth {
-        let active = lanes.iter().filter(|lane| lane.len() > row).count().next_multiple_of(F::LANES);
-        let items: Vec<usize> = lanes.iter().take(active).map(|lane| *padded(lane, row)).collect();
-        let ys = load::<F, _>(cpu, &items, |&i| claims[i].y)?;
-        let cs = load(cpu, &items, |&i| cs[i].as_ref().expect("only claims that parse have a lane"))?;
-        rows.push(ys.into_iter().zip(cs).flat_map(|(y, c)| [y, c]).collect());
+/// The claims of the lanes whose equation holds.
+pub fn confirmed<F: Field>(combiner: &mut Combiner<F>, space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<usize>> {
+    let cpu = space.cpu();
+    let cs = decompress::<F>(cpu, &claims.iter().map(|claim| *claim.c).collect::<Vec<_>>());
+    // The others are false, and the exact test will say so.
+    let mut order: Vec<usize> = (0..claims.len()).filter(|&i| cs[i].is_some()).collect();
+    order.sort_unstable_by_key(|&i| claims[i].key.address());
+    let hands = deal_evenly::<F>(order.chunk_by(|&i, &j| claims[i].key.address() == claims[j].key.address()), 0);
+    let all_rows: Vec<Vec<usize>> = hands.iter().flat_map(|hand| rows(hand)).collect();
+    let (mut ys, mut weighted) = (Vec::with_capacity(all_rows.len()), Vec::with_capacity(all_rows.len()));
+    for row in all_rows.first().and(Some(&all_rows))? {
+        ys.extend(load::<F, _>(cpu, row, |&i| claims[i].y)?);
+        weighted.extend(load::<F, _>(cpu, row, |&i| cs[i].as_ref().expect("only claims that parse are dealt"))?);
     }
-    let generator = lift(&broadcast(cpu, GENERATOR));
-    let publics = load::<F, _>(cpu, lanes, |lane| claims[lane[0]].key.public)?;
-    let mut sums: Vec<_> = publics.iter().flat_map(|public| [generator, lift(public)]).collect();
-    add_weighted(&mut sums, &rows, &mut space.scratch);
-    let mut sides = [Vec::new(), Vec::new()];
-    normalize(&sums, &mut space.scratch, |i, p| sides[i % 2].push(*p))?;
-    let expected = multiply(space, &sides[0], &scalars::<F, _>(lanes, |lane| claims[lane[0]].key.secret))?;
-    let claimed = sides[1].iter().flat_map(|p| store(p).into_iter().take(F::LANES));
-    Some(claimed.zip(expected.iter()).map(|(claimed, expected)| claimed.ct_eq(expected).into()).collect())
-}
 
-/// Multiplies each sum by 2^125 and adds its own column of `rows`, each row times a fresh weight. Rows may be short.
-fn add_weighted<F: Field>(sums: &mut [Jacobian<F>], rows: &[Vec<Affine<F>>], scratch: &mut Buffer<F>) {
-    let beta_x: Vec<Vec<F>> = rows.iter().map(|row| row.iter().map(|p| times_beta(&p.x)).collect()).collect();
-    let (mut terms, mut turned) = (Weights::draw(rows.len(), WEIGHT_TERMS).terms, rows[0].clone());
-    for position in (0..POSITIONS).rev() {
-        while let Some(Term { unit, owner, .. }) = terms.pop_if(|term| term.position == position) {
-            for ((turned, p), beta_x) in turned.iter_mut().zip(&rows[owner]).zip(&beta_x[owner]) {
-                *turned = times_unit(p, beta_x, unit);
-            }
-            add_mixed(&mut sums[..rows[owner].len()], &turned, scratch);
+    let weights = Weights::draw(all_rows.len(), WEIGHT_TERMS);
+    let (factors, mut first) = (weights.factors(), 0);
+    let (mut bases, mut t) = (Vec::with_capacity(ys.len()), Wiped::new(Vec::with_capacity(ys.len() * F::LANES)));
+    for hand in &hands {
+        let own = first..first + hand[0].len();
+        let keys = || (0..F::LANES).map(|l| words(claims[padded(hand, l)[0]].key.secret));
+        first = own.end;
+        if own.len() < DEPTH_MIN {
+            bases.extend(&ys[own.clone()]);
+            factors[own].iter().for_each(|&z| t.extend(keys().map(|k| times(k, z))));
+        } else {
+            let terms = &weights.terms[WEIGHT_TERMS * own.start..WEIGHT_TERMS * own.end];
+            let sum = Buckets::new((&mut space.terms, &mut space.scratch), (&ys[own], terms), 0).sum()?;
+            normalize(&[sum], &mut space.scratch, |_, p| bases.push(*p))?;
+            t.extend(keys());
         }
-        double(sums, usize::from(position > 0), scratch);
     }
+    let holding = combiner.lanes_that_hold(space, (&bases, &t), [[0; 4]; LANES_MAX], (&weighted, &weights.terms))?;
+    let places = all_rows.iter().flat_map(|row| row.iter().enumerate());
+    Some(places.filter(|(lane, _)| holding >> lane & 1 == 1).map(|(_, &i)| i).collect())
 }

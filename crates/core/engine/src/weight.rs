@@ -40,7 +40,7 @@ pub struct Term {
 /// A list of fresh weights.
 pub struct Weights {
     count: usize,
-    /// Their terms, lowest position first.
+    /// The terms of each in turn.
     pub terms: Vec<Term>,
 }
 
@@ -62,7 +62,7 @@ impl Weights {
                 places &= places - 1;
             }
         }
-        Self { count, terms: by_position(&terms) }
+        Self { count, terms }
     }
 
     /// Their values, ready for `scalar::times`.
@@ -73,18 +73,6 @@ impl Weights {
         }
         factors
     }
-}
-
-/// A counting sort.
-fn by_position(terms: &[Term]) -> Vec<Term> {
-    let (mut starts, mut sorted) = ([0; POSITIONS + 1], terms.to_vec());
-    terms.iter().for_each(|term| starts[term.position + 1] += 1);
-    (0..POSITIONS).for_each(|position| starts[position + 1] += starts[position]);
-    for term in terms {
-        sorted[starts[term.position]] = *term;
-        starts[term.position] += 1;
-    }
-    sorted
 }
 
 /// Small random numbers, from SHA-256 of a fresh seed and a counter.
@@ -121,19 +109,7 @@ pub fn random_bytes() -> [u8; 32] {
     bytes
 }
 
-/// The point times 1, -1, λ, -λ, λ² or -λ². Flipping the lowest bit of `unit` negates it.
-#[inline(always)]
+/// [`Affine::times_unit`] from outside a kernel.
 pub fn times_unit<F: Field>(p: &Affine<F>, beta_x: &F, unit: usize) -> Affine<F> {
-    let cpu = beta_x.cpu();
-    kernel!(
-        cpu,
-        Affine {
-            x: match unit / 2 {
-                0 => p.x,
-                1 => *beta_x,
-                _ => F::zero(cpu).sub(p.x).sub(*beta_x).carry(),
-            },
-            y: if unit % 2 == 1 { F::zero(cpu).sub(p.y).carry() } else { p.y },
-        }
-    )
+    kernel!(beta_x.cpu(), p.times_unit(beta_x, unit))
 }

@@ -9,6 +9,7 @@ pub type Words = [u64; 4];
 pub const PRIME: Words = [0xfffffffefffffc2f, 0xffffffffffffffff, 0xffffffffffffffff, 0xffffffffffffffff];
 /// A cube root of one modulo p. (β·x, y) is λ times (x, y).
 pub const BETA: Words = [0xc1396c28719501ee, 0x9cf0497512f58995, 0x6e64479eac3434e9, 0x7ae96a2b657c0710];
+pub const BETA_SQUARED: Words = [0x3ec693d68e6afa40, 0x630fb68aed0a766a, 0x919bb86153cbcb16, 0x851695d49a83f8ef];
 pub const GENERATOR: [Words; 2] = [
     [0x59f2815b16f81798, 0x029bfcdb2dce28d9, 0x55a06295ce870b07, 0x79be667ef9dcbbac],
     [0x9c47d08ffb10d4b8, 0xfd17b448a6855419, 0x5da4fbfc0e1108a8, 0x483ada7726a3c465],

@@ -1,13 +1,14 @@
 //! The engine's operations for one field, with the memory that one thread keeps for them.
 
-use crate::audit::{self, Auditor};
+use crate::audit::{self, audit};
 use crate::buffer::{Space, Wiped};
-use crate::comb::{self, comb_times, fill_combs, finish, multiply};
+use crate::comb::{self, comb_times, fill_combs, finish};
+use crate::combination::{Combiner, ITEMS_MAX};
 use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
 use crate::lanes::{self, load, scalars, store};
 use crate::points::{Affine, add_affine};
-use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, verify};
+use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, pairs, verify};
 use std::sync::OnceLock;
 
 /// See [`Engine`](crate::Engine), which calls `wipe` after each of the others.
@@ -18,12 +19,13 @@ pub trait Operations {
     fn audit(&mut self, transcripts: &[Transcript]) -> Option<bool>;
     fn add(&mut self, left: Terms, right: Terms) -> Option<Vec<Xy>>;
     fn confirm(&mut self, equations: &[Equation]) -> Option<Vec<bool>>;
+    fn add_public(&mut self, sides: [(&[Xy], &[Scalar]); 2]) -> Option<Vec<Xy>>;
     fn wipe(&mut self);
 }
 
 pub struct Workspace<F: Field> {
     pub space: Space<F>,
-    pub auditor: Auditor<F>,
+    pub combiner: Combiner<F>,
     /// Shared by all threads, and built when it is first needed.
     generator: &'static OnceLock<GeneratorTable<F>>,
 }
@@ -38,9 +40,15 @@ impl<F: Field> Drop for Summands<F> {
     }
 }
 
+/// The fewest parts of at most `most` items. They are about equal, since a short one would cost more for each item.
+fn parts<T>(items: &[T], most: usize) -> impl Iterator<Item = &[T]> {
+    let count = items.len().max(1);
+    items.chunks(count.div_ceil(count.div_ceil(most)).next_multiple_of(crate::simd::LANES_MAX))
+}
+
 impl<F: Field> Workspace<F> {
     pub fn new(cpu: Cpu<F>, generator: &'static OnceLock<GeneratorTable<F>>) -> Self {
-        Self { space: Space::new(cpu), auditor: Auditor::new(cpu), generator }
+        Self { space: Space::new(cpu), combiner: Combiner::new(cpu), generator }
     }
 
     fn generator(&self) -> &'static GeneratorTable<F> {
@@ -55,15 +63,7 @@ impl<F: Field> Workspace<F> {
                 let (generator, factors) = (self.generator(), scalars::<F, _>(factors, |factor| factor));
                 finish(&mut self.space, factors.len(), |space, sums| generator.times(space, &factors, sums))?
             }
-            Terms::SharedProducts(points, factors) => comb::multiply_shared(&mut self.space, points, factors)?,
-            Terms::Products(points, factors) => {
-                assert_eq!(points.len(), factors.len());
-                multiply(
-                    &mut self.space,
-                    &load(cpu, points, |point| point)?,
-                    &scalars::<F, _>(factors, |factor| factor),
-                )?
-            }
+            Terms::Products(points, factors) => comb::multiply_shared(&mut self.space, points, factors)?,
         };
         load(cpu, &points, |point| point).map(Summands)
     }
@@ -75,13 +75,14 @@ impl<F: Field> Operations for Workspace<F> {
     }
 
     fn verify(&mut self, claims: &[Claim]) -> Option<Vec<bool>> {
-        verify::verify(&mut self.space, claims)
+        let verify = |part| verify::verify(&mut self.combiner, &mut self.space, part);
+        Some(parts(claims, ITEMS_MAX).map(verify).collect::<Option<Vec<_>>>()?.concat())
     }
 
     fn prove(&mut self, items: &[(&Scalar, &Xy)], nonce_of: Nonces) -> Option<Vec<[Xy; 3]>> {
         let (generator, space) = (self.generator(), &mut self.space);
         let mut results = Vec::with_capacity(items.len());
-        for items in items.chunks(comb::ITEMS_MAX) {
+        for items in parts(items, comb::ITEMS_MAX) {
             // The nonce depends on the first product, so that is finished first. The third reuses its combs.
             fill_combs(space, &load(space.cpu(), items, |(_, base)| base)?)?;
             let keys = scalars::<F, _>(items, |(key, _)| key);
@@ -101,13 +102,14 @@ impl<F: Field> Operations for Workspace<F> {
     }
 
     fn audit(&mut self, transcripts: &[Transcript]) -> Option<bool> {
-        let mut parts = transcripts.chunks(audit::ITEMS_MAX);
-        parts.try_fold(true, |all, part| Some(all && self.auditor.audit(&mut self.space, part, audit::WEIGHT_TERMS)?))
+        parts(transcripts, ITEMS_MAX).try_fold(true, |all, part| {
+            Some(all && audit(&mut self.combiner, &mut self.space, part, audit::WEIGHT_TERMS)?)
+        })
     }
 
     fn add(&mut self, left: Terms, right: Terms) -> Option<Vec<Xy>> {
         let [count, other] = [left, right].map(|terms| match terms {
-            Terms::Points(points) | Terms::Products(points, _) | Terms::SharedProducts(points, _) => points.len(),
+            Terms::Points(points) | Terms::Products(points, _) => points.len(),
             Terms::Generator(factors) => factors.len(),
         });
         assert_eq!(count, other);
@@ -120,8 +122,22 @@ impl<F: Field> Operations for Workspace<F> {
     }
 
     fn confirm(&mut self, equations: &[Equation]) -> Option<Vec<bool>> {
-        let confirm = |part| equations::confirm(&mut self.auditor, &mut self.space, part);
-        Some(equations.chunks(audit::ITEMS_MAX).map(confirm).collect::<Option<Vec<_>>>()?.concat())
+        let confirm = |part| equations::confirm(&mut self.combiner, &mut self.space, part);
+        Some(parts(equations, ITEMS_MAX).map(confirm).collect::<Option<Vec<_>>>()?.concat())
+    }
+
+    fn add_public(&mut self, [(ps, s), (qs, e)]: [(&[Xy], &[Scalar]); 2]) -> Option<Vec<Xy>> {
+        assert_eq!([s.len(), qs.len(), e.len()], [ps.len(); 3]);
+        let (cpu, mut results) = (self.space.cpu(), Vec::with_capacity(ps.len()));
+        for part in parts(&Vec::from_iter(0..ps.len()), comb::ITEMS_MAX / 2) {
+            let (ps, qs) = (load(cpu, part, |&i| &ps[i])?, load(cpu, part, |&i| &qs[i])?);
+            let (s, e) = (scalars::<F, _>(part, |&i| &s[i]), scalars::<F, _>(part, |&i| &e[i]));
+            let sides = [(&ps[..], &s[..]), (&qs[..], &e[..])];
+            results.extend(
+                &finish(&mut self.space, s.len(), |space, sums| pairs::add_products(space, sides, sums))?[..part.len()],
+            );
+        }
+        Some(results)
     }
 
     fn wipe(&mut self) {

@@ -35,7 +35,7 @@ impl Field for Ifma {
     layout!(V, 5 x 52);
 
     #[inline(always)]
-    fn mul_loose(self, b: Self) -> Self {
+    fn mul_loose(self, b: &Self) -> Self {
         let mut c = [self.0[0].all(0); 10];
         each!(i in [4 3 2 1 0] {
             each!(j in [4 3 2 1 0] {
@@ -47,7 +47,7 @@ impl Field for Ifma {
     }
 
     #[inline(always)]
-    fn square_loose(self) -> Self {
+    fn square_loose(&self) -> Self {
         let (a, mut c) = (self.0, [self.0[0].all(0); 10]);
         each!(i in [3 2 1 0] {
             each!(j in [4 3 2 1] {

@@ -45,12 +45,12 @@ impl Field for Portable {
     layout!(u64, 4 x 64);
 
     #[inline(always)]
-    fn mul_loose(self, b: Self) -> Self {
+    fn mul_loose(self, b: &Self) -> Self {
         Self::reduce(wide_product(self.0, b.0))
     }
 
     #[inline(always)]
-    fn square_loose(self) -> Self {
+    fn square_loose(&self) -> Self {
         let (a, mut w) = (self.0, [0u64; 8]);
         each!(i in [0 1 2] {
             let mut carry = 0;

@@ -1,8 +1,8 @@
 //! The random linear combinations: their weights, errors chosen to cancel, and points chosen to meet an exceptional case.
 
 use super::*;
-use crate::lanes::zeros;
-use crate::weight::{POSITIONS, Weights};
+use crate::verify::confirmed;
+use crate::weight::{POSITIONS, Term, Weights};
 use std::collections::{BTreeSet, HashSet};
 
 fn order() -> BigUint {
@@ -42,7 +42,7 @@ fn weights_take_every_promised_term_as_often_as_they_should_and_no_other() {
             taken[term.owner] |= 1 << term.position;
             counts[term.position][term.unit] += 1.0;
         }
-        assert!(weights.terms.len() == COUNT * h && weights.terms.is_sorted_by_key(|term| term.position));
+        assert!(weights.terms.len() == COUNT * h && weights.terms.is_sorted_by_key(|term| term.owner));
         assert!(taken.iter().all(|bits| bits.count_ones() as usize == h && bits & bits >> 1 == 0));
         for (position, counts) in counts.iter().enumerate() {
             let (below, above) = (position.saturating_sub(1), POSITIONS.saturating_sub(position + 2));
@@ -94,11 +94,11 @@ fn audits_each_point_under_its_own_weight<F: Field>(cpu: Cpu<F>) {
     }
 }
 
-/// The audit works in blocks of 128 and parts of 1,024, and pads both its last vector of items and its last of keys.
+/// The audit works in parts, here of 352, and pads both its last vector of items and its last of keys.
 fn audits_both_sides_of_every_boundary<F: Field>(cpu: Cpu<F>) {
     let (mut engine, sound) = (workspace::<F>(cpu), keys(19));
     let honest: Vec<_> = (0..1035).map(|n| Item::new(&sound[n % 19], multiple(bytes("base", n)), n)).collect();
-    for (n, victim) in [0, 127, 128, 129, 1023, 1024, 1034].into_iter().enumerate() {
+    for (n, victim) in [0, 127, 128, 351, 352, 703, 704, 1034].into_iter().enumerate() {
         let mut items = honest.clone();
         items[victim].points[n % 3] = minus(&items[victim].points[n % 3]);
         assert_eq!(engine.audit(&transcripts(&items)), Some(false), "item {victim}");
@@ -113,26 +113,22 @@ fn audits_both_sides_of_every_boundary<F: Field>(cpu: Cpu<F>) {
     }
 }
 
-/// A combination that always failed would give right verdicts, slowly. Each product with a key writes its terms to one
-/// buffer, so how much of that was written tells whether the claims were also tested one by one.
+/// A combination that always failed would give right verdicts, slowly.
 fn passes_true_claims_without_the_exact_test<F: Field>(cpu: Cpu<F>) {
-    let keys = keys(3);
-    let written = |items: &[Item]| {
-        let mut engine = workspace::<F>(cpu);
-        engine.space.terms.take(8192);
-        engine.verify(&claims(items)).unwrap();
-        engine.space.terms.take(8192).iter().filter(|term| zeros(&term.x) == 0).count()
-    };
-    let honest = items(&keys, 128, 0);
-    let mut forged = honest.clone();
-    forged.iter_mut().for_each(|item| item.encoding[0] ^= 1);
-    assert!(4 * written(&honest) < written(&forged));
+    let (Workspace { mut combiner, mut space, .. }, keys) = (workspace::<F>(cpu), keys(61));
+    for (count, distinct) in [(1, 1), (41, 1), (128, 3), (131, 61), (500, 7)] {
+        let mut items = items(&keys[..distinct], count, 0);
+        assert_eq!(confirmed(&mut combiner, &mut space, &claims(&items)).unwrap().len(), count);
+        items[0].encoding[0] ^= 1;
+        let others = confirmed(&mut combiner, &mut space, &claims(&items)).unwrap();
+        assert!(!others.contains(&0) && others.len() >= count - count.div_ceil(F::LANES));
+    }
 }
 
-/// Lanes of unequal length repeat their last claims, and the last vector repeats its last lane.
+/// Long runs of one key are summed first and short ones are not, and the last vector repeats its last lane.
 fn refuses_a_forgery_at_every_place_of_uneven_lanes<F: Field>(cpu: Cpu<F>) {
     let (mut engine, keys) = (workspace::<F>(cpu), keys(4));
-    let owners = [61, 23, 9, 1].into_iter().zip(&keys).flat_map(|(count, key)| vec![key; count]);
+    let owners = [77, 23, 9, 1].into_iter().zip(&keys).flat_map(|(count, key)| vec![key; count]);
     let honest: Vec<_> = owners.enumerate().map(|(n, key)| Item::new(key, multiple(bytes("base", n)), n)).collect();
     for victim in 0..honest.len() {
         let mut items = honest.clone();
@@ -141,21 +137,62 @@ fn refuses_a_forgery_at_every_place_of_uneven_lanes<F: Field>(cpu: Cpu<F>) {
     }
 }
 
-/// A lane's sum starts from the public key A, so a client can send a C that the sum will meet: 4A at the first position
-/// that has a term, 8A at the next. The combination then has no result, which must cost no true claim its verdict.
-fn survives_claims_that_meet_the_running_sum<F: Field>(cpu: Cpu<F>) {
-    let (mut engine, keys) = (workspace::<F>(cpu), keys(1));
-    let honest = items(&keys, 64, 2);
+/// Equal, opposite and otherwise related points, true and forged, cost no true claim its verdict.
+fn takes_claims_that_cannot_be_added_in_affine_form<F: Field>(cpu: Cpu<F>) {
+    let (mut engine, keys) = (workspace::<F>(cpu), keys(16));
     for round in 0..60 {
-        let mut items = honest.clone();
-        let trap = compress(&times(&keys[0].1, words::bytes([4 << (round % 2), 0, 0, 0])));
-        items.iter_mut().step_by(3).for_each(|item| item.encoding = trap);
-        assert_eq!(engine.verify(&claims(&items)), Some((0..64).map(|n| n % 3 != 0).collect()));
+        let mut items = items(&keys[..[1, 16][round % 2]], 96, round);
+        let trap = [multiple(words::bytes([1, 0, 0, 0])), keys[0].1, items[1].points[0]][round % 3];
+        for (n, item) in items.iter_mut().step_by(3).enumerate() {
+            item.encoding = compress(&times(&trap, words::bytes([1 << (n % (1 + round % 5)), 0, 0, 0])));
+            item.encoding[0] ^= draw("sign", n, 2) as u8;
+        }
+        assert_eq!(engine.verify(&claims(&items)), Some((0..96).map(|n| n % 3 != 0).collect()));
     }
+}
+
+/// Scalars whose digits are zero or carry all the way, and those whose halves are as large as they can be.
+fn combines_with_every_kind_of_scalar<F: Field>(cpu: Cpu<F>) {
+    use crate::lanes::{all_lanes, load, scalars};
+    let (Workspace { mut combiner, mut space, .. }, base) = (workspace::<F>(cpu), multiple(bytes("base", 0)));
+    let (bases, once) = (load::<F, _>(cpu, &[base], |p| p).unwrap(), [Term { position: 0, unit: 0, owner: 0 }]);
+    for factors in edge_scalars().chunks(F::LANES) {
+        let u = bytes("u", 0);
+        let sums: Vec<_> = factors.iter().map(|t| plus(&times(&base, *t), &multiple(u))).collect();
+        let (t, sums) = (scalars::<F, _>(factors, |t| t), load::<F, _>(cpu, &sums, |p| p).unwrap());
+        let holding = combiner.lanes_that_hold(&mut space, (&bases, &t), [words::words(&u); 8], (&sums, &once));
+        assert_eq!(holding, Some(all_lanes::<F>()), "{factors:?}");
+    }
+}
+
+fn adds_products_with_every_kind_of_scalar<F: Field>(cpu: Cpu<F>) {
+    let (mut engine, s) = (workspace::<F>(cpu), edge_scalars());
+    let [ps, qs] = [0, 1].map(|n| vec![multiple(bytes("base", n)); s.len()]);
+    for turn in [0, 7] {
+        let e = [&s[turn..], &s[..turn]].concat();
+        let sums = s.iter().zip(&e).map(|(s, e)| plus(&times(&ps[0], *s), &times(&qs[0], *e))).collect();
+        assert!(engine.add_public([(&ps, &s), (&qs, &e)]) == Some(sums));
+    }
+}
+
+fn edge_scalars() -> Vec<Scalar> {
+    let (order, lambda) = (order(), big(&scalar::LAMBDA));
+    let repeated = (BigUint::from(8u8).pow(42) - 1u8) / 7u8;
+    let digits = (0..64u8).map(|n| n % 8 + &lambda * (n / 8));
+    let mut all: Vec<_> = digits.flat_map(|digit| [&digit * &repeated, &digit << 123, digit]).collect();
+    // The short vectors are (a, -b) and (a + b, a). The corners are half their sum and half their difference.
+    let (a, b) = (big(&[0xe86c90e49284eb15, 0x3086d221a7d46bcd]), big(&[0x6f547fa90abfe4c3, 0xe4437ed6010e8828]));
+    for (first, second) in [(&a + &a + &b, &b - &a), (b.clone(), &order * 2u8 - &a - &b)] {
+        let corner = first / 2u8 + &lambda * (&order - second / 2u8);
+        all.extend((0..25u8).map(|n| &corner + &order + n % 5 - 2u8 + &lambda * (&order + n / 5 - 2u8)));
+    }
+    let both = all.iter().map(|k| k % &order).filter(|k| *k != BigUint::ZERO).flat_map(|k| [&order - &k, k]);
+    both.map(|k| words::bytes(std::array::from_fn(|i| k.iter_u64_digits().nth(i).unwrap_or(0)))).collect()
 }
 
 on_every_field! {
     audits_each_point_under_its_own_weight audits_both_sides_of_every_boundary
     passes_true_claims_without_the_exact_test refuses_a_forgery_at_every_place_of_uneven_lanes
-    survives_claims_that_meet_the_running_sum
+    takes_claims_that_cannot_be_added_in_affine_form combines_with_every_kind_of_scalar
+    adds_products_with_every_kind_of_scalar
 }
