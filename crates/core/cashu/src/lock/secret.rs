@@ -60,6 +60,12 @@ pub fn secret_digest(secret: &str) -> Digest {
     Hex(Sha256::digest(secret).into())
 }
 
+/// The nonce of a secret that begins as most wallets' do, and all that follows it.
+pub(super) fn split_at_nonce(secret: &str) -> Option<(&str, &str)> {
+    let (nonce, rest) = secret.strip_prefix(r#"["P2PK",{"nonce":""#)?.split_at_checked(64)?;
+    (const_hex::check_raw(nonce) && rest.starts_with('"')).then_some((nonce, rest))
+}
+
 #[derive(Serialize, Deserialize)]
 struct Body<S, T> {
     nonce: S,
@@ -70,7 +76,7 @@ struct Body<S, T> {
 
 /// A NUT-10 secret.
 pub(super) struct Terms<'a> {
-    nonce: Text<'a>,
+    pub(super) nonce: Text<'a>,
     kind: Text<'a>,
     data: Text<'a>,
     tags: Vec<SmallVec<[Text<'a>; 2]>>,

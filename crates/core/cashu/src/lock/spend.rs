@@ -1,12 +1,13 @@
 //! The locks of a whole spend.
 
 use sha2::{Digest as _, Sha256};
+use std::sync::Arc;
 use tallow_curve::schnorr::{Claim, SecretKey};
 
 use super::condition::{Shown, is_point};
-use super::secret::Terms;
+use super::secret::{Terms, split_at_nonce};
 use super::witness::Spelled;
-use super::{Condition, Error, Verifier, Witness, secret_digest};
+use super::{Condition, Error, Verifier, Witness, binding, secret_digest};
 use crate::{Backing, BlindedMessage, Digest, Hex, Point, Proof};
 
 /// A signer claims no request once log time has moved on by half of this many seconds since its gateway sent it.
@@ -44,13 +45,13 @@ pub enum Verdict {
 /// One witness to judge: that of one coin, or that of all the coins of a SIG_ALL spend.
 struct Lock {
     input: usize,
-    condition: Condition,
+    condition: Arc<Condition>,
 }
 
 /// One lock of a spend with its witness, read but not yet verified.
 #[derive(Debug)]
 pub struct Attempt {
-    condition: Condition,
+    condition: Arc<Condition>,
     digest: Digest,
     witness: Witness,
     /// What to say if the witness does not do. One that cannot be read shows nothing, which some locks allow.
@@ -130,20 +131,37 @@ pub struct Locks(Vec<LockedInput>);
 struct LockedInput {
     index: usize,
     is_bound: bool,
-    condition: Result<Condition, Error>,
+    condition: Result<Arc<Condition>, Error>,
 }
 
 impl Locks {
     /// Reads each secret that is [a condition](super::is_condition), well formed or not.
     pub fn read(inputs: &[Proof]) -> Self {
-        let read = |(index, input): (usize, &Proof)| {
-            let terms = Terms::parse(&input.secret).transpose()?;
-            let is_bound = terms.as_ref().is_ok_and(Terms::is_bound);
-            let condition =
-                terms.and_then(|it| it.check_binding(&input.id, input.amount).and_then(|()| it.condition()));
-            Some(LockedInput { index, is_bound, condition })
+        // The coins of one payment differ only in their nonces, so the rest is read once.
+        let mut last: Option<(&str, Arc<Condition>)> = None;
+        let read = |index: usize| {
+            let input = &inputs[index];
+            let usual = split_at_nonce(&input.secret);
+            let locked = |nonce: &str, condition| {
+                let is_twin = binding::names_another(nonce, &input.id, input.amount);
+                let condition = if is_twin { Err(Error::Twin) } else { condition };
+                Some(LockedInput { index, is_bound: binding::bound(nonce).is_some(), condition })
+            };
+            if let (Some((nonce, rest)), Some((last_rest, condition))) = (usual, &last)
+                && rest == *last_rest
+            {
+                return locked(nonce, Ok(condition.clone()));
+            }
+            match Terms::parse(&input.secret).transpose()? {
+                Ok(terms) => {
+                    let condition = terms.condition().map(Arc::new);
+                    last = usual.map(|(_, rest)| rest).zip(condition.clone().ok());
+                    locked(&terms.nonce, condition)
+                }
+                Err(error) => Some(LockedInput { index, is_bound: false, condition: Err(error) }),
+            }
         };
-        Self(inputs.iter().enumerate().filter_map(read).collect())
+        Self((0..inputs.len()).filter_map(read).collect())
     }
 
     /// Whether every input is a bearer coin.
@@ -257,4 +275,28 @@ pub fn sign(
         inputs[lock.input].witness = Some(Witness::new(&digest, &named, lock.condition.hash.and(preimage)).to_json());
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::KeysetId;
+
+    proptest::proptest! {
+        #[test]
+        fn a_lock_is_read_beside_its_neighbours_as_it_is_alone(
+            coins in proptest::collection::vec((1..3u64, 0..3u64, proptest::option::of((0..200usize, "[0aA\"\\\\é]?"))), 1..8),
+        ) {
+            let (id, key) = (KeysetId::V2(Hex([1; 33])), Hex(SecretKey::new(&[1; 32]).unwrap().public()));
+            let input = |(amount, bound_to, damage): (u64, u64, Option<(usize, String)>)| {
+                let nonce = if bound_to == 0 { [7; 32] } else { binding::bind_nonce([7; 32], &id, bound_to) };
+                let mut secret = Condition::to_key(key).with_refund(9, key).to_secret(&nonce).unwrap();
+                damage.inspect(|(place, text)| secret.replace_range(*place..=*place, text));
+                Proof { id, amount, secret, backing: Backing::Coin(key), witness: None }
+            };
+            let inputs: Vec<_> = coins.into_iter().map(input).collect();
+            let read = |inputs: &[Proof]| Locks::read(inputs).0.into_iter().map(|it| (it.is_bound, it.condition));
+            assert_eq!(Vec::from_iter(read(&inputs)), Vec::from_iter(inputs.chunks(1).flat_map(read)));
+        }
+    }
 }
