@@ -331,7 +331,11 @@ impl Signer {
         tasks.insert(request, id);
         self.intake.admit(gateway, charge, cx.now);
         self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
-        let (task, need) = Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx));
+        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.barriers.is_worth_awaiting(cx.now) {
+            Task::start_after_refresh(operation, [self.boot, id])
+        } else {
+            Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx))
+        };
         self.tasks.insert(
             id,
             Running {
@@ -430,6 +434,7 @@ impl Signer {
                 self.reads.push(query, cx.now, &mut self.ready);
             }
             Need::Refresh => self.barriers.push(id, cx.now),
+            Need::TryRefresh => self.barriers.push_early(id, cx.now),
             Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
@@ -459,6 +464,9 @@ impl Signer {
             trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, running.request, trace));
             if matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
                 running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
+            }
+            if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
+                self.barriers.note_unspent(cx.now);
             }
             self.reply(running.gateway, running.request, running.items, outcome, cx);
         }
@@ -567,7 +575,7 @@ impl Machine for Signer {
         if cx.now >= self.sweep_at {
             self.sweep(cx);
         }
-        self.barriers.release(&mut self.follower, &mut self.ready);
+        self.barriers.release(&mut self.follower, cx.now, &mut self.ready);
         self.claims.expire(&self.follower, &self.barriers, cx.now, &mut self.ready);
         self.advance(cx);
         // A request that is alone has nobody to share a batch with or to hold up, and is spared six changes of thread.

@@ -30,9 +30,13 @@ impl Tracer {
             Need::Decode(_) => Hop::Decode,
             Need::Read(..) => Hop::ReadQueue,
             Need::Check(_) => Hop::Verify,
-            Need::Claim(..) | Need::Refresh | Need::Feeds(..) | Need::Statements(..) | Need::Show(_) | Need::Mark => {
-                Hop::ToLeader
-            }
+            Need::Claim(..)
+            | Need::Refresh
+            | Need::TryRefresh
+            | Need::Feeds(..)
+            | Need::Statements(..)
+            | Need::Show(_)
+            | Need::Mark => Hop::ToLeader,
             Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) | Need::Reply(_) => Hop::Sign,
         };
         let open = self.0.entry(id).or_insert(Open { trace: Trace::default(), hop, since: now });

@@ -1,4 +1,7 @@
 //! Gets a confirmed position from the leader or its deputy. One round serves every task that was waiting when it began.
+//!
+//! "Unspent" needs a read that follows a barrier, and "spent" needs no barrier at all. So while queries find unspent coins,
+//! and barriers are quick, a query waits for one before it reads. That spares it a second read.
 
 use super::Follower;
 use super::follower::Leader;
@@ -14,10 +17,25 @@ const RESEND_AFTER: Duration = Duration::from_millis(100);
 /// A task that has just missed a barrier gets the next after this long, or after an eighth of a commit's time. Between regions
 /// it would otherwise wait for two round trips.
 const GAP_MIN: Duration = Duration::from_millis(4);
+/// Queries wait for a barrier before they read, for this long after one has found an unspent coin.
+const UNSPENT_SPAN: Duration = Duration::from_millis(100);
+/// They wait no longer than this, since their coins may be spent, and the leader gone.
+const EARLY_WAIT_MAX: Duration = Duration::from_millis(20);
+/// After a barrier that has served this many, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
+const SERVED_MANY: usize = 8;
 
 pub(crate) struct Barriers {
     next_id: u64,
     waiting: VecDeque<Waiting>,
+    /// The queries that have not read yet, and can do without.
+    early: VecDeque<Waiting>,
+    /// Until when queries are likely to find unspent coins.
+    unspent_until: Duration,
+    /// The longest that a task waited for the last barrier.
+    last_wait: Duration,
+    last_sent_at: Duration,
+    /// No barrier goes out before this.
+    rests_until: Duration,
     /// When the last barrier went out and to which leader, unless it has been answered.
     sent: Option<(Duration, Leader)>,
     /// An answer that is waiting for the view to catch up with it.
@@ -35,15 +53,48 @@ struct Waiting {
 
 impl Barriers {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        Self { next_id: super::first_id(random), waiting: VecDeque::new(), sent: None, reply: None, answered: None }
+        Self {
+            next_id: super::first_id(random),
+            waiting: VecDeque::new(),
+            early: VecDeque::new(),
+            unspent_until: Duration::ZERO,
+            last_wait: Duration::ZERO,
+            last_sent_at: Duration::ZERO,
+            rests_until: Duration::ZERO,
+            sent: None,
+            reply: None,
+            answered: None,
+        }
     }
 
     pub fn push(&mut self, task: TaskId, now: Duration) {
-        self.waiting.push_back(Waiting { task, since: now, id_min: self.next_id });
+        self.waiting.push_back(self.wait(task, now));
+    }
+
+    /// Like [`Self::push`], but the task goes on without a barrier if none comes soon.
+    pub fn push_early(&mut self, task: TaskId, now: Duration) {
+        self.early.push_back(self.wait(task, now));
+    }
+
+    fn wait(&self, task: TaskId, now: Duration) -> Waiting {
+        Waiting { task, since: now, id_min: self.next_id }
+    }
+
+    pub fn note_unspent(&mut self, now: Duration) {
+        self.unspent_until = now + UNSPENT_SPAN;
+    }
+
+    /// Whether a status query does well to wait for a barrier before it reads.
+    pub fn is_worth_awaiting(&self, now: Duration) -> bool {
+        now < self.unspent_until && self.last_wait < EARLY_WAIT_MAX
+    }
+
+    fn oldest(&self) -> Option<&Waiting> {
+        self.waiting.front().into_iter().chain(self.early.front()).min_by_key(|waiting| (waiting.id_min, waiting.since))
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {
-        self.waiting.front().map(|waiting| waiting.since)
+        self.oldest().map(|waiting| waiting.since)
     }
 
     pub fn next_id(&self) -> u64 {
@@ -60,7 +111,7 @@ impl Barriers {
     }
 
     pub fn handle(&mut self, from: NodeId, reply: BarrierReply, follower: &Follower) {
-        let id_min = self.waiting.front().map_or(self.next_id, |waiting| waiting.id_min);
+        let id_min = self.oldest().map_or(self.next_id, |waiting| waiting.id_min);
         if (id_min..self.next_id).contains(&reply.id) && self.reply.is_none_or(|held| held.id <= reply.id) {
             self.reply = Some(reply);
         }
@@ -72,17 +123,28 @@ impl Barriers {
         self.sent.take_if(|_| reply.id == self.next_id.wrapping_sub(1));
     }
 
-    /// Lets go the tasks whose barrier has been answered.
-    pub fn release(&mut self, follower: &mut Follower, ready: &mut Vec<(TaskId, Progress)>) {
+    /// Lets go the tasks whose barrier has been answered, and the queries that have waited long enough for one.
+    pub fn release(&mut self, follower: &mut Follower, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
+        if self.early.front().is_some_and(|waiting| now >= waiting.since + EARLY_WAIT_MAX) {
+            self.last_wait = Duration::MAX;
+            ready.extend(self.early.drain(..).map(|waiting| (waiting.task, Progress::Unrefreshed)));
+        }
         self.reply.take_if(|reply| reply.stamp.mark.generation() != follower.marks.generation());
         let Some(reply) = self.reply.take_if(|reply| follower.reach(reply)) else { return };
         follower.marks.confirm(&reply);
-        while let Some(waiting) = self.waiting.pop_front_if(|waiting| waiting.id_min <= reply.id) {
-            ready.push((waiting.task, Progress::Refreshed(reply.stamp.mark.position)));
+        self.last_wait = self.waiting_since().map_or(self.last_wait, |since| now - since);
+        let before = ready.len();
+        for line in [&mut self.waiting, &mut self.early] {
+            while let Some(waiting) = line.pop_front_if(|waiting| waiting.id_min <= reply.id) {
+                ready.push((waiting.task, Progress::Refreshed(reply.stamp.mark.position)));
+            }
+        }
+        if ready.len() - before >= SERVED_MANY {
+            self.rests_until = self.last_sent_at + GAP_MIN;
         }
     }
 
-    /// Sends a barrier if tasks wait for one, or a verdict is late. Returns when a task that has missed it gets the next.
+    /// Sends a barrier if tasks wait for one, or a verdict is late. Returns when it next needs a turn.
     ///
     /// The follower's polls bring the turns for resending.
     pub fn flush(
@@ -92,9 +154,24 @@ impl Barriers {
         is_verdict_late: bool,
         cx: &mut Context,
     ) -> Duration {
-        let is_awaited = !self.waiting.is_empty() && self.reply.is_none();
+        let due = self.send(follower, deputy, is_verdict_late, cx);
+        self.early.front().map_or(due, |waiting| due.min(waiting.since + EARLY_WAIT_MAX))
+    }
+
+    fn send(
+        &mut self,
+        follower: &Follower,
+        deputy: Option<NodeId>,
+        is_verdict_late: bool,
+        cx: &mut Context,
+    ) -> Duration {
+        let is_awaited = self.oldest().is_some() && self.reply.is_none();
         let Some(leader) = follower.leader().filter(|_| is_verdict_late || is_awaited) else { return Duration::MAX };
-        let is_missed = is_awaited && self.waiting.back().is_some_and(|waiting| waiting.id_min == self.next_id);
+        if cx.now < self.rests_until {
+            return self.rests_until;
+        }
+        let mut newest = self.waiting.back().into_iter().chain(self.early.back());
+        let is_missed = is_awaited && newest.any(|waiting| waiting.id_min == self.next_id);
         if let Some((at, _)) = self.sent.filter(|(_, to)| *to == leader) {
             let wait = follower.usual_wait(at);
             let gap = if is_missed { (wait / 8).clamp(GAP_MIN, RESEND_AFTER) } else { RESEND_AFTER };
@@ -111,7 +188,7 @@ impl Barriers {
         }
         follower.send(leader, barrier, cx);
         self.next_id += 1;
-        self.sent = Some((cx.now, leader));
+        (self.sent, self.last_sent_at) = (Some((cx.now, leader)), cx.now);
         Duration::MAX
     }
 }

@@ -57,6 +57,8 @@ pub(crate) enum Need {
     Read(Few<Lookup>, Position),
     /// Answered by [`Progress::Refreshed`].
     Refresh,
+    /// The same if that is quick, and otherwise by [`Progress::Unrefreshed`].
+    TryRefresh,
     /// Answered by [`Progress::Checked`].
     Check(Few<Check>),
     /// A claim after the position at which its keys were absent. Answered by [`Progress::Claimed`].
@@ -87,6 +89,7 @@ pub(crate) enum Progress {
     Read(Reading),
     /// A position that covers every spend that was answered before the need arose. The view is at least as new.
     Refreshed(Position),
+    Unrefreshed,
     Checked(Few<Checked>),
     Claimed(Claimed),
     Signed(Few<Signed>),
@@ -198,10 +201,15 @@ struct Setting<'a> {
 impl Task {
     /// Starts an operation. `unique` differs for every request that any signer has ever had.
     pub fn start(operation: Arc<Operation>, unique: [u64; 2], known: &Known) -> (Self, Need) {
-        let mut task = Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing };
+        let (mut task, _) = Self::start_after_refresh(operation, unique);
         let step = task.begin(known);
         let need = task.settle(step);
         (task, need)
+    }
+
+    /// The same, for an operation that is likely to need the leader.
+    pub fn start_after_refresh(operation: Arc<Operation>, unique: [u64; 2]) -> (Self, Need) {
+        (Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing }, Need::TryRefresh)
     }
 
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
@@ -225,6 +233,7 @@ impl Task {
                 self.refreshed = Some(position);
                 self.begin(known)
             }
+            (State::Refreshing, _, Progress::Unrefreshed) => self.begin(known),
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
             (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
                 task.advance(progress, report, known)

@@ -119,6 +119,7 @@ impl Spend {
                 Ok(Need::Reply(deal.success(signatures.collect(), setting.known)))
             }
             Progress::Refreshed(_)
+            | Progress::Unrefreshed
             | Progress::Attested(_)
             | Progress::Mark(_)
             | Progress::Feeds { .. }

@@ -5,5 +5,6 @@ mod gateways;
 mod generations;
 mod marks;
 mod outages;
+mod queries;
 mod rig;
 mod time;

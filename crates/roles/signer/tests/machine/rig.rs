@@ -34,8 +34,11 @@ pub struct Rig {
     disk: SimDisk,
     genesis: View,
     pub log: Log,
-    /// The last entry of every store. They have no records.
+    /// The last entry of every store.
     pub stores_at: Mark,
+    /// What they say of every key, and how many they have been asked about.
+    pub stores_answer: Answer,
+    pub lookups: usize,
     pub answers_polls: bool,
     pub answers_barriers: bool,
     /// What the signer has sent, and the model has not answered.
@@ -105,6 +108,8 @@ impl Rig {
             genesis: view,
             stores_at: log.head,
             log,
+            stores_answer: Answer::Absent,
+            lookups: 0,
             answers_polls: true,
             answers_barriers: true,
             sent: Vec::new(),
@@ -146,6 +151,9 @@ impl Rig {
                 self.signer.handle(Event::Done(job.run()), &mut self.cx);
             }
             for (to, message) in std::mem::take(&mut self.cx.messages) {
+                if let Message::Read(read) = &message {
+                    self.lookups += read.lookups.len();
+                }
                 match self.answer(to.node.0, &message) {
                     Some(answer) => self.tell(to.node.0, answer),
                     None => self.sent.push(message),
@@ -172,7 +180,7 @@ impl Rig {
                 position_after: self.stores_at.position,
                 queue_delay_micros: 0,
                 held: Default::default(),
-                answers: vec![Answer::Absent; read.lookups.len()],
+                answers: vec![self.stores_answer.clone(); read.lookups.len()],
             }
             .into(),
             _ => return None,
