@@ -1,5 +1,6 @@
 //! Which gateway is waiting for which task.
 
+use crate::compact::ById;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -7,7 +8,7 @@ use tallow_cashu::limits::{ARRAY_ITEMS_MAX, WITNESS_BYTES_MAX};
 use tallow_protocol::flow::Intake;
 use tallow_protocol::message::BYTES_MAX;
 use tallow_protocol::message::operation::{Outcome, Replies, RequestId};
-use tallow_protocol::{Map, Peer, Trace};
+use tallow_protocol::{Peer, Trace};
 
 /// The work of a gateway that has been silent for this long is dropped: its clients have gone with it.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
@@ -22,7 +23,8 @@ pub(crate) struct Gateways(BTreeMap<Peer, Gateway>);
 #[derive(Default)]
 pub(crate) struct Gateway {
     heard_at: Duration,
-    pub tasks: Map<RequestId, TaskId>,
+    /// By request. A gateway counts their ids out too.
+    pub tasks: ById<TaskId>,
     replies: Replies,
     reply_items: usize,
 }
