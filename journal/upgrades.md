@@ -48,6 +48,10 @@ A dev bank of a debug build, on 32 cores at a load average of 150, went from wir
 In an earlier run at 500 a second, connections that had never been used made the pause 1.1 s. Two other early runs showed faults of the generator: it backed off for
 up to 1.9 s after a close, and counted 48 requests as failed that it began after GOAWAY. Large stores, which take longer to open, were not tried.
 
+With one zone paused by SIGSTOP, the other gateways held their clients for 1.5, 1.6, 2.0 and 5.7 s, so the aim of 2 s is not always met. Signers wait out the silent
+gateway, and sequencers then rejoin by their markers. The logs of the longest run were not kept, and its cause is unknown; its slowest payment took 31 s. Each run
+had up to 23 time-outs and up to 9 answers of 503. In the one that we timed, those came while the zone was paused and as it woke, not in the pause.
+
 ## The test
 
 A second build would add minutes to CI, and a variable that sets the version would be in the release. The version instead stands once in the file,
