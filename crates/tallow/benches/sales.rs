@@ -68,6 +68,7 @@ fn main() {
     own.iter().for_each(|cpu| others.unset(*cpu));
     sched_setaffinity(None, &others).expect("the bank needs processors too");
 
+    println!("arithmetic: {}", tallow_curve::Backend::fastest().name());
     let (market, shops) = (Market::start(&[]), options.rounds.iter().map(|round| round.shops).max().unwrap());
     let pinned = |program: &str| {
         let mut command = Command::new("taskset");
@@ -105,7 +106,8 @@ fn main() {
         let (whole, paying) = times.into_iter().unzip();
         let Round { shops, rate: offered, .. } = round;
         println!(
-            "{shops} shops, {rate:.0} of {offered}/s, {cpu:.0?} CPU; sale {}; payment {}",
+            "{shops} shops, {rate:.0} of {offered}/s, {} µs of CPU; sale {}; payment {}",
+            cpu.as_micros(),
             summary(whole),
             summary(paying)
         );

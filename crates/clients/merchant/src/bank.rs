@@ -4,7 +4,7 @@ use crate::lock;
 use crate::metrics::METRICS;
 use crate::partition::Message;
 use crate::problem::{Code, Problem, Reply};
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::mpsc::Sender;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -13,10 +13,12 @@ use tallow_client::{ClientError, attempt_limit};
 use tallow_wallet::cli::Line;
 use tallow_wallet::{Answer, Batch, Client, Error, Outcome, Request, Subject, Ticket, Turn, backoff, seeded};
 use tokio::runtime::Handle;
-use tokio::sync::Semaphore;
 
 /// How many HTTP requests one partition has at the bank.
 const IN_FLIGHT_MAX: usize = 32;
+/// Each takes two threads and their memory, so it has more than so many only while they take longer than this.
+const PROMPT_MAX: usize = 6;
+const PROMPT: Duration = Duration::from_millis(40);
 /// A line may be slow and not dead, so an attempt gets twice as long after so many failures.
 const FAILURES_PER_DOUBLING: u32 = 8;
 /// The log tells of a bank that does not answer so often at most.
@@ -69,9 +71,10 @@ pub struct Courier {
     bank: Arc<Bank>,
     inbox: Sender<Message>,
     runtime: Handle,
-    places: Arc<Semaphore>,
-    /// How many batches are out, or wait for a place.
-    unanswered: usize,
+    /// When each batch that is out was sent, by its first ticket.
+    unanswered: BTreeMap<Ticket, Instant>,
+    /// Those that wait for a place, and the requests that have come since they were made.
+    batches: VecDeque<Batch>,
     backlog: Vec<Request>,
     /// How many attempts in a row have had no answer, and when the last did.
     setbacks: HashMap<Subject, (u32, Instant)>,
@@ -80,13 +83,12 @@ pub struct Courier {
 
 impl Courier {
     pub fn new(bank: Arc<Bank>, inbox: Sender<Message>) -> Self {
-        let places = Arc::new(Semaphore::new(IN_FLIGHT_MAX));
         Self {
             bank,
             inbox,
             runtime: Handle::current(),
-            places,
-            unanswered: 0,
+            batches: VecDeque::new(),
+            unanswered: BTreeMap::new(),
             backlog: Vec::new(),
             setbacks: HashMap::new(),
             warned_at: None,
@@ -96,28 +98,36 @@ impl Courier {
     /// The outcomes come back as [`Message::Answers`]. While the bank has its fill, requests gather into larger batches.
     pub fn send(&mut self, mut requests: Vec<Request>) {
         self.backlog.append(&mut requests);
-        if self.unanswered >= IN_FLIGHT_MAX {
-            return;
+        if self.batches.is_empty() && self.has_room() {
+            self.batches = Batch::of(std::mem::take(&mut self.backlog)).into();
         }
-        for batch in Batch::of(std::mem::take(&mut self.backlog)) {
-            self.unanswered += 1;
+        while self.has_room()
+            && let Some(batch) = self.batches.pop_front()
+        {
+            self.unanswered.insert(batch.requests()[0].ticket, Instant::now());
             let failures = batch.requests().iter().map(|request| self.failures(request.ticket)).min().unwrap_or(0);
             let limit = attempt_limit(failures / FAILURES_PER_DOUBLING);
-            let (bank, inbox, places) = (self.bank.clone(), self.inbox.clone(), self.places.clone());
-            self.runtime.spawn(async move {
-                let place = places.acquire_owned().await;
-                tokio::task::spawn_blocking(move || {
-                    METRICS.bank_requests.add(1);
-                    _ = inbox.send(Message::Answers(batch.perform(&bank.client(), limit, &bank.key)));
-                    drop(place);
-                });
+            let (bank, inbox) = (self.bank.clone(), self.inbox.clone());
+            METRICS.bank_requests.add(1);
+            self.runtime.spawn_blocking(move || {
+                _ = inbox.send(Message::Answers(batch.perform(&bank.client(), limit, &bank.key)));
             });
         }
     }
 
+    fn has_room(&self) -> bool {
+        self.unanswered.len() < IN_FLIGHT_MAX
+            && self.unanswered.values().filter(|sent| sent.elapsed() < PROMPT).count() < PROMPT_MAX
+    }
+
+    /// When to call [`send`](Self::send) again, if no answer has come by then.
+    pub fn next(&self) -> Option<Instant> {
+        (self.batches.len() + self.backlog.len() > 0).then(|| Instant::now() + PROMPT / 4)
+    }
+
     /// Hands a batch's outcomes to their shops. Those that are no answer come back, after a pause, as [`Message::Retry`].
     pub fn deliver(&mut self, turn: &mut Turn, answers: Vec<(Ticket, Outcome<Answer>)>) -> Result<(), Error> {
-        self.unanswered -= 1;
+        self.unanswered.remove(&answers[0].0);
         let (mut is_gateway_useless, mut doubtful) = (false, Vec::new());
         for (ticket, outcome) in answers {
             // The client leaves a gateway by itself if that is silent or cut off.

@@ -15,11 +15,14 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
 use tallow_wallet::cli::Stamp;
-use tallow_wallet::{Answer, Error, Outcome, Settings, Snapshot, Ticket, Turn, Wallet, random};
+use tallow_wallet::{Answer, Error, Logging, Outcome, Settings, Snapshot, Ticket, Turn, Wallet, random};
 use tokio::sync::oneshot;
 
 /// A turn takes no more messages once it has worked for this long, since all of them wait for its commit.
 const TURN_TIME: Duration = Duration::from_millis(5);
+/// With so many orders under way, turns begin at least so far apart. More sales then share each sync and each request.
+const BUSY_ORDERS: usize = 6;
+const BUSY_PACE: Duration = Duration::from_millis(2);
 
 /// Runs in a turn. Its watcher first looks once that turn is on disk.
 pub type Work = Box<dyn FnOnce(&mut Turn) -> Result<Watcher, Error> + Send>;
@@ -166,19 +169,30 @@ struct Driver {
 impl Driver {
     fn run(mut self, messages: &Receiver<Message>) -> Result<oneshot::Sender<()>, Error> {
         loop {
-            let wake_at = self.watchers.next_deadline().into_iter().chain(self.chores.as_ref().map(Chores::next)).min();
+            let times = [self.watchers.next_deadline(), self.chores.as_ref().map(Chores::next), self.courier.next()];
+            let wake_at = times.into_iter().flatten().min();
             let wait = wake_at.map_or(Duration::MAX, |it| it.saturating_duration_since(Instant::now()));
-            let first = messages.recv_timeout(wait).ok();
+            let (first, began) = (messages.recv_timeout(wait).ok(), Instant::now());
             for message in self.turn(first.into_iter().chain(messages.try_iter()))? {
                 match message {
                     Message::Watch(watcher) => self.watchers.offer(&mut self.store.wallet, watcher)?,
+                    Message::GoOnline => self.go_online()?,
                     Message::Errand(errand) => errand(&mut self.store)?,
-                    Message::Stop(closing) => return Ok(closing),
+                    Message::Stop(closing) => return self.store.wallet.close(&self.store.disk).map(|()| closing),
                     _ => unreachable!("a turn takes the others"),
                 }
             }
             self.pass_on()?;
+            if self.working.load(Relaxed) >= BUSY_ORDERS {
+                std::thread::sleep(BUSY_PACE.saturating_sub(began.elapsed()));
+            }
         }
+    }
+
+    fn go_online(&mut self) -> Result<(), Error> {
+        self.chores = Some(Chores::new(Instant::now()));
+        self.store.wallet.keep_log(&self.store.disk, Logging::default())?;
+        self.store.wallet.turn(|turn| turn.shop_names()?.iter().try_for_each(|name| turn.shop(name).map(drop)))
     }
 
     /// Returns what is to be done now that the turn is on disk.
@@ -190,10 +204,6 @@ impl Driver {
                     Message::Work(work) => afterwards.push(Message::Watch(work(turn)?)),
                     Message::Answers(answers) => self.courier.deliver(turn, answers)?,
                     Message::Retry(tickets) => tickets.into_iter().try_for_each(|ticket| turn.retry(ticket))?,
-                    Message::GoOnline => {
-                        self.chores = Some(Chores::new(began));
-                        turn.shop_names()?.iter().try_for_each(|name| turn.shop(name).map(drop))?;
-                    }
                     other => afterwards.push(other),
                 }
                 if began.elapsed() > TURN_TIME {
@@ -211,7 +221,7 @@ impl Driver {
     fn pass_on(&mut self) -> Result<(), Error> {
         let wallet = &mut self.store.wallet;
         if self.chores.is_some() {
-            self.courier.send(wallet.requests());
+            self.courier.send(wallet.requests_for_batches());
         }
         let changes = wallet.changes();
         self.watchers.wake(wallet, changes)

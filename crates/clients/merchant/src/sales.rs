@@ -166,6 +166,12 @@ impl OrderRef {
         })
     }
 
+    /// Replies with a snapshot if time runs out.
+    pub fn waiting<T: 'static>(&self, reply: fn(Snapshot) -> T) -> Seen<T> {
+        let this = self.clone();
+        Seen::Waiting(Box::new(move |shop| this.snapshot(shop).map(reply)))
+    }
+
     /// Hands in a token, and waits until it has paid the order, or is refused, or for `wait`.
     pub async fn offer(&self, token: Arc<Token>, wait: Duration) -> Reply<Tender> {
         let began = Instant::now();
@@ -202,7 +208,7 @@ impl OrderRef {
                 Ok(Seen::Settled(Ok(Tender { has_paid: true, order: this.snapshot(shop)? })))
             }
             Some(Standing::Ended(ending)) => Ok(Seen::Settled(Err((key, refusal(shop, key, &ending, &token)?)))),
-            Some(_) => Ok(Seen::SoFar(Ok(Tender { has_paid: false, order: this.snapshot(shop)? }))),
+            Some(_) => Ok(this.waiting(|order| Ok(Tender { has_paid: false, order }))),
             None => Err(collision()),
         };
         match self.shop.order(give, wait, look).await? {

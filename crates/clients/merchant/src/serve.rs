@@ -39,6 +39,9 @@ pub struct Server {
 }
 
 pub async fn run(dir: &Path, options: Options) -> Result<()> {
+    // Each of its many threads would round its share of the heap up to huge pages, which costs a third of the memory.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
     let mut signals = StopSignals::catch()?;
     let Access::Own(merchant) = control::enter(dir).await? else {
         bail!("another server is running on {}", dir.display());

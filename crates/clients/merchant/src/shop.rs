@@ -23,12 +23,16 @@ const NOT_READY_PAUSE: Duration = Duration::from_millis(25);
 const PARTITION_WORKING_MAX: usize = 4096;
 const SHOP_WORKING_MIN: usize = 8;
 
+type Later<T> = Box<dyn FnOnce(&mut Shop) -> Reply<T>>;
+
 /// What a look at a shop has found.
 pub enum Seen<T> {
     /// This is the reply.
     Settled(T),
     /// This is the reply if time runs out.
     SoFar(T),
+    /// The same, for a reply that is dear to make.
+    Waiting(Later<T>),
 }
 
 impl<T> Seen<T> {
@@ -157,7 +161,8 @@ fn watcher<T: Send + 'static>(
             return Ok(true);
         }
         let result = match unless_of_storage(look(shop))? {
-            Ok(Seen::SoFar(_)) if !is_late => return Ok(false),
+            Ok(Seen::SoFar(_) | Seen::Waiting(_)) if !is_late => return Ok(false),
+            Ok(Seen::Waiting(make)) => unless_of_storage(make(shop))?,
             Ok(Seen::SoFar(value) | Seen::Settled(value)) => Ok(value),
             Err(problem) => Err(problem),
         };

@@ -3,29 +3,59 @@
 //! It travels in the witness of one input, and the bank keeps it for that coin's receipt. So a payer, or a copy of the
 //! payee, can recognise the swap whatever outputs it has. A spend id covers no witness, so this is not circular.
 
-use crate::{Output, Swap};
+use crate::Swap;
 use sha2::{Digest as _, Sha256};
-use tallow_cashu::lock::{Witness, is_condition};
-use tallow_cashu::{Digest, Hex, Point, Receipt, SpendId};
+use tallow_cashu::lock::{self, Witness, is_condition};
+use tallow_cashu::{Digest, Hex, Point, Receipt, SpendId, SwapRequest, side_digest};
 use tallow_curve::schnorr::{self, SecretKey};
 
 fn message(spend: &SpendId) -> [u8; 32] {
     Sha256::new_with_prefix("Tallow_Mark_v1").chain_update(spend.0.0).finalize().into()
 }
 
-/// Marks a swap, on a plain coin if it has one. A lock whose witness has no room for a mark is left as it is.
-/// `inputs` is the digest of its inputs.
-pub fn add(swap: &mut Swap, inputs: &Digest, key: &SecretKey) {
-    let place = swap.inputs.iter().position(|input| !is_condition(&input.secret)).unwrap_or(0);
-    let Some(input) = swap.inputs.get(place) else { return };
-    let mut witness =
-        Witness::parse(input.witness.as_deref().filter(|_| is_condition(&input.secret))).unwrap_or_default();
-    let outputs = *witness.preimage.insert(Output::digest(&swap.outputs));
-    witness.signatures.push(Hex(key.sign(&message(&SpendId::new(inputs, &outputs)))));
-    let mut marked = swap.clone();
-    marked.inputs[place].witness = Some(witness.to_json());
-    if !is_condition(&input.secret) || marked.opens_at() == swap.opens_at() {
-        *swap = marked;
+/// All that it takes to mark a token's swap. The same swap always gets the same mark, so that need not be saved.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Marker {
+    /// The digest of the swap's inputs.
+    pub inputs: Digest,
+    pub secret: [u8; 32],
+}
+
+impl std::fmt::Debug for Marker {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Marker(..)")
+    }
+}
+
+impl Marker {
+    pub fn key(&self) -> SecretKey {
+        SecretKey::new(&self.secret).expect("uniform bytes are a scalar")
+    }
+
+    pub fn add_to(&self, swap: &mut Swap) {
+        let mut request = swap.request();
+        self.add(&mut request);
+        swap.inputs = request.inputs;
+    }
+
+    /// Marks a swap, on a plain coin if it has one. A lock whose witness has a mark, or no room for one, is left as it is.
+    pub fn add(&self, swap: &mut SwapRequest) {
+        let place = swap.inputs.iter().position(|input| !is_condition(&input.secret)).unwrap_or(0);
+        let Some(input) = swap.inputs.get(place) else { return };
+        let is_locked = is_condition(&input.secret);
+        let mut witness = Witness::parse(input.witness.as_deref().filter(|_| is_locked)).unwrap_or_default();
+        let outputs = side_digest(swap.outputs.iter().map(|it| (it.id, it.amount, it.b)));
+        if witness.preimage.replace(outputs) == Some(outputs) {
+            return;
+        }
+        witness.signatures.push(Hex(self.key().sign(&message(&SpendId::new(&self.inputs, &outputs)))));
+        let verdict = |it: &SwapRequest| {
+            is_locked.then(|| lock::check(&lock::Spend { inputs: &it.inputs, outputs: &it.outputs, quote: None }, 0))
+        };
+        let (before, unmarked) = (verdict(swap), swap.inputs[place].witness.replace(witness.to_json()));
+        if verdict(swap) != before {
+            swap.inputs[place].witness = unmarked;
+        }
     }
 }
 

@@ -49,7 +49,11 @@ impl Seed {
 
     /// The key that [marks](crate::mark) the swap of one invoice's coins.
     pub(crate) fn mark_key(&self, invoice: Id, amount: u64) -> SecretKey {
-        self.key(&[b"Tallow_MarkKey_v1", &invoice.0, &amount.to_be_bytes()])
+        SecretKey::new(&self.mark_secret(invoice, amount)).expect("uniform bytes are a scalar")
+    }
+
+    pub(crate) fn mark_secret(&self, invoice: Id, amount: u64) -> [u8; 32] {
+        self.derive(&[b"Tallow_MarkKey_v1", &invoice.0, &amount.to_be_bytes()])
     }
 
     /// What the bank knows the sale of one invoice by. A token's memo and value give it, so every copy of the wallet has the

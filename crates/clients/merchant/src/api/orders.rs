@@ -174,7 +174,7 @@ async fn checked(
             Some(Standing::Unpaid) => wait.is_zero(),
             _ => true,
         };
-        Ok(Seen::new(is_settled, this.snapshot(shop)?))
+        Ok(if is_settled { Seen::Settled(this.snapshot(shop)?) } else { this.waiting(|order| order) })
     };
     Ok(Json(view(&order, order.shop.order(give, wait.max(CHECK_PATIENCE), look).await?)))
 }

@@ -94,13 +94,13 @@ impl Batch {
 
     /// What to send.
     pub fn call(&self) -> Call {
-        let mut whole = self.requests[0].call.clone();
+        let mut whole = self.requests[0].marked_call();
         for request in &self.requests[1..] {
-            match (&mut whole, &request.call) {
+            match (&mut whole, request.marked_call()) {
                 (Call::Status(whole), Call::Status(part)) => whole.ys.extend(&part.ys),
                 (Call::Sales(whole), Call::Sales(part)) => whole.sales.extend(&part.sales),
-                (Call::Swap(first), Call::Swap(part)) => whole = Call::Swaps(vec![first.clone(), part.clone()]),
-                (Call::Swaps(whole), Call::Swap(part)) => whole.push(part.clone()),
+                (Call::Swap(first), Call::Swap(part)) => whole = Call::Swaps(vec![first.clone(), part]),
+                (Call::Swaps(whole), Call::Swap(part)) => whole.push(part),
                 _ => {}
             }
         }

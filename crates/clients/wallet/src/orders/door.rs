@@ -65,7 +65,8 @@ impl Shop<'_> {
         {
             return Err(Error::Coins("it is not for the amount of the payment that it names"));
         }
-        let swap = self.swap_of(receive, Vec::new())?;
+        let mut swap = self.swap_of(receive, Vec::new())?;
+        self.marker(receive).add_to(&mut swap);
         check_sizes(swap.inputs.iter().map(|input| (&input.secret, &input.witness)))?;
         if to_json(&swap.request()).len() > BODY_BYTES_MAX - OUTPUTS_BYTES_MAX {
             return Err(Error::Coins("it is larger than the bank takes in one swap"));

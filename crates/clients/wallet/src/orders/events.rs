@@ -108,7 +108,11 @@ impl Shop<'_> {
     }
 
     pub(super) fn record(&mut self, key: Key, order: &Order, kind: EventKind, sums: Sums) -> Result<(), Error> {
-        let number = self.last_cursor()?.map_or(0, |cursor| cursor.number) + 1;
+        let number = 1 + match self.memory.last_event {
+            Some(last) => last,
+            None => self.last_cursor()?.map_or(0, |cursor| cursor.number),
+        };
+        self.memory.last_event = Some(number);
         let (cursor, Sums { amount, fee, by_copy }) = (Cursor { number, run: self.memory.run }, sums);
         let (name, memo) = (order.name.clone(), order.invoice().and_then(|invoice| invoice.memo.clone()));
         let time = self.memory.facts.now().max(order.began_at);

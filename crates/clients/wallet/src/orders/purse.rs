@@ -4,7 +4,7 @@ use super::database::{Rows, Table};
 use super::keysets::{Keysets, value};
 use super::{Error, Key, Obstacle};
 use serde::{Deserialize, Serialize};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Denomination, KeysetId, fee};
@@ -42,54 +42,82 @@ pub struct Kept {
     /// It has been in the purse since the scan last asked about it. Otherwise the shop may have spent it after that answer.
     #[serde(skip)]
     is_asked_about: bool,
+    /// The key of its row. Coins that came together are neighbours, and so share a page.
+    row: u64,
 }
 
 /// It is held in memory whole, which refreshes keep small.
 #[derive(Default)]
 pub struct Purse {
-    coins: BTreeMap<CoinKey, Kept>,
-    changed: BTreeSet<CoinKey>,
+    coins: BTreeMap<CoinKey, Box<Kept>>,
+    /// By row, the coin to write there, or `None` if it has gone.
+    changed: BTreeMap<u64, Option<CoinKey>>,
+    next_row: u64,
+    /// How many coins each order holds.
+    holders: BTreeMap<Key, usize>,
+    /// If not, every coin is sure and in its place. That spares most turns a look at each.
+    may_have_odd_coins: bool,
+}
+
+fn let_go(holders: &mut BTreeMap<Key, usize>, holder: Option<Key>) {
+    holder.and_then(|key| holders.get_mut(&key)).into_iter().for_each(|count| *count -= 1);
 }
 
 impl Purse {
     pub fn load(rows: &mut Rows) -> Result<Self, Error> {
-        let coins = rows.list::<Kept>(Table::Coins, &[], usize::MAX)?;
-        Ok(Self { coins: coins.into_iter().map(|kept| (key_of(&kept.coin), kept)).collect(), changed: BTreeSet::new() })
+        let coins = rows.list::<Box<Kept>>(Table::Coins, &[], usize::MAX)?;
+        let next_row = coins.last().map_or(0, |kept| kept.row + 1);
+        let coins = coins.into_iter().map(|kept| (key_of(&kept.coin), kept)).collect();
+        Ok(Self { coins, next_row, may_have_odd_coins: true, ..Self::default() })
     }
 
     pub fn save(&mut self, rows: &mut Rows) -> Result<(), Error> {
-        std::mem::take(&mut self.changed).iter().try_for_each(|key| match self.coins.get(key) {
-            Some(kept) => rows.put(Table::Coins, &row_key(key), kept),
-            None => rows.remove(Table::Coins, &row_key(key)),
+        let has_odd_coins = self.odd().next().is_some();
+        self.may_have_odd_coins = has_odd_coins;
+        std::mem::take(&mut self.changed).iter().try_for_each(|(row, key)| match key {
+            Some(key) => rows.put(Table::Coins, &row.to_be_bytes(), &self.coins[key]),
+            None => rows.remove(Table::Coins, &row.to_be_bytes()),
         })
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = &Kept> + Clone {
-        self.coins.values()
+    /// The coins that are in doubt or misplaced.
+    pub fn odd(&self) -> impl Iterator<Item = &Kept> {
+        let count = if self.may_have_odd_coins { usize::MAX } else { 0 };
+        self.iter().take(count).filter(|kept| kept.belief != Belief::Sure || kept.is_misplaced)
     }
 
-    pub fn len(&self) -> usize {
-        self.coins.len()
+    pub fn iter(&self) -> impl Iterator<Item = &Kept> + Clone {
+        self.coins.values().map(Box::as_ref)
+    }
+
+    /// How many coins no order holds.
+    pub fn unheld(&self) -> usize {
+        self.coins.len() - self.holders.values().sum::<usize>()
     }
 
     pub fn get(&self, key: &CoinKey) -> Option<&Kept> {
-        self.coins.get(key)
+        self.coins.get(key).map(Box::as_ref)
     }
 
     /// A coin that is there already counts once.
     pub fn add(&mut self, coin: Coin, belief: Belief, is_misplaced: bool) {
         let key = key_of(&coin);
-        let new = Kept { coin, belief, is_misplaced, holder: None, is_asked_about: false };
-        let kept = self.coins.entry(key.clone()).or_insert(new);
+        let new = Kept { coin, belief, is_misplaced, holder: None, is_asked_about: false, row: self.next_row };
+        self.next_row += 1;
+        let kept = self.coins.entry(key.clone()).or_insert(new.into());
         kept.is_misplaced |= is_misplaced;
         if kept.belief != belief {
             kept.belief = Belief::Doubted;
         }
-        self.changed.insert(key);
+        self.may_have_odd_coins |= kept.belief != Belief::Sure || is_misplaced;
+        self.changed.insert(kept.row, Some(key));
     }
 
-    pub fn remove(&mut self, key: &CoinKey) -> Option<Kept> {
-        self.coins.remove(key).inspect(|_| _ = self.changed.insert(key.clone()))
+    pub fn remove(&mut self, key: &CoinKey) {
+        if let Some(kept) = self.coins.remove(key) {
+            self.changed.insert(kept.row, None);
+            let_go(&mut self.holders, kept.holder);
+        }
     }
 
     pub fn ask_about(&mut self, coins: &[Coin]) {
@@ -102,20 +130,24 @@ impl Purse {
     pub fn trust(&mut self, key: &CoinKey) {
         if let Some(kept) = self.coins.get_mut(key).filter(|kept| kept.is_asked_about) {
             (kept.belief, kept.is_asked_about) = (Belief::Sure, false);
-            self.changed.insert(key.clone());
+            self.changed.insert(kept.row, Some(key.clone()));
         }
     }
 
     pub fn doubt_all(&mut self) {
+        self.may_have_odd_coins = true;
         for (key, kept) in self.coins.iter_mut().filter(|(_, kept)| kept.belief == Belief::Sure) {
             kept.belief = Belief::Doubted;
-            self.changed.insert(key.clone());
+            self.changed.insert(kept.row, Some(key.clone()));
         }
     }
 
     pub fn hold(&mut self, coins: impl IntoIterator<Item = CoinKey>, holder: Key) {
         for key in coins {
-            self.coins.entry(key).and_modify(|kept| kept.holder = Some(holder));
+            if let Some(kept) = self.coins.get_mut(&key) {
+                let_go(&mut self.holders, kept.holder.replace(holder));
+                *self.holders.entry(holder).or_default() += 1;
+            }
         }
     }
 
@@ -124,7 +156,9 @@ impl Purse {
     }
 
     pub fn release(&mut self, holder: Key) {
-        self.coins.values_mut().for_each(|kept| _ = kept.holder.take_if(|it| *it == holder));
+        if self.holders.remove(&holder).is_some_and(|count| count > 0) {
+            self.coins.values_mut().for_each(|kept| _ = kept.holder.take_if(|it| *it == holder));
+        }
     }
 
     /// The coins that count, and that no order holds.

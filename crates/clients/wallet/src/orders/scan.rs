@@ -231,7 +231,7 @@ impl Shop<'_> {
     }
 
     fn unchecked(&self) -> impl Iterator<Item = &Coin> {
-        self.memory.purse.iter().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin)
+        self.memory.purse.odd().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin)
     }
 
     fn next_counters(&self, entry: &Entry, walk: Walk) -> Vec<u64> {

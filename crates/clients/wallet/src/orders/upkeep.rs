@@ -40,7 +40,7 @@ impl Shop<'_> {
             let is_held_up = entry.info.frozen || self.keysets().active().is_ok_and(|active| active.info.frozen);
             !entry.info.expired && self.is_stale(coin) && (is_held_up || self.memory.facts.now() < entry.rests_until)
         };
-        let can_wait = |(key, job): (&Key, &Job)| {
+        let can_wait = |(key, job): (&Key, &Box<Job>)| {
             let coins = match &job.order.task {
                 Task::Pay(Payment { token, .. }) => token,
                 Task::Receive(receive) => &receive.coins,
@@ -71,7 +71,9 @@ impl Shop<'_> {
         let Ok(active) = self.keysets().active().map(|active| active.info.clone()) else { return Ok(()) };
         let time = self.memory.facts.now();
         if !active.frozen {
-            self.begin_refreshes(0, |_, kept| kept.is_misplaced);
+            if self.memory.purse.odd().any(|kept| kept.is_misplaced) {
+                self.begin_refreshes(0, |_, kept| kept.is_misplaced);
+            }
             self.race_frozen_payments();
         }
         if !active.frozen && self.memory.is_upkeep_due {
@@ -80,7 +82,7 @@ impl Shop<'_> {
         // A server's purse fills up between two upkeeps.
         if !active.frozen
             && (self.memory.is_upkeep_due || self.memory.stored.reach > REACH)
-            && self.memory.purse.len() > COINS_MAX
+            && self.memory.purse.unheld() > COINS_MAX
         {
             // However few an old keyset's coins are, they can be merged with others once they are in the active one.
             let is_crowded =

@@ -1,9 +1,10 @@
 //! A database of shops, and the turns in which it changes.
 
-use super::database::{Database, Snapshot, Table};
+use super::database::{Database, Logging, Snapshot, Table};
 use super::news::News;
 use super::shop::{Memory, Settings, Shop};
 use super::{Error, Key, Request, Subject, Ticket};
+use crate::invoice::id_of;
 use crate::{Answer, Outcome};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_disk::Disk;
@@ -78,6 +79,17 @@ impl Wallet {
         }
     }
 
+    /// Commits to a log beside the database from now on, which makes a turn far cheaper. `disk` must be the wallet's own.
+    pub fn keep_log(&mut self, disk: &dyn Disk, logging: Logging) -> Result<(), Error> {
+        let random = u64::from_le_bytes(*id_of(&[b"log", &self.entropy]).0.first_chunk().expect("an id is longer"));
+        self.database.keep_log(disk, logging, random / 2)
+    }
+
+    /// Closes it, and leaves all of it in the one file. Otherwise the next opening does that.
+    pub fn close(mut self, disk: &dyn Disk) -> Result<(), Error> {
+        self.database.end_log(disk)
+    }
+
     /// Writes a copy of the database into another folder, in place of any that is there.
     pub fn backup(&mut self, disk: &dyn Disk) -> Result<(), Error> {
         self.snapshot()?.write_to(disk)
@@ -128,6 +140,11 @@ impl Wallet {
 
     /// Takes the requests that turns have made since the last call. Each is to be [answered](Turn::answer).
     pub fn requests(&mut self) -> Vec<Request> {
+        self.requests_for_batches().into_iter().map(Request::marked).collect()
+    }
+
+    /// The same, but a swap's mark is left to the [`Batch`](super::Batch) that sends it, on whichever thread that is.
+    pub fn requests_for_batches(&mut self) -> Vec<Request> {
         std::mem::take(&mut self.requests)
     }
 }
@@ -184,7 +201,6 @@ impl Turn<'_> {
     /// A server calls it every second or so.
     pub fn ask_bank_again(&mut self) {
         self.wallet.is_watching = true;
-        self.wallet.database.keep_longer_log();
         let first = self.wallet.shops.keys().next().copied();
         first.and_then(|number| self.numbered(number)).iter_mut().for_each(Shop::ask_bank_again);
     }

@@ -1,0 +1,91 @@
+//! A server's write-ahead log, in which a commit is one write and one sync.
+//!
+//! Its two files are used in turn, each for one *generation* of entries, and are overwritten from the start. An entry begins
+//! at a sector, and has a checksum, its generation and its length. Once it is synced, an empty entry is written after it, which
+//! the next one replaces. So a bad entry with a good one behind it is damage, and any other is a write that was cut short.
+
+use super::Error;
+use std::io::ErrorKind;
+use std::sync::Arc;
+use tallow_disk::{Disk, File, SECTOR_BYTES};
+
+pub const FILES: [&str; 2] = ["wallet.log.0", "wallet.log.1"];
+const HEAD_BYTES: usize = 16;
+
+pub struct Log {
+    files: [Arc<dyn File>; 2],
+    pub generation: u64,
+    /// How much of its file this generation fills.
+    pub bytes: u64,
+}
+
+fn encode(generation: u64, entry: &[u8]) -> Result<Vec<u8>, Error> {
+    let length = u32::try_from(entry.len()).map_err(std::io::Error::other)?;
+    let mut bytes = [&[0; 4], &generation.to_le_bytes()[..], &length.to_le_bytes(), entry].concat();
+    let checksum = crc32fast::hash(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    Ok(bytes)
+}
+
+fn decode(generation: u64, bytes: &[u8]) -> Option<&[u8]> {
+    let (checksum, covered) = bytes.split_first_chunk()?;
+    let (length, rest) = covered.strip_prefix(&generation.to_le_bytes())?.split_first_chunk()?;
+    let entry = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    (*checksum == crc32fast::hash(&bytes[4..HEAD_BYTES + entry.len()]).to_le_bytes()).then_some(entry)
+}
+
+impl Log {
+    /// Replaces any log that the folder has.
+    pub fn create(disk: &dyn Disk, generation: u64) -> Result<Self, Error> {
+        let files = [disk.create(FILES[0])?, disk.create(FILES[1])?];
+        disk.sync_names()?;
+        Ok(Self { files, generation, bytes: 0 })
+    }
+
+    fn file(&self) -> &dyn File {
+        &*self.files[self.generation as usize % 2]
+    }
+
+    /// The entry must not be empty.
+    pub fn append(&mut self, entry: &[u8]) -> Result<(), Error> {
+        let bytes = encode(self.generation, entry)?;
+        self.file().write_at(&bytes, self.bytes)?;
+        self.file().sync()?;
+        self.bytes += bytes.len().next_multiple_of(SECTOR_BYTES) as u64;
+        Ok(self.file().write_at(&encode(self.generation, &[])?, self.bytes)?)
+    }
+
+    /// Begins to overwrite the generation before this one.
+    pub fn turn_over(&mut self) -> Result<(), Error> {
+        self.file().sync()?;
+        (self.generation, self.bytes) = (self.generation + 1, 0);
+        Ok(())
+    }
+
+    /// Hands over the entries of the `first` generation and the next, oldest first.
+    pub fn replay(disk: &dyn Disk, first: u64, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
+        let mut may_go_on = true;
+        for generation in [first, first + 1] {
+            let name = FILES[generation as usize % 2];
+            let bytes = match disk.open(name) {
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(Error::Damaged(format!("{name} is missing"))),
+                file => Ok(file?.read_all()?),
+            }?;
+            let (mut offset, mut is_whole) = (0, false);
+            while offset < bytes.len() {
+                let entry = decode(generation, &bytes[offset..]);
+                match entry {
+                    None => may_go_on = false,
+                    Some(_) if !may_go_on => {
+                        return Err(Error::Damaged("its log has changed since it was written".into()));
+                    }
+                    Some([]) => is_whole = true,
+                    Some(entry) => take(entry)?,
+                }
+                offset += (HEAD_BYTES + entry.map_or(0, <[_]>::len)).next_multiple_of(SECTOR_BYTES);
+            }
+            may_go_on = is_whole;
+        }
+        Ok(())
+    }
+}
