@@ -10,6 +10,7 @@ mod judge;
 mod loss;
 mod payees;
 mod plan;
+mod server;
 mod spends;
 mod trade;
 mod transfers;
@@ -74,6 +75,7 @@ pub struct Market {
     later: BTreeMap<u64, Later>,
     timers_set: u64,
     calls: BTreeMap<CallId, (Caller, Call)>,
+    batches: BTreeMap<CallId, server::SentBatch>,
     phase: Phase,
     stages: [Stage; USERS],
     chances: Chances,
@@ -97,6 +99,7 @@ enum Later {
     Repeat(Caller),
     /// The core system takes its next step in a transfer.
     CoreSystem(usize),
+    SendBatches(usize),
     Revive(usize),
     CopyFolder(usize),
     Loss(usize, Backup),
@@ -160,6 +163,7 @@ impl Market {
             later: BTreeMap::new(),
             timers_set: 0,
             calls: BTreeMap::new(),
+            batches: BTreeMap::new(),
             phase: Phase::Faults,
             stages: [Stage::Trading; USERS],
             chances: Chances::default(),
@@ -284,6 +288,10 @@ impl Market {
                 self.call_as_core_system(number, world);
                 return Ok(());
             }
+            Later::SendBatches(user) => {
+                self.send_batches(user, world);
+                return Ok(());
+            }
             Later::EndTwin(user) => {
                 self.end_twin(user, world);
                 user
@@ -394,6 +402,10 @@ impl Scenario for Market {
                     world,
                 );
                 Ok(())
+            }
+            ClientEvent::Reply(id, response) if let Some(sent) = self.batches.remove(&id) => {
+                let outcome = response.map(|response| sent.call.read(response.status, &response.body));
+                self.answer_batch(sent, outcome.unwrap_or(Outcome::Unknown(String::new())), world)
             }
             ClientEvent::Reply(id, response) => {
                 let (caller, call) = self.calls.remove(&id).expect("each call ends once");

@@ -28,6 +28,8 @@ pub struct Payment {
     pub lifetime: Option<u64>,
     /// The date that the payee made of that, and gives again after a restore.
     pub expires_at: Option<u64>,
+    /// The payment of which it gives back a part. Its kind is then [`Kind::Sent`].
+    pub refund_of: Option<usize>,
     /// The token is never delivered, and its payer never thinks of it again.
     pub is_abandoned: bool,
     /// Its payer had let the coins for it expire before it could begin.
@@ -165,6 +167,7 @@ pub fn draw_payments(look_after_coins: impl Fn(usize) -> bool, world: &mut World
             name: random.percent(named_percent).then(|| format!("order {}", payments.len()).parse().expect("an id")),
             lifetime: random.pick(&[None, Some(SHORT_OFFER), Some(30 * 24 * 3600)]),
             expires_at: None,
+            refund_of: None,
             is_unaffordable: false,
         });
     }

@@ -90,6 +90,9 @@ impl Market {
     }
 
     pub(super) fn add_errand(&mut self, user: usize, job: Job, world: &mut World) -> Result<(), Violation> {
+        if let Job::Pay(index) = job {
+            self.maybe_refund(index, world);
+        }
         if let (Some(twin), Job::Pay(_) | Job::Receive(_) | Job::ReceiveAgain { .. } | Job::Transfer(_)) =
             (&mut self.users[user].twin, &job)
         {

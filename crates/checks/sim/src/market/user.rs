@@ -10,11 +10,13 @@ use std::time::Duration;
 use tallow_cashu::Hex;
 use tallow_cashu::token::Coin;
 use tallow_disk::SimDisk;
-use tallow_wallet::orders::{Balance, Error, MAIN, Settings, Shop, Ticket, Wallet};
+use tallow_wallet::orders::{Balance, Error, Logging, MAIN, Request, Settings, Shop, Ticket, Wallet};
 use tallow_wallet::{Origin, Seed};
 
-/// A wallet dies within this many writes of starting. A payment takes about 75.
+/// A wallet dies within this many writes of starting. A payment takes about 75, or half that with a log.
 const WRITES_MAX: u64 = 600;
+/// A checkpoint every few commits.
+const LOGGING: Logging = Logging { generation_bytes: 10_000, run: |checkpoint| checkpoint() };
 
 /// What a wallet showed when its user last looked.
 #[derive(Default)]
@@ -33,6 +35,10 @@ pub struct User {
     pub errands: Vec<Errand>,
     /// The requests of this life that are on their way, or waiting to be repeated.
     pub asking: BTreeSet<Ticket>,
+    /// Whether the wallet keeps a log and sends batches, as a merchant's does.
+    pub is_server: bool,
+    /// The requests that wait for the next batches.
+    pub outbox: Vec<Request>,
     /// Whether the person runs the wallet often enough for it to keep its coins from expiring.
     pub looks_after_coins: bool,
     /// Present if the wallet is to catch up with the bank: whether it is then to refresh its coins.
@@ -72,6 +78,8 @@ impl User {
             errands: Vec::new(),
             asking: BTreeSet::new(),
             looks_after_coins: world.random.percent(85),
+            is_server: world.random.percent(30),
+            outbox: Vec::new(),
             view: View::default(),
             twin: None,
             catch_up_due: None,
@@ -181,6 +189,7 @@ impl User {
     fn forget_life(&mut self) {
         self.life += 1;
         self.asking.clear();
+        self.outbox.clear();
         self.errands.iter_mut().for_each(Errand::interrupt);
         // The command that was cut short is run again.
         self.catch_up_due = self.catch_up_due.or(self.last_catch_up);
@@ -230,10 +239,14 @@ impl User {
     }
 
     fn start(&mut self, wallet: Result<Wallet, Error>, world: &mut World) -> Result<(), Violation> {
-        let opened = wallet.map(|wallet| self.wallet = Some(wallet)).and_then(|()| self.look());
+        let opened = wallet.and_then(|wallet| {
+            let wallet = self.wallet.insert(wallet);
+            self.is_server.then(|| wallet.keep_log(&*self.disk.mount(), LOGGING)).transpose()?;
+            self.look()
+        });
         opened.map_err(|error| Breach::Crashed.because(format!("a wallet does not open: {error}")))?;
         if self.is_mortal {
-            self.disk.fail_after(world.random.u64(..WRITES_MAX));
+            self.disk.fail_after(world.random.u64(..WRITES_MAX) / if self.is_server { 2 } else { 1 });
         }
         Ok(())
     }
