@@ -94,6 +94,7 @@ fn main() {
     let server = restart(&mut sold);
     for round in options.rounds {
         let sales = prepare(&market, round.shops, round.rate * round.seconds);
+        let counted_before = counters(&tills[0]);
         let (cpu_before, began) = (cpu_time(server), Instant::now() + Duration::from_millis(500));
         let times = in_parallel(options.payers, sales.len(), |agent, number| {
             let due = began + Duration::from_secs(number as u64) / round.rate as u32;
@@ -103,10 +104,12 @@ fn main() {
         });
         let (rate, cpu) =
             (sales.len() as f64 / began.elapsed().as_secs_f64(), (cpu_time(server) - cpu_before) / sales.len() as u32);
+        let counted = counters(&tills[0]);
+        let [turns, requests] = [0, 1].map(|it| (counted[it] - counted_before[it]) / sales.len() as f64);
         let (whole, paying) = times.into_iter().unzip();
         let Round { shops, rate: offered, .. } = round;
         println!(
-            "{shops} shops, {rate:.0} of {offered}/s, {} µs of CPU; sale {}; payment {}",
+            "{shops} shops, {rate:.0} of {offered}/s, {} µs, {turns:.2} turns, {requests:.2} requests; sale {}; payment {}",
             cpu.as_micros(),
             summary(whole),
             summary(paying)
@@ -169,6 +172,14 @@ fn check_books<'a>(till: &Till, sales: impl Iterator<Item = &'a Sale>) {
     let told: Vec<_> = paid.map(|event| (text(&event["order"]), event["amount"].as_u64().unwrap())).collect();
     assert!(told.len() == sold.len() && BTreeSet::from_iter(told) == sold, "the feed of {} is wrong", till.name);
     assert_eq!(till.balance(), sold.iter().map(|(_, amount)| amount).sum::<u64>());
+}
+
+/// How many turns the wallets have taken, and how many requests they have sent to the bank.
+fn counters(till: &Till) -> [f64; 2] {
+    let page = till.metrics();
+    ["turns", "bank_requests"].map(|name| {
+        page.lines().find_map(|line| line.split_once(&format!("merchant_{name}_total "))?.1.parse().ok()).unwrap()
+    })
 }
 
 fn summary(mut times: Vec<Duration>) -> String {
