@@ -29,6 +29,11 @@ pub struct Merchant {
     _lock: OsDisk,
 }
 
+fn open_partition(path: &Path) -> Result<Option<(u32, Store)>> {
+    let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok()) else { return Ok(None) };
+    Ok(Store::open(path).with_context(|| format!("cannot open {}", path.display()))?.map(|store| (number, store)))
+}
+
 impl Merchant {
     pub fn exists(path: &Path) -> bool {
         path.join(WALLETS).is_dir()
@@ -44,14 +49,14 @@ impl Merchant {
         OsDisk::new(path.join(WALLETS))?;
         let (partitions, shops, is_online) = Default::default();
         let merchant = Self { path: path.into(), partitions, shops, is_online, _lock: disk };
-        for entry in path.join(WALLETS).read_dir()? {
-            let path = entry?.path();
-            if let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok())
-                && let Some(store) = Store::open(&path).with_context(|| format!("cannot open {}", path.display()))?
-            {
-                merchant.adopt(number, store)?;
-            }
-        }
+        let paths = path.join(WALLETS).read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        std::thread::scope(|scope| {
+            let openings: Vec<_> = paths.iter().map(|path| scope.spawn(|| open_partition(path))).collect();
+            openings.into_iter().try_for_each(|opening| {
+                let opened = opening.join().expect("a panic ends the process")?;
+                opened.map_or(Ok(()), |(number, store)| merchant.adopt(number, store))
+            })
+        })?;
         Ok(merchant)
     }
 

@@ -122,7 +122,7 @@ impl OrderRef {
             Ok(shop.lost_offer(id, amount, expires_at, token.as_deref())?)
         };
         let offer = once_ready(|| self.shop.read(prepare.clone())).await?;
-        let fate = tokio::task::spawn_blocking(move || offer.trace(|call| client.perform(call).into_result().ok()));
+        let fate = tokio::task::spawn_blocking(move || offer.read(client.perform(&offer.call).into_result().ok()?));
         fate.await.ok().flatten().ok_or_else(not_known_yet)
     }
 

@@ -40,7 +40,7 @@ impl Shop<'_> {
             let is_held_up = entry.info.frozen || self.keysets().active().is_ok_and(|active| active.info.frozen);
             !entry.info.expired && self.is_stale(coin) && (is_held_up || self.memory.facts.now() < entry.rests_until)
         };
-        let can_wait = |(key, job): (&Key, &Box<Job>)| {
+        let can_wait = |key: &Key, job: &Job| {
             let coins = match &job.order.task {
                 Task::Pay(Payment { token, .. }) => token,
                 Task::Receive(receive) => &receive.coins,
@@ -54,7 +54,7 @@ impl Shop<'_> {
             || self.memory.sweep.is_some();
         self.is_informed()
             && !(self.may_be_behind() || is_asking || self.memory.purse.iter().any(|kept| is_due(&kept.coin)))
-            && self.memory.jobs.iter().all(can_wait)
+            && self.memory.jobs.iter().all(|(key, job)| can_wait(key, job))
     }
 
     /// Whether it has coins that a past payee may know or the words would miss, and that are worth the swap that mends that.
