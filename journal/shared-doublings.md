@@ -56,6 +56,19 @@ that sends a C_ related to B_ can cause an exceptional case, and the library the
 
 A forgery now fails a quarter of its batch with AVX2, or an eighth with AVX-512, where it failed one key's lane. A batch that is all retested costs less than it did.
 
+## BIP-340 signatures
+
+The `secp256k1` crate blinds its context afresh after each use of a key, which doubles the cost of making a key or a signature. Both now take their multiple of G from the engine, whose
+tables are read whole and which holds the coins' keys without blinding too. The nonce and the response are BIP-340's, and a test compares every byte with the library's.
+Each signature is still verified before its release, by the library if it is alone.
+
+| µs, on a busy Zen 5 | Before | Now |
+|---|--:|--:|
+| A key | 35 | 12 |
+| One signature, checked | 71 | 49 |
+| Each of 128, with IFMA | 39 | 3.2 |
+| Each of 128, with AVX2 | 49 | 6.7 |
+
 ## Only counted
 
 | Idea | Products |
@@ -63,4 +76,5 @@ A forgery now fails a quarter of its batch with AVX2, or an eighth with AVX-512,
 | A comb in base √-3, whose step takes 5 products for 1.58 bits against 7 for 2 | 3% fewer for the two products with B_ |
 | A comb with digits 0, 1, λ and λ² | 2% fewer |
 | Affine double-and-add in the comb's chain | Level at 128 outputs, since each step needs two inversions |
+| A Jacobi symbol in vectors, to skip the roots that hash-to-curve throws away | 2% of a coin |
 | Auditing the public s·B_ - e·C_ by buckets, in variable time | 70 additions an output, against 43 |

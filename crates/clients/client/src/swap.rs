@@ -208,18 +208,26 @@ impl Swap {
 /// The coins of all the replies, unless any is bad.
 fn unblind(replies: &[(&[Output], &Keyset, &[BlindSignature])]) -> Result<Vec<Coin>, BadReply> {
     let (mut pairs, mut encodings, backend) = (Vec::new(), Vec::new(), Backend::fastest());
+    let mut keys = Vec::new();
     for &(outputs, keyset, signatures) in replies {
         (outputs.len() == signatures.len()).then_some(()).ok_or(BadReply::Mismatch)?;
         for (output, signature) in outputs.iter().zip(signatures) {
             let BlindedMessage { id, amount, b } = output.message;
             let matches = (signature.id, signature.amount, keyset.info.id) == (id, amount, id);
             let key = keyset.keys.get(&amount).filter(|_| matches).ok_or(BadReply::Mismatch)?;
-            encodings.extend([key.0, b.0, signature.c.0]);
+            keys.push(key.0);
+            encodings.extend([b.0, signature.c.0]);
             pairs.push((output, signature.dleq));
         }
     }
+    let mut distinct = keys.clone();
+    distinct.sort_unstable();
+    distinct.dedup();
+    encodings.extend(&distinct);
     let points: Vec<_> = backend.parse(&encodings).into_iter().collect::<Option<_>>().ok_or(BadReply::Proof)?;
-    let items = points.as_chunks().0.iter().zip(&pairs).map(|(&[public, b, c], (output, dleq))| {
+    let (points, publics) = points.split_at(2 * pairs.len());
+    let items = points.as_chunks().0.iter().zip(&pairs).zip(&keys).map(|((&[b, c], (output, dleq)), key)| {
+        let public = publics[distinct.partition_point(|other| other < key)];
         (Proven { public, b, c, e: dleq.e.0, s: dleq.s.0 }, Unblinding { c, r: output.r.0, public })
     });
     let (proofs, blinded): (Vec<_>, Vec<_>) = items.unzip();

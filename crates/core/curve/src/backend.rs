@@ -5,8 +5,9 @@ use std::hint::black_box;
 
 use tallow_engine::Engine;
 
-use crate::library::Library;
+use crate::library::{self, Library};
 use crate::proof::Draft;
+use crate::scalar::Secret;
 use crate::{Blinded, Coin, Point, PointBytes, Proven, Signed, Unblinding, schnorr};
 
 /// Larger batches gain little, and an item that the engine gives up on sends its whole chunk to the library.
@@ -40,6 +41,9 @@ pub(crate) trait Arithmetic: Sync {
     fn verify_proofs(&self, proofs: &[Proven]) -> Vec<Option<bool>>;
     fn verify_signatures(&self, claims: &[schnorr::Claim]) -> Vec<Option<bool>> {
         vec![None; claims.len()]
+    }
+    fn multiply_generator(&self, scalars: &[Secret]) -> Vec<Option<Point>> {
+        scalars.iter().map(library::multiply_generator).map(Some).collect()
     }
     /// Overwrites as much stack as the other calls use, with the copies of secrets that they left there.
     fn wipe_stack(&self);
@@ -129,6 +133,11 @@ impl Backend {
     /// The others are `None`, and the caller asks [`schnorr::Claim::holds`] about those that it turns out to need.
     pub fn verify_signatures(self, claims: &[schnorr::Claim]) -> Vec<Option<bool>> {
         self.chunks(claims).flat_map(|(arithmetic, chunk)| arithmetic.verify_signatures(chunk)).collect()
+    }
+
+    pub(crate) fn multiply_generator(self, scalars: &[Secret]) -> impl Iterator<Item = Point> {
+        self.run(scalars, Arithmetic::multiply_generator)
+            .map(|point| point.expect("the library has no exceptional case"))
     }
 
     fn chunks<T>(self, items: &[T]) -> impl Iterator<Item = (&'static dyn Arithmetic, &[T])> {

@@ -10,7 +10,7 @@ use crate::backend::Arithmetic;
 use crate::hashes::Candidates;
 use crate::proof::Draft;
 use crate::scalar::Secret;
-use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, library, schnorr};
+use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, schnorr};
 
 /// The library verifies fewer BIP-340 signatures than this in less time, and any number sooner than a single lane can.
 const SIGNATURES_MIN: usize = 4;
@@ -141,6 +141,10 @@ impl Arithmetic for Engine {
         verdicts
     }
 
+    fn multiply_generator(&self, secrets: &[Secret]) -> Vec<Option<Point>> {
+        each(secrets.len(), || self.multiply_generator(&scalars(secrets, Secret::bytes)?))
+    }
+
     fn wipe_stack(&self) {
         zeroize::zeroize_stack::<{ Engine::STACK_BYTES }>();
     }
@@ -174,7 +178,7 @@ fn commitments(engine: &Engine, signatures: &[Signature]) -> Option<Vec<Option<X
     let t = Secret::new(&hash.finalize().into())?;
     let shifted: Vec<_> = signatures.iter().map(|it| Some(*it.s.plus(&t)?.bytes())).collect::<Option<_>>()?;
     let mut sums = engine.add(Terms::Generator(&shifted), Terms::Products(&qs, &es))?;
-    let shift = library::multiply_generator(&t);
+    let shift = Point { xy: engine.multiply_generator(&[*t.bytes()])?[0] };
     let is_finite: Vec<_> = sums.iter().map(|sum| *sum != shift.xy).collect();
     sums.retain(|sum| *sum != shift.xy);
     let mut points =

@@ -5,6 +5,7 @@ use secp256k1::{Scalar, SecretKey};
 /// A scalar from 1 to n - 1 that is handled in constant time and wiped on drop.
 ///
 /// The library takes scalars by value, so it leaves copies on the stack. `Backend` wipes those.
+#[derive(Clone)]
 pub(crate) struct Secret(SecretKey);
 
 impl Secret {
@@ -18,6 +19,10 @@ impl Secret {
 
     pub(crate) fn bytes(&self) -> &[u8; 32] {
         self.0.as_secret_bytes()
+    }
+
+    pub(crate) fn negated(&self) -> Self {
+        Self(self.0.negate())
     }
 
     /// `None` has probability 2^-256.

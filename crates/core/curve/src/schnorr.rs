@@ -3,11 +3,14 @@
 use std::fmt;
 use std::sync::LazyLock;
 
+use secp256k1::PublicKey;
 use secp256k1::schnorr::{self, Signature};
-use secp256k1::{Keypair, PublicKey};
 use sha2::{Digest, Sha256};
+use subtle::{Choice, ConditionallySelectable};
+use zeroize::Zeroizing;
 
-use crate::{Backend, PointBytes};
+use crate::scalar::Secret;
+use crate::{Backend, Point, PointBytes};
 
 const FAULTY: &str = "a fresh signature does not verify, so this machine cannot be trusted";
 
@@ -30,28 +33,44 @@ impl Claim {
 
     /// The challenge e, before it is reduced.
     pub(crate) fn challenge(&self) -> [u8; 32] {
-        static TAGGED: LazyLock<Sha256> = LazyLock::new(|| {
-            let tag = Sha256::digest("BIP0340/challenge");
-            Sha256::new_with_prefix(tag).chain_update(tag)
-        });
+        static TAGGED: LazyLock<Sha256> = LazyLock::new(|| tagged("BIP0340/challenge"));
         let parts = [&self.signature[..32], &self.public[1..], &self.digest];
         parts.iter().fold(TAGGED.clone(), Sha256::chain_update).finalize().into()
     }
 }
 
+fn tagged(tag: &str) -> Sha256 {
+    let tag = Sha256::digest(tag);
+    Sha256::new_with_prefix(tag).chain_update(tag)
+}
+
+/// The scalar or its negative, whichever has the multiple of G with this x and an even y. It takes constant time, since the
+/// y of a nonce's multiple is secret.
+fn for_even_y(scalar: &Secret, multiple: &Point) -> Secret {
+    let (negative, is_odd) = (scalar.negated(), Choice::from(multiple.xy[63] & 1));
+    let byte = |i| u8::conditional_select(&scalar.bytes()[i], &negative.bytes()[i], is_odd);
+    Secret::new(&Zeroizing::new(std::array::from_fn(byte))).expect("both are in range")
+}
+
 /// A key that signs digests. Wiped on drop.
 #[derive(Clone)]
-pub struct SecretKey(Box<Keypair>);
+pub struct SecretKey {
+    /// That of the public key's x and an even y. It is boxed so that moving the key leaves no copy behind.
+    secret: Box<Secret>,
+    public: PointBytes,
+}
 
 impl SecretKey {
     /// `None` if the big-endian number is zero or not below the order of the curve.
     pub fn new(bytes: &[u8; 32]) -> Option<Self> {
-        Keypair::from_secret_bytes(*bytes).ok().map(|pair| Self(Box::new(pair)))
+        let secret = [Secret::new(bytes)?];
+        let public = Backend::fastest().multiply_generator(&secret).next()?;
+        Some(Self { secret: Box::new(for_even_y(&secret[0], &public)), public: public.to_bytes() })
     }
 
     /// The compressed public key.
     pub fn public(&self) -> PointBytes {
-        self.0.public_key().serialize()
+        self.public
     }
 
     /// Signs without auxiliary randomness, so one digest always gets one signature.
@@ -61,29 +80,38 @@ impl SecretKey {
     /// If the signature does not verify, which takes a hardware fault. Releasing it beside the right one could reveal
     /// the key.
     pub fn sign(&self, digest: &[u8; 32]) -> [u8; 64] {
-        let signature = schnorr::sign_no_aux_rand(digest, &self.0);
-        let checked = schnorr::verify(&signature, digest, &self.0.x_only_public_key().0);
-        assert!(checked.is_ok(), "{FAULTY}");
-        signature.to_byte_array()
+        self.sign_all([*digest].into_iter(), Backend::fastest())[0]
     }
 
-    /// Gives what [`sign`](Self::sign) would for each digest, and panics as it does. Checking a signature by itself costs more
-    /// than making it, so `backend` checks them together.
+    /// Gives what [`sign`](Self::sign) would for each digest, and panics as it does. `backend` makes and checks them together.
     pub fn sign_all(&self, digests: impl Iterator<Item = [u8; 32]>, backend: Backend) -> Vec<[u8; 64]> {
-        let public = self.public();
-        let claim =
-            |digest| Claim { public, digest, signature: schnorr::sign_no_aux_rand(&digest, &self.0).to_byte_array() };
-        let claims = Vec::from_iter(digests.map(claim));
-        let mut verdicts = claims.iter().zip(backend.verify_signatures(&claims));
-        assert!(verdicts.all(|(claim, verdict)| verdict.unwrap_or_else(|| claim.holds())), "{FAULTY}");
-        claims.iter().map(|claim| claim.signature).collect()
+        sign_all(&Vec::from_iter(digests.map(|digest| (self, digest))), backend)
+    }
+
+    /// BIP-340's nonce, with auxiliary bytes that are all zero.
+    fn nonce(&self, digest: &[u8; 32]) -> Secret {
+        static MASK: LazyLock<[u8; 32]> =
+            LazyLock::new(|| tagged("BIP0340/aux").chain_update([0; 32]).finalize().into());
+        static TAGGED: LazyLock<Sha256> = LazyLock::new(|| tagged("BIP0340/nonce"));
+        let masked: Zeroizing<[u8; 32]> = Zeroizing::new(std::array::from_fn(|i| self.secret.bytes()[i] ^ MASK[i]));
+        let hash = [&masked[..], &self.public[1..], digest].iter().fold(TAGGED.clone(), Sha256::chain_update);
+        Secret::new(&Zeroizing::new(hash.finalize().into())).expect("a hash is out of range with probability 2^-128")
     }
 }
 
-impl Drop for SecretKey {
-    fn drop(&mut self) {
-        self.0.non_secure_erase();
-    }
+/// Like [`SecretKey::sign_all`], with a key for each digest.
+pub fn sign_all(items: &[(&SecretKey, [u8; 32])], backend: Backend) -> Vec<[u8; 64]> {
+    let nonces = Vec::from_iter(items.iter().map(|(key, digest)| key.nonce(digest)));
+    let claim = |((&(key, digest), nonce), r): ((&(&SecretKey, _), _), Point)| {
+        let mut claim = Claim { public: key.public, digest, signature: r.xy };
+        let s = key.secret.times(&claim.challenge()).and_then(|product| product.plus(&for_even_y(nonce, &r)));
+        claim.signature[32..].copy_from_slice(s.expect("this fails with probability 2^-128").bytes());
+        claim
+    };
+    let claims = Vec::from_iter(items.iter().zip(&nonces).zip(backend.multiply_generator(&nonces)).map(claim));
+    let mut verdicts = claims.iter().zip(backend.verify_signatures(&claims));
+    assert!(verdicts.all(|(claim, verdict)| verdict.unwrap_or_else(|| claim.holds())), "{FAULTY}");
+    claims.iter().map(|claim| claim.signature).collect()
 }
 
 impl fmt::Debug for SecretKey {
@@ -102,6 +130,22 @@ pub fn verify(public: &PointBytes, digest: &[u8; 32], signature: &[u8; 64]) -> b
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn keys_and_signatures_are_the_librarys() {
+        let bytes = |label: &str, n: usize| <[u8; 32]>::from(Sha256::digest(format!("{label} {n}")));
+        let small = |n: usize| std::array::from_fn(|i| u8::from(i == 31) * (n as u8 + 1));
+        let secrets = Vec::from_iter((0..300).map(|n| if n < 20 { small(n) } else { bytes("key", n) }));
+        let keys = Vec::from_iter(secrets.iter().map(|secret| SecretKey::new(secret).unwrap()));
+        let items = Vec::from_iter(keys.iter().zip(0..).map(|(key, n)| (key, bytes("digest", n))));
+        let expected = Vec::from_iter(secrets.iter().zip(&items).map(|(secret, (key, digest))| {
+            let pair = secp256k1::Keypair::from_secret_bytes(*secret).unwrap();
+            let signature = schnorr::sign_no_aux_rand(digest, &pair).to_byte_array();
+            assert_eq!((key.public(), key.sign(digest)), (pair.public_key().serialize(), signature));
+            signature
+        }));
+        Backend::all().for_each(|backend| assert!(sign_all(&items, backend) == expected));
+    }
 
     #[test]
     fn digests_that_are_signed_together_get_the_same_signatures() {

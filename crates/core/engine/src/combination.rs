@@ -7,7 +7,7 @@
 use crate::buckets::Buckets;
 use crate::buffer::Space;
 use crate::comb::signed_entry;
-use crate::field::{Cpu, Field};
+use crate::field::Field;
 use crate::generator::coordinates;
 use crate::lanes::{broadcast, gather, zeros};
 use crate::points::{Affine, Jacobian, add_affine};
@@ -21,6 +21,12 @@ use std::sync::LazyLock;
 /// The items in one combination. Their tables are all in memory at once.
 pub const ITEMS_MAX: usize = 512;
 
+/// The comb ((4 ± 2 ± 1)·2^129 ± 4 ± 2 ± 1)·G. Nothing else uses this table.
+static COMB: LazyLock<Vec<[Words; 2]>> = LazyLock::new(|| {
+    let entry = |i: u64| sub_words([2 * (i % 8), 0, 2 * (2 * (i / 8) + 1), 0], [7, 0, 0, 0]).0;
+    (0..32).map(entry).map(coordinates).collect()
+});
+
 /// A secret multiple of G.
 struct Shift {
     point: [Words; 2],
@@ -31,17 +37,13 @@ struct Shift {
 pub struct Combiner<F> {
     /// One for each vector of the longest batch so far. They last as long as the thread, and reveal nothing of any key.
     shifts: Vec<Shift>,
-    /// The comb ((4 ± 2 ± 1)·2^129 ± 4 ± 2 ± 1)·G. Nothing else uses this table.
+    /// `COMB` in every lane, once it has been needed.
     generator: Vec<Affine<F>>,
 }
 
 impl<F: Field> Combiner<F> {
-    pub fn new(cpu: Cpu<F>) -> Self {
-        static COMB: LazyLock<Vec<[Words; 2]>> = LazyLock::new(|| {
-            let entry = |i: u64| sub_words([2 * (i % 8), 0, 2 * (2 * (i / 8) + 1), 0], [7, 0, 0, 0]).0;
-            (0..32).map(entry).map(coordinates).collect()
-        });
-        Self { shifts: Vec::new(), generator: COMB.iter().map(|point| broadcast(cpu, *point)).collect() }
+    pub fn new() -> Self {
+        Self { shifts: Vec::new(), generator: Vec::new() }
     }
 
     /// A bit for each lane in which the equation holds. There must be a B and a P, and each P has as many terms.
@@ -55,6 +57,7 @@ impl<F: Field> Combiner<F> {
         // The left side is moved to the right: each B and u change their sign.
         u = u.map(scalar::negative);
         let (cpu, count) = (space.cpu(), bases.len());
+        self.generator.extend(COMB[self.generator.len()..].iter().map(|point| broadcast(cpu, *point)));
         while self.shifts.len() < count {
             // A random number is out of range with probability 2^-128.
             let k = words(&random_bytes());

@@ -95,6 +95,11 @@ impl Engine {
         self.run(|workspace| workspace.confirm(equations))
     }
 
+    /// Each scalar times G. The results are taken to be public.
+    pub fn multiply_generator(&self, scalars: &[Scalar]) -> Option<Vec<Xy>> {
+        self.run(|workspace| Some(workspace.multiply_generator(scalars)?[..scalars.len()].to_vec()))
+    }
+
     /// The sum of the two sides for each item. The sides must be of one length.
     pub fn add(&self, left: Terms, right: Terms) -> Option<Vec<Xy>> {
         self.run(|workspace| workspace.add(left, right))

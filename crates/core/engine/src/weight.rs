@@ -12,22 +12,9 @@ use crate::points::Affine;
 use crate::scalar::{self, LAMBDA};
 use crate::words::Words;
 use sha2::{Digest, Sha256};
-use std::sync::LazyLock;
 
 /// Every term's power of two is below this.
 pub const POSITIONS: usize = 126;
-
-/// The six units times each power of two, ready for `scalar::times`.
-static UNITS: LazyLock<Vec<[Words; 6]>> = LazyLock::new(|| {
-    let mut units = [scalar::factor([1, 0, 0, 0]); 6];
-    for j in 0..3 {
-        if j > 0 {
-            units[2 * j] = scalar::times(units[2 * j - 2], scalar::factor(LAMBDA));
-        }
-        units[2 * j + 1] = scalar::negative(units[2 * j]);
-    }
-    std::iter::successors(Some(units), |units| Some(units.map(|u| scalar::plus(u, u)))).take(POSITIONS).collect()
-});
 
 /// One term of the weight with index `owner`: the unit with index `unit`, times 2^`position`.
 #[derive(Clone, Copy)]
@@ -67,11 +54,22 @@ impl Weights {
 
     /// Their values, ready for `scalar::times`.
     pub fn factors(&self) -> Vec<Words> {
-        let (mut factors, units) = (vec![[0; 4]; self.count], &*UNITS);
+        // A weight is a + b·λ, and λ² is -1 - λ. Both halves are below 2^126 in size.
+        let mut halves = vec![(0i128, 0i128); self.count];
         for &Term { position, unit, owner } in &self.terms {
-            factors[owner] = scalar::plus(factors[owner], units[position][unit]);
+            let (a, b) = turned((1, 0), unit);
+            halves[owner].0 += i128::from(a) << position;
+            halves[owner].1 += i128::from(b) << position;
         }
-        factors
+        let reduced = |half: i128| {
+            let size = [half.unsigned_abs() as u64, (half.unsigned_abs() >> 64) as u64, 0, 0];
+            if half < 0 { scalar::negative(size) } else { size }
+        };
+        let lambda = scalar::factor(LAMBDA);
+        halves
+            .into_iter()
+            .map(|(a, b)| scalar::factor(scalar::plus(reduced(a), scalar::times(reduced(b), lambda))))
+            .collect()
     }
 }
 
@@ -107,6 +105,12 @@ pub fn random_bytes() -> [u8; 32] {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes).expect("the system supplies randomness");
     bytes
+}
+
+/// a + b·λ times a unit, by λ² = -1 - λ.
+pub const fn turned((a, b): (i64, i64), unit: usize) -> (i64, i64) {
+    let (a, b) = [(a, b), (-b, a - b), (b - a, -a)][unit / 2];
+    [(a, b), (-a, -b)][unit % 2]
 }
 
 /// [`Affine::times_unit`] from outside a kernel.

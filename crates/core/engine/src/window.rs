@@ -10,7 +10,7 @@ use crate::lanes::gather;
 use crate::points::{Affine, add_affine, times_beta};
 use crate::scalar;
 use crate::simd::Simd;
-use crate::weight::times_unit;
+use crate::weight::{times_unit, turned};
 use crate::words::{BETA, BETA_SQUARED, Words};
 
 pub const DIGITS: usize = 43;
@@ -57,12 +57,6 @@ const BY_RESIDUE: Digits = {
     let [e0, e1, e2, e3, u0, u1, u2, carry @ ..] = words;
     Digits { entry: [e0, e1, e2, e3], unit: [u0, u1, u2], carry }
 };
-
-/// a + b·λ times a unit, by λ² = -1 - λ.
-const fn turned((a, b): (i64, i64), unit: usize) -> (i64, i64) {
-    let (a, b) = [(a, b), (-b, a - b), (b - a, -a)][unit / 2];
-    [(a, b), (-a, -b)][unit % 2]
-}
 
 /// `tables` has a row for each entry, with a place for each vector. Fills all rows but the last from the first.
 pub fn fill_tables<F: Field>(

@@ -20,6 +20,7 @@ pub trait Operations {
     fn add(&mut self, left: Terms, right: Terms) -> Option<Vec<Xy>>;
     fn confirm(&mut self, equations: &[Equation]) -> Option<Vec<bool>>;
     fn add_public(&mut self, sides: [(&[Xy], &[Scalar]); 2]) -> Option<Vec<Xy>>;
+    fn multiply_generator(&mut self, factors: &[Scalar]) -> Option<Wiped<u8, 64>>;
     fn wipe(&mut self);
 }
 
@@ -48,7 +49,7 @@ fn parts<T>(items: &[T], most: usize) -> impl Iterator<Item = &[T]> {
 
 impl<F: Field> Workspace<F> {
     pub fn new(cpu: Cpu<F>, generator: &'static OnceLock<GeneratorTable<F>>) -> Self {
-        Self { space: Space::new(cpu), combiner: Combiner::new(cpu), generator }
+        Self { space: Space::new(cpu), combiner: Combiner::new(), generator }
     }
 
     fn generator(&self) -> &'static GeneratorTable<F> {
@@ -59,10 +60,7 @@ impl<F: Field> Workspace<F> {
         let cpu = self.space.cpu();
         let points = match terms {
             Terms::Points(points) => return load(cpu, points, |point| point).map(Summands),
-            Terms::Generator(factors) => {
-                let (generator, factors) = (self.generator(), scalars::<F, _>(factors, |factor| factor));
-                finish(&mut self.space, factors.len(), |space, sums| generator.times(space, &factors, sums))?
-            }
+            Terms::Generator(factors) => self.multiply_generator(factors)?,
             Terms::Products(points, factors) => comb::multiply_shared(&mut self.space, points, factors)?,
         };
         load(cpu, &points, |point| point).map(Summands)
@@ -138,6 +136,11 @@ impl<F: Field> Operations for Workspace<F> {
             );
         }
         Some(results)
+    }
+
+    fn multiply_generator(&mut self, factors: &[Scalar]) -> Option<Wiped<u8, 64>> {
+        let (generator, factors) = (self.generator(), scalars::<F, _>(factors, |factor| factor));
+        finish(&mut self.space, factors.len(), |space, sums| generator.times(space, &factors, sums))
     }
 
     fn wipe(&mut self) {
