@@ -23,7 +23,7 @@ Verifying had two chains of doublings and an exact product for each key. Real ba
 2. **A digit has six bits in place of four,** so a secret factor takes 43 additions in place of 66.
 3. **Weighted points are added in affine form,** by position, at six products in place of eleven.
 4. **Lanes are cut to equal lengths,** so no item is repeated within a lane.
-5. **A wallet's s·B_ - e·C_ has one chain,** on the same digits, and its products with one public key share a comb.
+5. **A wallet's s·B_ - e·C_ has one chain,** on the same digits, and a thread keeps the combs of the public keys that it has met.
 
 ## Why it is right
 

@@ -4,7 +4,6 @@
 //! of each half at a time, so a product needs 26 doublings once the comb is built.
 
 use crate::buffer::{Space, Wiped};
-use crate::deal::Costs;
 use crate::field::Field;
 use crate::lanes::{gather, load, padded, scalars, store};
 use crate::points::{Affine, Jacobian, add_affine, add_mixed, double, lift, minus_and_plus, normalize, times_beta};
@@ -12,11 +11,12 @@ use crate::scalar;
 use crate::simd::Simd;
 use crate::words::Words;
 use crate::{Scalar, Xy};
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Items that share their inversions. More gain nothing, and their combs would leave the cache.
 pub const ITEMS_MAX: usize = 128;
 const COLUMNS: usize = 26;
-/// Sixteen entries, and the x of λ times each. Five teeth and eight partial sums first use the slots of those.
+/// Sixteen entries, and λ times each. Five teeth and eight partial sums first use the slots of those.
 const SLOTS: usize = 32;
 /// The slot of the first tooth.
 const TEETH: usize = 16;
@@ -31,26 +31,59 @@ pub fn multiply<F: Field>(space: &mut Space<F>, points: &[Affine<F>], scalars: &
     })
 }
 
-/// Like [`multiply`], for public points. A lane builds the comb of one point, and uses it for several of its scalars.
-pub fn multiply_shared<F: Field>(space: &mut Space<F>, points: &[Xy], factors: &[Scalar]) -> Option<Wiped<u8, 64>> {
-    const COSTS: Costs = Costs { lane: 1100, item: 800 };
-    let mut order: Vec<usize> = (0..points.len()).collect();
-    order.sort_unstable_by_key(|&i| points[i].first_chunk().copied().map(u64::from_ne_bytes));
-    let mut products = Wiped::new(vec![[0; 64]; points.len()]);
-    for lanes in COSTS.deal::<F>(order.chunk_by(|&i, &j| points[i] == points[j])).chunks(ITEMS_MAX) {
-        fill_combs(space, &load(space.cpu(), lanes, |lane| &points[lane[0]])?)?;
-        // Each row fills whole vectors. A place that has no item of its own repeats the last of the point that it holds.
-        let row = |row: usize| {
-            let places = lanes.iter().filter(|lane| lane.len() > row).count().next_multiple_of(F::LANES);
-            (0..places).map(|place| *padded::<usize>(padded::<&[usize]>(lanes, place), row)).collect::<Vec<usize>>()
-        };
-        let rows: Vec<_> = (0..lanes[0].len()).map(row).collect();
-        let results = finish(space, rows.iter().map(Vec::len).sum(), |space, sums| {
-            rows.iter().try_for_each(|row| comb_times(space, &scalars::<F, _>(row, |&i| &factors[i]), sums))
-        })?;
-        rows.iter().flatten().zip(results.iter()).for_each(|(&i, product)| products[i] = *product);
+/// The combs of public points that were multiplied lately, as one lane of each limb. A wallet has the same few keys in every batch.
+#[derive(Default)]
+pub struct KnownCombs(BTreeMap<Xy, Vec<u64>>);
+
+impl KnownCombs {
+    /// With more than so many, at 3 KB each, the next call starts afresh.
+    const POINTS_MAX: usize = 256;
+
+    /// Like [`multiply`], for public points.
+    pub fn multiply<F: Field>(
+        &mut self,
+        space: &mut Space<F>,
+        points: &[Xy],
+        factors: &[Scalar],
+    ) -> Option<Wiped<u8, 64>> {
+        self.learn(space, points)?;
+        let (cpu, factors) = (space.cpu(), scalars::<F, _>(factors, |factor| factor));
+        finish(space, factors.len(), |space, sums| {
+            points.chunks(ITEMS_MAX).zip(factors.chunks(ITEMS_MAX)).try_for_each(|(points, factors)| {
+                let tables = space.tables.take(factors.len() / F::LANES * SLOTS);
+                for (table, points) in tables.chunks_mut(SLOTS).zip(points.chunks(F::LANES)) {
+                    let combs = Vec::from_iter(points.iter().map(|point| &self.0[point][..]));
+                    kernel!(
+                        cpu,
+                        for (c, coordinate) in table.iter_mut().flat_map(|p| [&mut p.x, &mut p.y]).enumerate() {
+                            for i in 0..F::LIMBS {
+                                [coordinate.limbs_mut()[i]] = gather(cpu, |l| [padded(&combs, l)[c * F::LIMBS + i]]);
+                            }
+                        }
+                    );
+                }
+                comb_times(space, factors, sums)
+            })
+        })
     }
-    Some(products)
+
+    fn learn<F: Field>(&mut self, space: &mut Space<F>, points: &[Xy]) -> Option<()> {
+        if self.0.len() > Self::POINTS_MAX {
+            self.0.clear();
+        }
+        let new = BTreeSet::from_iter(points.iter().filter(|point| !self.0.contains_key(*point)));
+        for new in Vec::from_iter(new).chunks(ITEMS_MAX) {
+            fill_combs(space, &load(space.cpu(), new, |point| point)?)?;
+            let tables = space.tables.take(new.len().div_ceil(F::LANES) * SLOTS);
+            for (table, points) in tables.chunks(SLOTS).zip(new.chunks(F::LANES)) {
+                let limbs = table.iter().flat_map(|p| [&p.x, &p.y]).flat_map(F::limbs).map(|limb| limb.store());
+                let limbs = Vec::from_iter(limbs);
+                self.0
+                    .extend(points.iter().zip(0..).map(|(point, l)| (**point, limbs.iter().map(|it| it[l]).collect())));
+            }
+        }
+        Some(())
+    }
 }
 
 /// The `count` points that `work` appends, a vector at a time. Their projective forms would reveal scalars, and are wiped.
@@ -77,17 +110,16 @@ pub fn finish<F: Field>(
 pub fn signed_entry<F: Field, const N: usize>(
     words: &[F::V],
     teeth: [usize; N],
-    xs: &[Affine<F>],
-    ys: &[Affine<F>],
+    table: &[Affine<F>],
 ) -> (Affine<F>, F::V) {
     let (mut digit, entries) = (words[0].all(0), 1 << (N - 1));
     for i in 0..N {
         digit = digit.or(words[teeth[i] / 64].shr(teeth[i] % 64).and(digit.all(1)).shl(i));
     }
-    let (minus, xs, ys) = (digit.mask_of(N - 1).xor(digit.all(!0)), &xs[..entries], &ys[..entries]);
-    let (index, mut entry) = (digit.xor(minus).and(digit.all(entries as u64 - 1)), Affine { x: xs[0].x, y: ys[0].y });
+    let (minus, table) = (digit.mask_of(N - 1).xor(digit.all(!0)), &table[..entries]);
+    let (index, mut entry) = (digit.xor(minus).and(digit.all(entries as u64 - 1)), table[0]);
     for i in 1..entries {
-        entry.take_if(index.equals(digit.all(i as u64)), &xs[i].x, &ys[i].y);
+        entry.take_if(index.equals(digit.all(i as u64)), &table[i].x, &table[i].y);
     }
     (entry, minus)
 }
@@ -120,7 +152,9 @@ pub fn fill_combs<F: Field>(space: &mut Space<F>, points: &[Affine<F>]) -> Optio
     minus_and_plus(tables, SLOTS, &[[23, 18, 25, 26], [24, 18, 27, 28]], &mut space.scratch)?;
     let last: [_; 8] = std::array::from_fn(|i| [25 + i / 2, 21 + i % 2, i / 2 * 4 + 1 - i % 2, i / 2 * 4 + 2 + i % 2]);
     minus_and_plus(tables, SLOTS, &last, &mut space.scratch)?;
-    tables.chunks_mut(SLOTS).for_each(|table| (0..16).for_each(|i| table[16 + i].x = times_beta(&table[i].x)));
+    tables
+        .chunks_mut(SLOTS)
+        .for_each(|table| (0..16).for_each(|i| table[16 + i] = Affine { x: times_beta(&table[i].x), y: table[i].y }));
     Some(())
 }
 
@@ -132,12 +166,12 @@ pub fn comb_times<F: Field>(space: &mut Space<F>, scalars: &[Words], sums: &mut 
         space.tables.take(count * SLOTS).chunks(SLOTS).zip(scalars.chunks(F::LANES)).enumerate()
     {
         kernel!(cpu, {
-            let (halves, entries) = (halves::<F::V>(cpu, scalars, 5 * COLUMNS), &table[..16]);
+            let halves = halves::<F::V>(cpu, scalars, 5 * COLUMNS);
             for (half, terms) in [&mut plain[g..], &mut twisted[g..]].into_iter().enumerate() {
-                let (words, xs) = (&halves[3 * half..][..3], &table[16 * half..][..16]);
+                let (words, entries) = (&halves[3 * half..][..3], &table[16 * half..][..16]);
                 for column in 0..COLUMNS {
                     let teeth = [0, 1, 2, 3, 4].map(|i| column + COLUMNS * i);
-                    let (entry, minus) = signed_entry(words, teeth, xs, entries);
+                    let (entry, minus) = signed_entry(words, teeth, entries);
                     terms[column * count].set(&Affine { x: entry.x, y: entry.y.neg_if(minus) });
                 }
             }

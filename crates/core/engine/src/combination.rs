@@ -83,7 +83,7 @@ impl<F: Field> Combiner<F> {
             for low in (0..BITS * DIGITS).step_by(BITS) {
                 let high = low + BITS * DIGITS;
                 let teeth = [low, low + 1, low + 2, high, high + 1, high + 2];
-                let (entry, minus) = signed_entry(&words, teeth, &self.generator, &self.generator);
+                let (entry, minus) = signed_entry(&words, teeth, &self.generator);
                 buckets.add(low, Affine { x: entry.x, y: entry.y.neg_carried_if(minus) })?;
             }
             Some(())

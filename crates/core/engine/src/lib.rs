@@ -146,7 +146,7 @@ pub enum Terms<'a> {
     Points(&'a [Xy]),
     /// These multiples of the generator.
     Generator(&'a [Scalar]),
-    /// Each point times its scalar. The points are public: equal ones share their tables, and the time taken shows that.
+    /// Each point times its scalar. The points are public: a thread keeps their tables, and the time taken shows that.
     Products(&'a [Xy], &'a [Scalar]),
 }
 

@@ -2,7 +2,7 @@
 
 use crate::audit::{self, audit};
 use crate::buffer::{Space, Wiped};
-use crate::comb::{self, comb_times, fill_combs, finish};
+use crate::comb::{self, KnownCombs, comb_times, fill_combs, finish};
 use crate::combination::{Combiner, ITEMS_MAX};
 use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
@@ -27,6 +27,7 @@ pub trait Operations {
 pub struct Workspace<F: Field> {
     pub space: Space<F>,
     pub combiner: Combiner<F>,
+    known: KnownCombs,
     /// Shared by all threads, and built when it is first needed.
     generator: &'static OnceLock<GeneratorTable<F>>,
 }
@@ -49,7 +50,7 @@ fn parts<T>(items: &[T], most: usize) -> impl Iterator<Item = &[T]> {
 
 impl<F: Field> Workspace<F> {
     pub fn new(cpu: Cpu<F>, generator: &'static OnceLock<GeneratorTable<F>>) -> Self {
-        Self { space: Space::new(cpu), combiner: Combiner::new(), generator }
+        Self { space: Space::new(cpu), combiner: Combiner::new(), known: KnownCombs::default(), generator }
     }
 
     fn generator(&self) -> &'static GeneratorTable<F> {
@@ -61,7 +62,7 @@ impl<F: Field> Workspace<F> {
         let points = match terms {
             Terms::Points(points) => return load(cpu, points, |point| point).map(Summands),
             Terms::Generator(factors) => self.multiply_generator(factors)?,
-            Terms::Products(points, factors) => comb::multiply_shared(&mut self.space, points, factors)?,
+            Terms::Products(points, factors) => self.known.multiply(&mut self.space, points, factors)?,
         };
         load(cpu, &points, |point| point).map(Summands)
     }
