@@ -43,6 +43,7 @@ mod memtable;
 mod rows;
 mod scan;
 mod slots;
+mod witnesses;
 
 pub use config::Config;
 pub use copy::{Chunk, Cursor, Import, Scratch, Snapshot, Tally, Tombstone};

@@ -1,7 +1,8 @@
 //! Records packed for storage. All rows of one place have the same width, and witnesses are kept to the side.
 
+use crate::witnesses::Witnesses;
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::io;
 use tallow_cashu::{Denomination, Hex, SpendId};
 use tallow_protocol::{EpochNumber, Key, Kind, Record, RecordSum, Shelf, Table, is_sales};
 
@@ -44,6 +45,21 @@ impl Place {
             Self::Tombstones | Self::Locator => TOMBSTONE_BYTES,
         }
     }
+
+    /// Calls `work` with this place. If that is inlined, it is compiled for each width of row, and copies none by a call.
+    #[inline(always)]
+    pub fn specialize<R>(self, work: impl FnOnce(Self) -> R) -> R {
+        match self {
+            Self::Shelf(Shelf { epoch, table: Table::Serials }) => {
+                work(Self::Shelf(Shelf { epoch, table: Table::Serials }))
+            }
+            Self::Shelf(Shelf { epoch, table: Table::Outputs }) => {
+                work(Self::Shelf(Shelf { epoch, table: Table::Outputs }))
+            }
+            Self::Tombstones => work(Self::Tombstones),
+            Self::Locator => work(Self::Locator),
+        }
+    }
 }
 
 /// The first eight bytes of a key or a row, which nearly always decide its order.
@@ -80,6 +96,7 @@ impl Row<'_> {
     }
 
     /// For a row of a shelf.
+    #[inline]
     pub fn kind_and_denomination(self, table: Table) -> (Kind, Denomination) {
         let head = self.bytes[Key::BYTES];
         let kind = match table {
@@ -91,7 +108,7 @@ impl Row<'_> {
     }
 
     /// Only the rows of a shelf count.
-    #[inline]
+    #[inline(always)]
     pub fn sum(self, place: Place) -> RecordSum {
         let Place::Shelf(Shelf { epoch, table }) = place else { return RecordSum::default() };
         let ((kind, denomination), key) = (self.kind_and_denomination(table), &self.bytes[..Key::BYTES]);
@@ -107,17 +124,23 @@ impl Row<'_> {
 }
 
 /// Rows of one place, in key order.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize)]
 pub(crate) struct Rows {
     pub place: Place,
     pub bytes: Vec<u8>,
-    /// By the index of the row.
-    pub witnesses: BTreeMap<u32, Box<[u8]>>,
+    pub witnesses: Witnesses,
+}
+
+impl BorshDeserialize for Rows {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (place, bytes) = <(Place, Vec<u8>)>::deserialize_reader(reader)?;
+        Ok(Self { witnesses: Witnesses::read(reader, bytes.len() / place.row_bytes())?, place, bytes })
+    }
 }
 
 impl Rows {
     pub fn new(place: Place) -> Self {
-        Self { place, bytes: Vec::new(), witnesses: BTreeMap::new() }
+        Self { place, bytes: Vec::new(), witnesses: Witnesses::default() }
     }
 
     #[inline]
@@ -137,22 +160,41 @@ impl Rows {
     #[inline]
     pub fn get(&self, index: usize) -> Row<'_> {
         let width = self.place.row_bytes();
-        let witness = if self.witnesses.is_empty() { None } else { self.witnesses.get(&(index as u32)) };
-        Row { bytes: &self.bytes[index * width..][..width], witness: witness.map(AsRef::as_ref) }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
-        (0..self.len()).map(|index| self.get(index))
-    }
-
-    pub fn sum(&self) -> RecordSum {
-        self.iter().map(|row| row.sum(self.place)).sum()
+        Row { bytes: &self.bytes[index * width..][..width], witness: self.witnesses.get(index) }
     }
 
     #[inline]
+    pub fn iter(&self) -> impl Iterator<Item = Row<'_>> {
+        self.iter_in(self.place)
+    }
+
+    /// The same, for a caller that is [specialized](Place::specialize) to their place.
+    #[inline(always)]
+    pub fn iter_in(&self, place: Place) -> impl Iterator<Item = Row<'_>> {
+        let all = self.bytes.chunks_exact(place.row_bytes()).enumerate();
+        all.map(|(index, bytes)| Row { bytes, witness: self.witnesses.get(index) })
+    }
+
+    pub fn sum(&self) -> RecordSum {
+        self.place.specialize(
+            #[inline(always)]
+            |place| {
+                let mut sum = RecordSum::default();
+                for row in self.iter_in(place) {
+                    sum += row.sum(place);
+                }
+                sum
+            },
+        )
+    }
+
+    #[inline(always)]
     pub fn push(&mut self, row: Row) {
         self.attach(row.witness);
-        self.bytes.extend_from_slice(row.bytes);
+        self.place.specialize(
+            #[inline(always)]
+            |place| self.bytes.extend_from_slice(&row.bytes[..place.row_bytes()]),
+        );
     }
 
     #[inline]
@@ -169,7 +211,7 @@ impl Rows {
     #[inline]
     pub fn attach(&mut self, witness: Option<&[u8]>) {
         if let Some(witness) = witness {
-            self.witnesses.insert(self.len() as u32, witness.into());
+            self.witnesses.push(self.len(), witness);
         }
     }
 
@@ -214,10 +256,9 @@ impl Rows {
 
     /// Whether rows that came from elsewhere are whole and strictly in order.
     pub fn is_well_formed(&self) -> bool {
-        let witnessed = if self.place == Place::Tombstones { 0 } else { self.len() };
         self.place != Place::Locator
             && self.bytes.len().is_multiple_of(self.place.row_bytes())
-            && self.witnesses.keys().all(|index| (*index as usize) < witnessed)
+            && (self.place != Place::Tombstones || self.witnesses.is_empty())
             && self.iter().map(|row| &row.bytes[..self.place.key_bytes()]).is_sorted_by(|a, b| a < b)
     }
 }

@@ -86,7 +86,10 @@ impl<'a> Scan<'a> {
                 return Ok(None);
             };
             let mut key = [0; Key::BYTES];
-            key[..key_bytes].copy_from_slice(self.sources[least].key(self.place));
+            self.place.specialize(
+                #[inline(always)]
+                |place| key[..place.key_bytes()].copy_from_slice(self.sources[least].key(place)),
+            );
             let before = self.last.replace((least, self.heads[least], key));
             if before.is_none_or(|(_, prefix, before)| prefix != self.heads[least] || before != key) {
                 break least;

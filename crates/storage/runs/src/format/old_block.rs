@@ -2,13 +2,13 @@
 
 use super::packed::{ones, word_at};
 use crate::rows::{Rows, TOMBSTONE_BYTES, rank};
-use borsh::BorshDeserialize;
+use crate::witnesses::Witnesses;
 
 /// Adds to the empty `rows` the `count` that `body` holds, unless it is malformed.
 pub(super) fn decode(mut body: &[u8], count: usize, rows: &mut Rows) -> Option<()> {
     if rows.place.shelf().is_some() {
         rows.bytes.extend_from_slice(body.split_off(..count * rows.place.row_bytes())?);
-        rows.witnesses = BorshDeserialize::deserialize(&mut body).ok()?;
+        rows.witnesses = Witnesses::read(&mut body, count).ok()?;
         return Some(());
     }
     // Tombstones and the locator's rows were in Elias-Fano coding as a whole.

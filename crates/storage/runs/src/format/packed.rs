@@ -117,25 +117,34 @@ impl Extent {
 
 /// Fills `body`, which is zero and at least as long as their `extent` says, with the rows. Fails if one lies outside that.
 pub(super) fn encode(rows: &Rows, extent: &Extent, body: &mut [u8]) -> Option<()> {
-    let (widths, (first, first_number), number_at) = (extent.widths(), extent.first, number_at(rows.place));
+    rows.place.specialize(
+        #[inline(always)]
+        |place| encode_in(place, rows, extent, body),
+    )
+}
+
+#[inline(always)]
+fn encode_in(place: Place, rows: &Rows, extent: &Extent, body: &mut [u8]) -> Option<()> {
+    let (widths, (first, first_number), number_at) = (extent.widths(), extent.first, number_at(place));
     assert!(widths.fit(), "no message can carry so long a witness");
     let (head, body) = body.split_at_mut(HEAD_BYTES);
     let fields: [&[u8]; 3] =
         [&first.to_le_bytes(), &first_number.to_le_bytes(), &[widths.low, widths.number, widths.witness]];
     head.copy_from_slice(&fields.concat());
-    let (mut rests, body) = body.split_at_mut(extent.count * rest_bytes(rows.place));
+    let (mut rests, body) = body.split_at_mut(extent.count * rest_bytes(place));
     let (bits, mut witnesses) = body.split_at_mut(extent.bit_string_bytes());
     // The bits that do not fill a byte yet, how many they are, and that byte's place.
     let (mut pending, mut pending_bits, mut at) = (0u128, 0, 0);
-    for row in rows.iter() {
-        for piece in [&row.bytes[PREFIX_BYTES..number_at.start], &row.bytes[number_at.end..]] {
-            rests.split_off_mut(..piece.len()).expect("the extent counted the row").copy_from_slice(piece);
-        }
+    for row in rows.iter_in(place) {
+        let rest = rests.split_off_mut(..rest_bytes(place)).expect("the extent counted the row");
+        let (before, after) = rest.split_at_mut(number_at.start - PREFIX_BYTES);
+        before.copy_from_slice(&row.bytes[PREFIX_BYTES..number_at.start]);
+        after.copy_from_slice(&row.bytes[number_at.end..]);
         if let Some(witness) = row.witness {
             let from = witnesses.len() - witness.len();
             witnesses.split_off_mut(from..).expect("the extent counted the witness").copy_from_slice(witness);
         }
-        let difference = number(rows.place, row) ^ first_number;
+        let difference = number(place, row) ^ first_number;
         ((first..=extent.last_prefix).contains(&row.prefix()) && difference & !extent.numbers == 0).then_some(())?;
         let above = u128::from(witness_code(row)) << widths.number | u128::from(difference);
         pending |= (above << widths.low | u128::from((row.prefix() - first) & mask(widths.low))) << pending_bits;
@@ -146,7 +155,7 @@ pub(super) fn encode(rows: &Rows, extent: &Extent, body: &mut [u8]) -> Option<()
         let whole = (pending_bits + widths.total()) / 8;
         (pending, pending_bits, at) = (pending >> (8 * whole), (pending_bits + widths.total()) % 8, at + whole);
     }
-    for (index, row) in rows.iter().enumerate() {
+    for (index, row) in rows.iter_in(place).enumerate() {
         let at = extent.count * widths.total() + ((row.prefix() - first) >> widths.low) as usize + index;
         bits[at / 8] |= 1 << (at % 8);
     }
@@ -154,10 +163,18 @@ pub(super) fn encode(rows: &Rows, extent: &Extent, body: &mut [u8]) -> Option<()
 }
 
 /// Adds to the empty `rows` the `count` that `body` encodes, or `only` those with one prefix, unless it is malformed.
-pub(super) fn decode(mut body: &[u8], count: usize, only: Option<u64>, rows: &mut Rows) -> Option<()> {
+pub(super) fn decode(body: &[u8], count: usize, only: Option<u64>, rows: &mut Rows) -> Option<()> {
+    rows.place.specialize(
+        #[inline(always)]
+        |place| decode_in(place, body, count, only, rows),
+    )
+}
+
+#[inline(always)]
+fn decode_in(place: Place, mut body: &[u8], count: usize, only: Option<u64>, rows: &mut Rows) -> Option<()> {
     let (first, first_number, [low, number, witness]) = <(u64, u32, [u8; 3])>::deserialize(&mut body).ok()?;
     let widths = Some(Widths { low, number, witness }).filter(|widths| widths.fit())?;
-    let (number_at, rest_bytes) = (number_at(rows.place), rest_bytes(rows.place));
+    let (number_at, rest_bytes) = (number_at(place), rest_bytes(place));
     let (rests, bits) = body.split_at_checked(count * rest_bytes)?;
     let only_high = only.map(|prefix| prefix.saturating_sub(first) >> low);
     let (mut ones, mut witnesses) = (ones(bits, count * widths.total()), bits);
@@ -179,9 +196,9 @@ pub(super) fn decode(mut body: &[u8], count: usize, only: Option<u64>, rows: &mu
             let own_number = (((field >> low) as u64 & mask(number)) as u32 ^ first_number).to_be_bytes();
             rows.attach(witness);
             rows.bytes.extend_from_slice(&prefix.to_be_bytes());
-            for piece in [before, &own_number[own_number.len() - number_at.len()..], after] {
-                rows.bytes.extend_from_slice(piece);
-            }
+            rows.bytes.extend_from_slice(before);
+            rows.bytes.extend_from_slice(&own_number[own_number.len() - number_at.len()..]);
+            rows.bytes.extend_from_slice(after);
         }
     }
     Some(())
@@ -193,17 +210,21 @@ fn mask(bits: u8) -> u64 {
 }
 
 /// How far past bit `from` each later bit is that is set.
+#[inline]
 pub(super) fn ones(bytes: &[u8], from: usize) -> impl Iterator<Item = usize> {
     let (mut word, mut read) = (0u64, 0);
-    std::iter::from_fn(move || {
-        while word == 0 {
-            word = (from + read < 8 * bytes.len()).then(|| word_at(bytes, from + read) as u64)?;
-            read += 64;
-        }
-        let at = read - 64 + word.trailing_zeros() as usize;
-        word &= word - 1;
-        Some(at)
-    })
+    std::iter::from_fn(
+        #[inline(always)]
+        move || {
+            while word == 0 {
+                word = (from + read < 8 * bytes.len()).then(|| word_at(bytes, from + read) as u64)?;
+                read += 64;
+            }
+            let at = read - 64 + word.trailing_zeros() as usize;
+            word &= word - 1;
+            Some(at)
+        },
+    )
 }
 
 /// At least 121 bits from bit `at` on, padded with zeros.
