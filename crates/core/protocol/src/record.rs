@@ -112,7 +112,7 @@ impl RecordSum {
     }
 
     /// The same for a record that is packed. An output's `spend` is empty.
-    #[inline]
+    #[inline(always)]
     pub fn of_fields(
         epoch: EpochNumber,
         key: &[u8],
@@ -122,10 +122,21 @@ impl RecordSum {
         witness: Option<&[u8]>,
     ) -> Self {
         let head = u64::from(epoch) << 16 | (kind as u64) << 8 | u64::from(denomination.exponent());
-        let hash = XxHash64::oneshot(head, key);
-        let hash = if spend.is_empty() { hash } else { XxHash64::oneshot(hash, spend) };
+        let (words, rest) = key[..Key::BYTES].as_chunks();
+        let rest = u32::from_le_bytes(rest.try_into().expect("a key has two words and a half"));
+        let mut hash = mix(mix(0, head), rest.into());
+        for word in words.iter().chain(spend.as_chunks().0) {
+            hash = mix(hash, u64::from_le_bytes(*word));
+        }
         Self(witness.map_or(hash, |witness| XxHash64::oneshot(hash, witness)))
     }
+}
+
+/// It is one-to-one in each argument, so no change to a single word of a record goes unnoticed.
+#[inline(always)]
+fn mix(hash: u64, word: u64) -> u64 {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    (hash ^ word).wrapping_mul(ODD).rotate_left(29)
 }
 
 impl std::ops::AddAssign for RecordSum {

@@ -1,7 +1,7 @@
 //! A recount, for audits and for comparing replicas.
 
 use super::Chunk;
-use crate::rows::{Place, Row, Rows};
+use crate::rows::{Place, Rows};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use tallow_protocol::message::store_admin::RangeCount;
@@ -61,20 +61,33 @@ impl Tally {
 
     #[inline]
     fn add_rows(&mut self, rows: &Rows, hashed: &mut Vec<u8>) {
+        rows.place.specialize(
+            #[inline(always)]
+            |place| self.add_rows_in(place, rows, hashed),
+        );
+    }
+
+    #[inline(always)]
+    fn add_rows_in(&mut self, place: Place, rows: &Rows, hashed: &mut Vec<u8>) {
         hashed.clear();
-        rows.place.serialize(hashed).expect("a vector takes any bytes");
+        place.serialize(hashed).expect("a vector takes any bytes");
         let place_bytes = hashed.len();
-        let add = |sum: Sum, row: Row| {
+        let (mut books, sum) = match place {
+            Place::Shelf(shelf) => {
+                let (totals, sum) = self.epochs.entry(shelf.epoch).or_default();
+                (Some((shelf.table, totals)), sum)
+            }
+            _ => (None, &mut self.tombstones),
+        };
+        for row in rows.iter_in(place) {
             hashed.truncate(place_bytes);
             hashed.extend_from_slice(row.bytes);
             row.witness.serialize(hashed).expect("a vector takes any bytes");
-            sum + Sum { rows: 1, digest: XxHash3_128::oneshot(hashed) }
-        };
-        let Place::Shelf(shelf) = rows.place else { return self.tombstones = rows.iter().fold(self.tombstones, add) };
-        let (totals, sum) = self.epochs.entry(shelf.epoch).or_default();
-        *sum = rows.iter().fold(*sum, add);
-        for (kind, denomination) in rows.iter().map(|row| row.kind_and_denomination(shelf.table)) {
-            totals.add(kind, denomination);
+            *sum = *sum + Sum { rows: 1, digest: XxHash3_128::oneshot(hashed) };
+            if let Some((table, totals)) = &mut books {
+                let (kind, denomination) = row.kind_and_denomination(*table);
+                totals.add(kind, denomination);
+            }
         }
     }
 
