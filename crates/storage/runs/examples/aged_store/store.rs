@@ -40,7 +40,7 @@ pub struct Store {
     pub view: View,
     pub traffic: Traffic,
     spent: u64,
-    /// The main thread's seconds for each finished task, with the tasks that it then hands out and the look-ups after it.
+    /// The main thread's seconds for each finished task, with the tasks that it then hands out, look-ups and a snapshot.
     pub pauses: Vec<f64>,
 }
 
@@ -138,6 +138,7 @@ impl Store {
             for lookup in [on_shelf, anywhere].map(|scope| scope(self.unspent(0))) {
                 self.engine.lookup(&lookup);
             }
+            std::hint::black_box((self.engine.usage(), self.engine.snapshot()));
             self.pauses.push(cpu_seconds() - started);
         }
         Ok(())

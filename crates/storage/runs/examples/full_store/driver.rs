@@ -82,7 +82,7 @@ impl Driver {
     }
 
     /// Looks keys up together, as a store does with a small read.
-    fn find_absent(&mut self, lookups: Vec<Lookup>) -> anyhow::Result<()> {
+    pub fn find_absent(&mut self, lookups: Vec<Lookup>) -> anyhow::Result<()> {
         let read = Read::new(0, Hex([0; 16]), 0, lookups);
         let mut search = self.engine.search(&read, 0..read.lookups.len(), &Slots::ALL.into());
         search.run(u64::MAX);

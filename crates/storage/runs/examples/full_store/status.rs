@@ -12,6 +12,7 @@ use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_runs::{Config, Engine};
 
 const QUERIES: u64 = 20_000;
+const READ_KEYS: u64 = 25;
 /// A retired epoch's coins are spent in this many rounds, each of which leaves a small run on its shelf.
 const LATE_ROUNDS: u64 = 11;
 
@@ -53,6 +54,15 @@ pub fn measure(Options { folder, epochs, payments }: Options) -> anyhow::Result<
         let mut driver = open(Config { memory_bytes, ..Config::default() })?;
         driver.settle()?;
         let mut meter = Meter::start(&driver.engine);
+        let unspent = |n| Lookup { key: payments::serial(0, n).key, scope: Scope::AllSerials };
+        (0..QUERIES)
+            .try_for_each(|read| driver.find_absent((0..READ_KEYS).map(|n| unspent(read * READ_KEYS + n)).collect()))?;
+        driver.await_reads()?;
+        meter.print(
+            &format!("status by Y, unspent, {READ_KEYS} at a time, {filters}"),
+            QUERIES * READ_KEYS,
+            &driver.engine,
+        );
         for (state, first) in [("unspent", u64::MAX - QUERIES), ("spent", 0)] {
             for n in first..first + QUERIES {
                 let record = payments::serial(1 + (n % u64::from(epochs)) as u32, n);

@@ -9,7 +9,7 @@ use crate::slots::slot_of;
 use crate::{Config, Damage, Error, memtable};
 use std::io;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, Record, Slots};
+use tallow_protocol::{EpochNumber, Positions, Record, Slots};
 
 /// A copy of some slots on its way in. Dropping it deletes what it has written.
 #[derive(Debug)]
@@ -156,7 +156,7 @@ impl Import {
     }
 
     fn sort(&self, records: &[Record]) -> Chunk {
-        let snapshot = Snapshot::new(Arc::default(), Vec::new(), memtable::segments_of(records));
+        let snapshot = Snapshot::new(Arc::default(), Vec::new(), Positions::ALL, memtable::segments_of(records));
         snapshot.export(self.slots, Cursor::START, usize::MAX).expect("it reads no file")
     }
 

@@ -10,5 +10,6 @@ pub use chunk::{Chunk, Cursor, Tombstone};
 pub use import::Import;
 pub(crate) use import::Imported;
 pub use snapshot::Snapshot;
+pub(crate) use snapshot::{Extent, Extents};
 pub(crate) use sound::Sound;
 pub use tally::{Scratch, Tally};

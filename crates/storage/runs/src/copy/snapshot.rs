@@ -9,10 +9,10 @@ use crate::memtable::{self, Segment};
 use crate::rows::{Place, Rows, prefix};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{Record, Slots, Table};
+use tallow_protocol::{Positions, Record, Slots, Table};
 
 /// The most rows that a recount holds in memory at once.
 const COUNT_CHUNK_BYTES: usize = 1 << 20;
@@ -26,17 +26,41 @@ pub struct Snapshot(Arc<Contents>);
 #[derive(Debug)]
 struct Contents {
     stages: Arc<Stages>,
-    parts: Vec<(Arc<Run>, Slots)>,
+    places: Vec<(Place, Extents)>,
+    /// Only the runs in which these entries wrote something count.
+    written: Positions,
     segments: Vec<Segment>,
     sorted: OnceLock<Vec<Rows>>,
 }
 
-/// The sources of one place, and about how many rows they have left.
-type Sources<'a> = (Vec<Source<'a>>, u64);
+/// Some slots of a run, and the entries that wrote its records.
+#[derive(Debug)]
+pub(crate) struct Extent {
+    pub run: Arc<Run>,
+    pub slots: Slots,
+    pub written: Positions,
+}
+
+/// Those of one place, in lists that are shared with the engine. So a snapshot is cheap however many files there are.
+pub(crate) type Extents = Arc<[Arc<[Extent]>]>;
 
 impl Snapshot {
-    pub(crate) fn new(stages: Arc<Stages>, parts: Vec<(Arc<Run>, Slots)>, segments: Vec<Segment>) -> Self {
-        Self(Arc::new(Contents { stages, parts, segments, sorted: OnceLock::new() }))
+    pub(crate) fn new(
+        stages: Arc<Stages>,
+        places: Vec<(Place, Extents)>,
+        written: Positions,
+        segments: Vec<Segment>,
+    ) -> Self {
+        Self(Arc::new(Contents { stages, places, written, segments, sorted: OnceLock::new() }))
+    }
+
+    fn extents(&self, is_wanted: impl Fn(Place) -> bool) -> impl Iterator<Item = &Extent> {
+        let lists = self.0.places.iter().filter(move |(place, _)| is_wanted(*place)).flat_map(|(_, lists)| &**lists);
+        lists.flat_map(|list| &**list).filter(|extent| extent.written.meets(self.0.written))
+    }
+
+    fn in_memory(&self) -> &[Rows] {
+        self.0.sorted.get_or_init(|| memtable::sort(&self.0.segments))
     }
 
     /// About `bytes_max` of the rows in `slots`, starting at `from`. A chunk that is not the last is never empty.
@@ -44,7 +68,9 @@ impl Snapshot {
         let archived = self.0.stages.archived().collect();
         let mut chunk = Chunk { version: CHUNK_VERSION, slots, from, next: None, archived, batches: Vec::new() };
         let mut bytes = 0;
-        for (place, (sources, rows_left)) in self.sources(slots, from) {
+        let filed = self.0.places.iter().map(|(place, _)| *place).chain(self.in_memory().iter().map(|rows| rows.place));
+        for &place in BTreeSet::from_iter(filed.filter_map(|place| self.0.stages.destiny(place))).range(from.place..) {
+            let (sources, rows_left) = self.sources(place, slots, if place == from.place { from.prefix } else { 0 });
             let mut scan = Scan::new(place, sources)?;
             let (mut rows, mut last) = (Rows::new(place), None);
             while let Some(row) = scan.next()? {
@@ -67,16 +93,16 @@ impl Snapshot {
 
     /// The records under a key, on every shelf in its scope. Tombstones are left out.
     pub fn find(&self, Lookup { key, scope }: &Lookup) -> Result<Vec<Record>, Damage> {
-        let Contents { parts, segments, sorted, .. } = &*self.0;
         let shelf_of = |place: Place| {
             place
                 .shelf()
                 .filter(|it| *scope == Scope::Shelf(*it) || *scope == Scope::AllSerials && it.table == Table::Serials)
         };
         let (prefixes, mut found) = ((prefix(&key.0), prefix(&key.0)), Vec::new());
-        let runs = parts.iter().filter(|(_, slots)| slots.contains(key));
-        let of_runs = runs.filter_map(|(run, _)| Some((shelf_of(run.summary.place)?, Source::of_run(run, prefixes))));
-        let in_memory = sorted.get_or_init(|| memtable::sort(segments)).iter();
+        let runs = self.extents(|place| shelf_of(place).is_some()).filter(|extent| extent.slots.contains(key));
+        let of_runs =
+            runs.filter_map(|Extent { run, .. }| Some((shelf_of(run.summary.place)?, Source::of_run(run, prefixes))));
+        let in_memory = self.in_memory().iter();
         let of_memory = in_memory.filter_map(|rows| Some((shelf_of(rows.place)?, Source::of_rows(rows, prefixes))));
         for (shelf, source) in of_runs.chain(of_memory) {
             let mut scan = Scan::new(Place::Shelf(shelf), [source])?;
@@ -105,29 +131,20 @@ impl Snapshot {
         self.count(slots, Cursor::START, usize::MAX).map(|(tally, _)| tally)
     }
 
-    fn sources(&self, slots: Slots, from: Cursor) -> BTreeMap<Place, Sources<'_>> {
-        let Contents { stages, parts, segments, sorted } = &*self.0;
-        // Where the rows of `live` that are still to come belong, and their prefixes.
-        let ahead = |place: Place, live: Slots| {
-            let place = stages.destiny(place).filter(|place| *place >= from.place)?;
+    /// The sources of the rows that belong in a place, from the prefix `from` on, and about how many rows they have.
+    fn sources(&self, place: Place, slots: Slots, from: u64) -> (Vec<Source<'_>>, u64) {
+        let belongs = |filed: Place| self.0.stages.destiny(filed) == Some(place);
+        let ahead = |live: Slots| {
             let (first, last) = live.overlap(slots)?.prefixes();
-            let first = if place == from.place { first.max(from.prefix) } else { first };
-            (first <= last).then_some((place, (first, last)))
+            (from <= last).then_some((first.max(from), last))
         };
-        let of_runs = parts.iter().filter_map(|(run, live)| {
-            let (place, prefixes) = ahead(run.summary.place, *live)?;
-            Some((place, Source::of_run(run, prefixes), run.rows_in(prefixes)))
+        let of_runs = self.extents(belongs).filter_map(|Extent { run, slots, .. }| {
+            ahead(*slots).map(|prefixes| (Source::of_run(run, prefixes), run.rows_in(prefixes)))
         });
-        let of_memory = sorted.get_or_init(|| memtable::sort(segments)).iter().filter_map(|rows| {
-            let (place, prefixes) = ahead(rows.place, Slots::ALL)?;
-            Some((place, Source::of_rows(rows, prefixes), rows.count_between(prefixes)))
+        let of_memory = self.in_memory().iter().filter(|rows| belongs(rows.place)).filter_map(|rows| {
+            ahead(Slots::ALL).map(|prefixes| (Source::of_rows(rows, prefixes), rows.count_between(prefixes)))
         });
-        let mut places = BTreeMap::<Place, Sources>::new();
-        for (place, source, rows) in of_runs.chain(of_memory) {
-            let (sources, rows_left) = places.entry(place).or_default();
-            sources.push(source);
-            *rows_left += rows;
-        }
-        places
+        let (sources, counts): (_, Vec<u64>) = of_runs.chain(of_memory).unzip();
+        (sources, counts.iter().sum())
     }
 }

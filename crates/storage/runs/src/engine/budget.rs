@@ -2,6 +2,7 @@
 
 use super::planner::{MERGES_MAX, Planner, URGENT_MERGES_MAX};
 use super::shelves::Part;
+use super::stacks::Stacks;
 use crate::format::{Filter, RunId};
 use crate::rows::Place;
 use std::cmp::Reverse;
@@ -46,7 +47,7 @@ impl Planner {
 
     /// A part of each live run that has a filter on disk, neediest first.
     fn needs(&self, relies_on_locator: bool) -> Vec<(Need, &Part)> {
-        let densest = |parts: &[Part]| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
+        let densest = |parts: &Stacks| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
         let coins = self.layout.places().filter(|(place, _)| place.shelf().is_some() && !place.is_sales());
         let coins_max = coins.map(|(_, parts)| densest(parts)).fold(0.0, f64::max);
         let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), &Part>::new();

@@ -29,7 +29,7 @@ impl Planner {
             return Some((0, Merge { place: Place::Locator, slots: part.slots, inputs }));
         }
         // Each run that is located deepens the locator, which must not get ahead of its own merges.
-        if plan::depth(self.layout.parts_in(Place::Locator).iter()) > self.config.depth {
+        if plan::depth(self.layout.parts_in(Place::Locator)) > self.config.depth {
             return None;
         }
         let wanted = free.iter().filter(|(place, _)| self.flushed.stages.wants_locating(**place));
@@ -47,7 +47,7 @@ impl Planner {
             if !inputs.is_empty() && rows * Place::Locator.row_bytes() as u64 > self.config.run_bytes / 2 {
                 break;
             }
-            let own = self.layout.parts_in(run.summary.place).iter().filter(|part| part.run.id() == run.id());
+            let own = self.layout.parts_in(run.summary.place).filter(|part| part.run.id() == run.id());
             inputs.extend(own.map(|part| (run.clone(), part.slots)));
         }
         let depth = plan::depth(parts.copied()).min(self.config.depth);

@@ -51,7 +51,7 @@ impl<'a> Sieve<'a> {
         self.probes.clear();
         self.verdicts.clear();
         for query in queries {
-            let runs = self.gather(&query.lookup, layout);
+            let runs = self.gather(&query.lookup, layout).filter(|_| query.recalled.is_none());
             self.verdicts.push(runs);
         }
         // This loop is so short that many of its loads are in flight at once.
@@ -65,12 +65,49 @@ impl<'a> Sieve<'a> {
     /// Lists the lines of a key's runs and counts them, unless filters cannot rule it out.
     #[inline]
     fn gather(&mut self, Lookup { key, scope }: &Lookup, layout: &'a Layout) -> Option<u64> {
-        let &Scope::Shelf(shelf) = scope else { return None };
-        let (pattern, before) = (Pattern::of(&key.0), self.probes.len());
-        for part in layout.at(Place::Shelf(shelf), key.slot()) {
-            self.probes.push((part.filter.as_ref()?.line(&pattern), pattern, self.verdicts.len()));
+        let (slot, pattern, before) = (key.slot(), Pattern::of(&key.0), self.probes.len());
+        let mut are_filtered = true;
+        let mut list = |part: &'a Part, pattern: Pattern| match &part.filter {
+            Some(filter) => self.probes.push((filter.line(&pattern), pattern, self.verdicts.len())),
+            None => are_filtered = false,
+        };
+        match *scope {
+            Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
+                layout.at(Place::Shelf(shelf), slot, |part| list(part, pattern));
+            }
+            // Even if a block must be read, the lines are then in the cache.
+            Scope::AllSerials => serial_parts(key, layout, |part, pattern, _| list(part, pattern)),
+            Scope::Shelf(_) | Scope::Kin(_) => return None,
         }
-        (!layout.stages().is_archived(shelf.epoch)).then_some((self.probes.len() - before) as u64)
+        are_filtered.then_some((self.probes.len() - before) as u64)
+    }
+}
+
+/// Shows `each` the parts that may hold a key's tombstone, with the pattern for their filters.
+#[inline]
+fn tombstone_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern)) {
+    for (place, stacks) in &layout.serials().tombstones {
+        // The filter of a shelf goes by whole keys. It may miss a tombstone that only another key has left.
+        let pattern = Pattern::of_row(*place, &key.0);
+        stacks.at(key.slot(), |part| each(part, pattern));
+    }
+}
+
+/// The same for all parts to search for a serial of any epoch, with what a match would mean.
+#[inline]
+fn serial_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern, Meaning)) {
+    tombstone_parts(key, layout, |part, pattern| each(part, pattern, Meaning::Tombstone));
+    let (Serials { shelves, newest_located, .. }, pattern) = (layout.serials(), Pattern::of(&key.0));
+    for (shelf, stacks) in shelves {
+        stacks.at(key.slot(), |part| {
+            if !part.is_located || newest_located.is_none() {
+                each(part, pattern, Meaning::Record(*shelf));
+            }
+        });
+    }
+    if let Some(newest) = *newest_located {
+        let pattern = Pattern::of_prefix(&key.0);
+        layout.at(Place::Locator, key.slot(), |part| each(part, pattern, Meaning::Lead(newest)));
     }
 }
 
@@ -212,50 +249,31 @@ impl ColdRead {
         match scope {
             Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
                 layout
-                    .at(Place::Shelf(shelf), slot)
-                    .for_each(|it| read.consider(it, pattern, Meaning::Record(shelf), effort));
+                    .at(Place::Shelf(shelf), slot, |part| read.consider(part, pattern, Meaning::Record(shelf), effort));
             }
             Scope::Shelf(_) => {
                 read.otherwise = Answer::Archived;
-                read.consider_tombstones(layout, effort);
+                tombstone_parts(&key, layout, |part, pattern| {
+                    read.consider(part, &pattern, Meaning::Tombstone, effort)
+                });
             }
-            Scope::AllSerials => read.consider_serials(layout, pattern, effort),
-            Scope::Kin(shelf) => {
-                let candidate =
-                    |it: &Part| Candidate { run: it.run.clone(), filter: None, meaning: Meaning::Kin(shelf) };
-                read.candidates.extend(layout.at(Place::Shelf(shelf), slot).map(candidate));
-            }
+            Scope::AllSerials => read.consider_serials(layout, effort),
+            Scope::Kin(shelf) => layout.at(Place::Shelf(shelf), slot, |part| {
+                read.candidates.push(Candidate { run: part.run.clone(), filter: None, meaning: Meaning::Kin(shelf) });
+            }),
         }
         read
     }
 
-    fn consider_tombstones(&mut self, layout: &Layout, effort: &mut Effort) {
-        let slot = self.key.slot();
-        for part in layout.serials().tombstones.iter().flat_map(|stacks| stacks.at(slot)) {
-            // The filter of a shelf goes by whole keys. It may miss a tombstone that only another key has left.
-            self.consider(part, &Pattern::of_row(part.run.summary.place, &self.key.0), Meaning::Tombstone, effort);
-        }
-    }
-
-    fn consider_serials(&mut self, layout: &Arc<Layout>, pattern: &Pattern, effort: &mut Effort) {
-        let slot = self.key.slot();
-        if self.otherwise == Answer::Absent {
-            self.consider_tombstones(layout, effort);
-        }
-        let Serials { shelves, newest_located, .. } = layout.serials();
-        for (shelf, stacks) in shelves {
-            if self.could_prevail(shelf.epoch) {
-                let parts = stacks.at(slot).filter(|part| !part.is_located || newest_located.is_none());
-                parts.for_each(|part| self.consider(part, pattern, Meaning::Record(*shelf), effort));
+    fn consider_serials(&mut self, layout: &Arc<Layout>, effort: &mut Effort) {
+        let key = self.key;
+        serial_parts(&key, layout, |part, pattern, meaning| {
+            if meaning.rank().map_or(self.otherwise == Answer::Absent, |(epoch, _)| self.could_prevail(epoch)) {
+                self.consider(part, &pattern, meaning, effort);
             }
-        }
-        if let Some(newest) = newest_located.filter(|epoch| self.could_prevail(*epoch)) {
-            let (before, pattern) = (self.candidates.len(), &Pattern::of_prefix(&self.key.0));
-            layout
-                .at(Place::Locator, slot)
-                .for_each(|part| self.consider(part, pattern, Meaning::Lead(newest), effort));
-            self.layout = (self.candidates.len() > before).then(|| layout.clone());
-        }
+        });
+        let has_lead = self.candidates.iter().any(|candidate| matches!(candidate.meaning, Meaning::Lead(_)));
+        self.layout = has_lead.then(|| layout.clone());
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }
 
@@ -324,8 +342,9 @@ impl ColdRead {
         let is_new = self.followed.replace(epoch) != Some(epoch) && self.could_prevail(epoch);
         let Some(layout) = self.layout.clone().filter(|it| is_new && !it.stages().is_archived(epoch)) else { return };
         let (shelf, pattern) = (Shelf { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
-        let parts = layout.at(Place::Shelf(shelf), self.key.slot());
-        parts.for_each(|part| self.consider(part, pattern, Meaning::Record(shelf), effort));
+        layout.at(Place::Shelf(shelf), self.key.slot(), |part| {
+            self.consider(part, pattern, Meaning::Record(shelf), effort)
+        });
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }
 

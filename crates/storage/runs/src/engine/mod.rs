@@ -19,6 +19,7 @@ mod repair;
 mod report;
 mod search;
 mod shelves;
+mod stacks;
 mod task;
 mod upkeep;
 
@@ -204,10 +205,10 @@ impl Engine {
 
     /// The same, less the runs and memtables in which these entries wrote nothing.
     pub fn snapshot_of(&self, written: Positions) -> Snapshot {
-        let parts = self.shelves.parts().filter(|part| part.run.summary.place != Place::Locator);
-        let parts = parts.filter(|part| part.written.meets(written)).map(|part| (part.run.clone(), part.slots));
+        let places = self.shelves.places().filter(|(place, _)| *place != Place::Locator);
+        let places = places.map(|(place, stacks)| (place, stacks.extents().clone())).collect();
         let memtables = self.memtables().filter(|memtable| memtable.written.is_some_and(|it| it.meets(written)));
-        Snapshot::new(self.current.stages.clone(), parts.collect(), memtables.flat_map(Memtable::segments).collect())
+        Snapshot::new(self.current.stages.clone(), places, written, memtables.flat_map(Memtable::segments).collect())
     }
 
     fn last_checkpoint(&self) -> u64 {

@@ -6,6 +6,7 @@
 //! in one run, which costs one read, and only the small runs on top of it need filters.
 
 use super::shelves::Part;
+use super::stacks::Stacks;
 use crate::Config;
 use crate::format::{Run, RunId, Summary};
 use crate::rows::Place;
@@ -145,7 +146,7 @@ impl<'a> Family<'a> {
     /// file open. No stack is the deeper for them, so no other merge would ever take them.
     ///
     /// `all` has the place's parts that are not free too.
-    pub fn join_slivers(&self, all: &[Part], held: &SlotSet, config: &Config) -> Option<Merge> {
+    pub fn join_slivers(&self, all: &Stacks, held: &SlotSet, config: &Config) -> Option<Merge> {
         let bytes_max = config.run_bytes / SLIVERS_DIVISOR;
         let is_sliver = |part: &&&Part| {
             let Summary { place, slots, .. } = part.run.summary;
@@ -162,7 +163,7 @@ impl<'a> Family<'a> {
                 }
                 // The new run would lie on top of whatever is between the two, and have all of that merged again.
                 let (first, last) = (slots.last + 1, part.slots.first - 1);
-                if first <= last && all.iter().any(|other| other.slots.overlap(Slots { first, last }).is_some()) {
+                if first <= last && all.over(Slots { first, last }).next().is_some() {
                     break;
                 }
                 // Slots that are not held would be cut out of the new run, and it would be split again.

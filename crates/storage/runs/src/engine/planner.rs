@@ -54,6 +54,8 @@ pub(super) struct Plan {
 
 impl Planner {
     pub fn plan(mut self) -> Plan {
+        // The owner then finds them ready when it takes a snapshot.
+        self.layout.places().for_each(|(_, stacks)| _ = stacks.extents());
         let (wanted, to_drop) = self.fit_filters();
         let open = self.layout.places().filter(|(place, _)| self.flushed.stages.is_open(*place));
         let groups = open.flat_map(|(_, parts)| self.between_fences(parts.iter().filter(|it| self.is_mergeable(it))));
@@ -96,8 +98,8 @@ impl Planner {
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
         let due = due.flat_map(|(place, parts)| self.between_fences(parts).map(move |group| (place, group)));
         let due = due.filter_map(|(place, (parts, config))| {
-            let (family, all) = (Family::new(place, stages.is_open(place), parts), self.layout.parts_in(place));
-            let join = || family.join_slivers(all, &self.flushed.held, &self.config).filter(|_| !is_urgent);
+            let (family, all) = (Family::new(place, stages.is_open(place), parts), self.layout.stacks(place));
+            let join = || family.join_slivers(all?, &self.flushed.held, &self.config).filter(|_| !is_urgent);
             family.best_merge(&config).or_else(|| Some((0, join().or_else(|| family.migrate(first_packed))?)))
         });
         for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)

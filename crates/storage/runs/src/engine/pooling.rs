@@ -5,13 +5,14 @@
 
 use super::Engine;
 use super::shelves::Part;
-use crate::copy::{Imported, Sound};
+use crate::copy::{Extent, Imported, Sound};
 use crate::format::Run;
 use crate::memtable::Memtable;
 use crate::rows::Place;
 use crate::{Damage, Import, Snapshot};
+use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, Shelf, SlotSet, Slots, Table};
+use tallow_protocol::{EpochNumber, Positions, Shelf, SlotSet, Slots, Table};
 
 impl Engine {
     /// All that can still be read, in use or withdrawn. It leaves out the damage that is known, and the `unreadable`.
@@ -23,13 +24,22 @@ impl Engine {
         let withdrawn = self.shelves.withdrawn().iter().filter(|part| with_withdrawn_feeds || !is_feed(part));
         let mut parts = self.readable(self.shelves.parts(), unreadable, feeds);
         parts.extend(self.readable(withdrawn, unreadable, feeds));
-        Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
+        self.snapshot_with(parts)
     }
 
     /// The same without any withdrawn record.
     pub fn remains_in_use(&self, unreadable: &[Damage], feeds: &[EpochNumber]) -> Snapshot {
-        let parts = self.readable(self.shelves.parts(), unreadable, feeds);
-        Snapshot::new(self.current.stages.clone(), parts, self.memtables().flat_map(Memtable::segments).collect())
+        self.snapshot_with(self.readable(self.shelves.parts(), unreadable, feeds))
+    }
+
+    fn snapshot_with(&self, parts: Vec<(Arc<Run>, Slots)>) -> Snapshot {
+        let mut places = BTreeMap::<Place, Vec<Extent>>::new();
+        for (run, slots) in parts {
+            places.entry(run.summary.place).or_default().push(Extent { run, slots, written: Positions::ALL });
+        }
+        let places = places.into_iter().map(|(place, extents)| (place, [extents.into()].into())).collect();
+        let segments = self.memtables().flat_map(Memtable::segments).collect();
+        Snapshot::new(self.current.stages.clone(), places, Positions::ALL, segments)
     }
 
     /// The slots of which it may have withdrawn records.

@@ -23,7 +23,7 @@ impl Engine {
     pub(super) fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
         let is_from = |damage: &&Damage| self.shelves.parts_of(damage.run).any(|part| part.shelf() == Some(from));
         let damaged = self.damage.iter().filter(is_from).filter_map(|damage| damage.slots.overlap(within));
-        let runs = || self.shelves.parts_in(Place::Shelf(to)).iter().map(|part| part.run.id());
+        let runs = || self.shelves.parts_in(Place::Shelf(to)).map(|part| part.run.id());
         let spread: Vec<_> = damaged.flat_map(|slots| runs().map(move |run| Damage { run, slots })).collect();
         spread.into_iter().for_each(|damage| self.report_damage(damage));
     }

@@ -1,6 +1,7 @@
 //! What the engine holds and has done, for operators.
 
 use super::Engine;
+use super::shelves::Owned;
 use crate::rows::Place;
 use std::ops::AddAssign;
 use tallow_protocol::Metrics;
@@ -35,6 +36,27 @@ impl Usage {
     pub fn disk(&self) -> u64 {
         self.record_disk + self.tombstone_disk + self.locator_disk
     }
+
+    /// Adds a run, or subtracts it.
+    pub(super) fn count(&mut self, Owned { run, filter }: &Owned, operation: fn(u64, u64) -> u64) {
+        let (change, rows) = (|total: &mut u64, by| *total = operation(*total, by), run.summary.rows);
+        let disk = match run.summary.place {
+            Place::Shelf(_) => {
+                change(&mut self.records, rows);
+                change(&mut self.filtered_records, filter.as_ref().map_or(0, |_| rows));
+                &mut self.record_disk
+            }
+            Place::Tombstones => {
+                change(&mut self.tombstones, rows);
+                &mut self.tombstone_disk
+            }
+            Place::Locator => &mut self.locator_disk,
+        };
+        change(disk, run.disk_bytes());
+        change(&mut self.runs, 1);
+        change(&mut self.index_memory, run.summary.index.bytes);
+        change(&mut self.filter_memory, filter.as_ref().map_or(0, |filter| filter.bytes()));
+    }
 }
 
 #[derive(Debug, Default)]
@@ -65,30 +87,10 @@ impl AddAssign for Effort {
 }
 
 impl Engine {
-    /// Adds up what it holds.
+    /// What it holds.
     pub fn usage(&self) -> Usage {
         let memtable_memory = self.memtables().map(|memtable| memtable.bytes() as u64).sum();
-        let mut usage = Usage { memtable_memory, ..Usage::default() };
-        for owned in self.shelves.runs() {
-            let summary = &owned.run.summary;
-            let disk = match summary.place {
-                Place::Shelf(_) => {
-                    usage.records += summary.rows;
-                    usage.filtered_records += owned.filter.as_ref().map_or(0, |_| summary.rows);
-                    &mut usage.record_disk
-                }
-                Place::Tombstones => {
-                    usage.tombstones += summary.rows;
-                    &mut usage.tombstone_disk
-                }
-                Place::Locator => &mut usage.locator_disk,
-            };
-            *disk += owned.run.disk_bytes();
-            usage.runs += 1;
-            usage.index_memory += summary.index.bytes;
-            usage.filter_memory += owned.filter.as_ref().map_or(0, |filter| filter.bytes());
-        }
-        usage
+        Usage { memtable_memory, ..self.shelves.usage() }
     }
 
     /// Adds the engine's counters and gauges.

@@ -4,6 +4,9 @@
 //! giving up a range and cutting out a damaged block all only take slots away. A run with none left is deleted.
 
 use super::layout::Layout;
+use super::report::Usage;
+use super::stacks::{BandId, Stacks, band_of};
+use crate::copy::Extent;
 use crate::epochs::Stages;
 use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
@@ -37,6 +40,10 @@ impl Part {
         Arc::ptr_eq(&self.run, run)
     }
 
+    pub fn extent(&self) -> Extent {
+        Extent { run: self.run.clone(), slots: self.slots, written: self.written }
+    }
+
     pub fn shelf(&self) -> Option<Shelf> {
         self.run.summary.place.shelf()
     }
@@ -56,6 +63,8 @@ pub(super) struct Shelves {
     withdrawn: Arc<Vec<Part>>,
     /// Holding every run here keeps a part from being the last holder, so removing one frees nothing large.
     owned: BTreeMap<RunId, Owned>,
+    /// What those add up to.
+    usage: Usage,
     /// The runs that have lost slots since the dead were last taken.
     shrunk: BTreeSet<RunId>,
 }
@@ -69,13 +78,13 @@ impl Shelves {
         &self.layout
     }
 
-    fn edit<R>(&mut self, place: Place, change: impl FnOnce(&mut Vec<Part>) -> R) -> R {
-        Arc::make_mut(&mut self.layout).edit(place, change)
+    fn edit<R>(&mut self, (place, band): (Place, BandId), change: impl FnOnce(&mut Vec<Part>) -> R) -> R {
+        Arc::make_mut(&mut self.layout).edit(place, band, change)
     }
 
     fn edit_run(&mut self, id: RunId, change: impl FnMut(&mut Part)) {
         let Some(run) = self.run(id).map(|owned| owned.run.clone()) else { return };
-        self.edit(run.summary.place, |parts| parts.iter_mut().filter(|part| part.is_of(&run)).for_each(change));
+        self.edit(home(&run), |parts| parts.iter_mut().filter(|part| part.is_of(&run)).for_each(change));
     }
 
     pub fn add(&mut self, NewRun { run, filter }: NewRun, since: u64, written: Positions) {
@@ -83,8 +92,24 @@ impl Shelves {
     }
 
     pub fn add_part(&mut self, part: Part) {
-        self.owned.insert(part.run.id(), Owned { run: part.run.clone(), filter: part.filter.clone() });
-        self.edit(part.run.summary.place, |parts| parts.push(part));
+        self.own(&part.run, part.filter.clone());
+        self.edit(home(&part.run), |parts| parts.push(part));
+    }
+
+    /// Returns the filter that the run had.
+    fn own(&mut self, run: &Arc<Run>, filter: Option<Arc<Filter>>) -> Option<Arc<Filter>> {
+        let (old, new) = (self.disown(run.id()), Owned { run: run.clone(), filter });
+        self.usage.count(&new, u64::strict_add);
+        self.owned.insert(run.id(), new);
+        old?.filter
+    }
+
+    fn disown(&mut self, id: RunId) -> Option<Owned> {
+        self.owned.remove(&id).inspect(|owned| self.usage.count(owned, u64::strict_sub))
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.usage
     }
 
     pub fn run(&self, id: RunId) -> Option<&Owned> {
@@ -99,13 +124,24 @@ impl Shelves {
         self.layout.parts()
     }
 
-    pub fn parts_in(&self, place: Place) -> &[Part] {
+    pub fn places(&self) -> impl Iterator<Item = (Place, &Stacks)> {
+        self.layout.places()
+    }
+
+    pub fn parts_in(&self, place: Place) -> impl Iterator<Item = &Part> {
         self.layout.parts_in(place)
     }
 
+    /// The parts of a place that are live in any of these slots.
+    pub fn parts_over(&self, place: Place, slots: Slots) -> impl Iterator<Item = &Part> {
+        self.layout.stacks(place).into_iter().flat_map(move |stacks| stacks.over(slots))
+    }
+
     pub fn parts_of(&self, id: RunId) -> impl Iterator<Item = &Part> {
-        let runs = self.run(id).into_iter().map(|owned| &owned.run);
-        runs.flat_map(|run| self.parts_in(run.summary.place).iter().filter(|part| part.is_of(run)))
+        self.run(id).into_iter().flat_map(|Owned { run, .. }| {
+            let (place, band) = home(run);
+            self.layout.stacks(place).map_or(&[][..], |stacks| stacks.band(band)).iter().filter(|part| part.is_of(run))
+        })
     }
 
     /// The live stretches that end after some prefix of a run, in order of run and slot, and in runs below `end`.
@@ -136,10 +172,10 @@ impl Shelves {
     }
 
     fn cut_in(&mut self, place: Place, slots: Slots, select: impl Fn(&Part) -> bool) -> Vec<Part> {
-        if !self.parts_in(place).iter().any(|part| select(part) && part.slots.overlap(slots).is_some()) {
-            return Vec::new();
-        }
-        let cut = self.edit(place, |parts| cut_out(parts, slots, select));
+        let homes =
+            BTreeSet::from_iter(self.parts_over(place, slots).filter(|part| select(part)).map(|it| home(&it.run)));
+        let cut =
+            Vec::from_iter(homes.into_iter().flat_map(|home| self.edit(home, |parts| cut_out(parts, slots, &select))));
         self.shrunk.extend(cut.iter().map(|part| part.run.id()));
         cut
     }
@@ -149,7 +185,9 @@ impl Shelves {
     }
 
     pub fn add_withdrawn(&mut self, part: Part) {
-        self.owned.entry(part.run.id()).or_insert_with(|| Owned { run: part.run.clone(), filter: None });
+        if self.run(part.run.id()).is_none() {
+            self.own(&part.run, None);
+        }
         Arc::make_mut(&mut self.withdrawn).push(Part { filter: None, ..part });
     }
 
@@ -168,11 +206,9 @@ impl Shelves {
 
     /// Returns the filter that this replaces, for someone else to free.
     pub fn set_filter(&mut self, id: RunId, filter: Option<Arc<Filter>>) -> Option<Arc<Filter>> {
-        if self.parts_of(id).next().is_none() {
-            return filter;
-        }
+        let Some(run) = self.parts_of(id).next().map(|part| part.run.clone()) else { return filter };
         self.edit_run(id, |part| part.filter.clone_from(&filter));
-        std::mem::replace(&mut self.owned.get_mut(&id).expect("a live run is owned").filter, filter)
+        self.own(&run, filter)
     }
 
     /// Takes note that no record was written after this position.
@@ -180,8 +216,8 @@ impl Shelves {
         let bound = |Part { written, .. }: &mut Part| {
             *written = Positions { first: written.first.min(position), last: written.last.min(position) };
         };
-        let places: Vec<_> = self.layout.places().map(|(place, _)| place).collect();
-        places.into_iter().for_each(|place| self.edit(place, |parts| parts.iter_mut().for_each(bound)));
+        let homes = BTreeSet::from_iter(self.parts().map(|part| home(&part.run)));
+        homes.into_iter().for_each(|home| self.edit(home, |parts| parts.iter_mut().for_each(bound)));
     }
 
     pub fn is_located(&self, id: RunId) -> bool {
@@ -194,19 +230,19 @@ impl Shelves {
 
     /// Gives up the runs that are neither live nor withdrawn anywhere, and the filters of all that are not live.
     pub fn take_dead(&mut self) -> (Vec<Owned>, Vec<Arc<Filter>>) {
-        let shrunk = std::mem::take(&mut self.shrunk);
-        let runs = shrunk.iter().filter_map(|id| self.run(*id)).map(|owned| &owned.run);
-        let places: BTreeSet<_> = runs.clone().map(|run| run.summary.place).collect();
-        let mut rest: BTreeMap<_, _> = runs.map(|run| (Arc::as_ptr(run), run.id())).collect();
-        let mut without = |parts: &mut dyn Iterator<Item = &Part>| {
-            parts.for_each(|part| _ = rest.remove(&Arc::as_ptr(&part.run)));
-            BTreeSet::from_iter(rest.values().copied())
-        };
-        let idle = without(&mut places.into_iter().flat_map(|place| self.parts_in(place)));
-        let dead = without(&mut self.withdrawn.iter());
-        let filters = idle.iter().filter_map(|id| self.owned.get_mut(id)?.filter.take()).collect();
-        (dead.iter().filter_map(|id| self.owned.remove(id)).collect(), filters)
+        let shrunk = std::mem::take(&mut self.shrunk).into_iter().filter(|id| self.parts_of(*id).next().is_none());
+        let idle = Vec::from_iter(shrunk.filter_map(|id| self.run(id)).map(|owned| owned.run.clone()));
+        let filters = idle.iter().filter_map(|run| self.own(run, None)).collect();
+        let mut dead: BTreeSet<_> = idle.iter().map(Arc::as_ptr).collect();
+        self.withdrawn.iter().for_each(|part| _ = dead.remove(&Arc::as_ptr(&part.run)));
+        let dead = idle.iter().filter(|run| dead.contains(&Arc::as_ptr(run)));
+        (dead.filter_map(|run| self.disown(run.id())).collect(), filters)
     }
+}
+
+/// Where all parts of a run are listed.
+fn home(run: &Run) -> (Place, BandId) {
+    (run.summary.place, band_of(run.summary.slots))
 }
 
 /// Takes `slots` away from the parts that `select` picks, and returns what it took.

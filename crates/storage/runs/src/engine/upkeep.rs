@@ -286,8 +286,9 @@ impl Engine {
         let written = parts.iter().map(|part| part.written).reduce(Positions::join).expect("a merge has an input");
         let inputs: Vec<_> = parts.iter().map(|part| part.run.id()).collect();
         // The largest run of tombstones would never get the memory for a filter.
-        let is_input = |part: &Part| part.slots.overlap(merge.slots).is_none() || inputs.contains(&part.run.id());
-        let is_largest = merge.place == Place::Tombstones && self.shelves.parts_in(merge.place).iter().all(is_input);
+        let is_input = |part: &Part| inputs.contains(&part.run.id());
+        let is_largest =
+            merge.place == Place::Tombstones && self.shelves.parts_over(merge.place, merge.slots).all(is_input);
         let filter_bits = stages.filter_bits(merge.place).filter(|_| !is_largest);
         self.upkeep.merges.push(Merging { class, inputs, written, emptied: SlotSet::default() });
         self.upkeep.planned.push(Work::Merge { merge, is_urgent: class.is_urgent, stages, filter_bits });

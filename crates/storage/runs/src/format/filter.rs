@@ -10,6 +10,9 @@ const LINE_BYTES: usize = 64;
 /// Ten times what a run of the usual size needs. But no run is cut within a slot, and the whole deposit feed is in one.
 const BYTES_MAX: u64 = (1 << 29) - LINE_BYTES as u64;
 
+/// So many keys go to a filter together, so that their cache misses overlap.
+pub(crate) const PATTERNS_MAX: usize = 64;
+
 /// Smaller filters are not worth a system call.
 const MAPPED_BYTES_MIN: usize = 256 << 10;
 
@@ -154,10 +157,17 @@ impl Filter {
         rows.iter().for_each(|row| self.insert(&Pattern::of_row(rows.place, row.bytes)));
     }
 
-    /// Whether it has the bits of every row. It does not stop at the first that fails, so that the cache misses overlap.
+    /// Loads the lines of these keys, in a loop so short that many of its loads are in flight at once.
+    #[inline]
+    pub fn warm(&self, patterns: &[Pattern]) {
+        std::hint::black_box(patterns.iter().fold(0, |sum, pattern| sum ^ self.line(pattern)[0]));
+    }
+
+    /// Whether it has the bits of every row.
     pub fn passes_all(&self, rows: &Rows) -> bool {
-        let passes = |pattern: Pattern| pattern.has_bits_in(self.line(&pattern));
-        rows.iter().fold(true, |all, row| all & passes(Pattern::of_row(rows.place, row.bytes)))
+        let patterns = Vec::from_iter(rows.iter().map(|row| Pattern::of_row(rows.place, row.bytes)));
+        let mut patterns = patterns.chunks(PATTERNS_MAX).inspect(|patterns| self.warm(patterns)).flatten();
+        patterns.all(|pattern| pattern.has_bits_in(self.line(pattern)))
     }
 
     #[inline]

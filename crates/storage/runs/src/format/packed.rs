@@ -177,9 +177,12 @@ fn decode_in(place: Place, mut body: &[u8], count: usize, only: Option<u64>, row
     let (number_at, rest_bytes) = (number_at(place), rest_bytes(place));
     let (rests, bits) = body.split_at_checked(count * rest_bytes)?;
     let only_high = only.map(|prefix| prefix.saturating_sub(first) >> low);
-    let (mut ones, mut witnesses) = (ones(bits, count * widths.total()), bits);
-    for index in 0..count {
-        let high = (ones.next()? - index) as u64;
+    // Each witness lies after the last, so rows that have them cannot be skipped.
+    let (unary, zeros) = (count * widths.total(), only_high.filter(|_| witness == 0).unwrap_or(0));
+    let (skipped_bits, skipped_rows) = skip_zeros(bits, unary, zeros);
+    let (mut ones, mut witnesses) = (ones(bits, unary + skipped_bits), bits);
+    for index in skipped_rows..count {
+        let high = (skipped_bits + ones.next()? - index) as u64;
         match only_high {
             Some(wanted) if high > wanted => break,
             Some(wanted) if high < wanted && witness == 0 => continue,
@@ -207,6 +210,20 @@ fn decode_in(place: Place, mut body: &[u8], count: usize, only: Option<u64>, row
 #[inline]
 fn mask(bits: u8) -> u64 {
     (1 << bits) - 1
+}
+
+/// Passes whole words from bit `from` on, while they have fewer than so many zeros. Returns their bits, and how many are set.
+#[inline]
+fn skip_zeros(bytes: &[u8], from: usize, mut zeros: u64) -> (usize, usize) {
+    let (mut bits, mut ones) = (0, 0);
+    while zeros > 0
+        && from + bits < 8 * bytes.len()
+        && let word = word_at(bytes, from + bits) as u64
+        && let Some(left @ 1..) = zeros.checked_sub(word.count_zeros().into())
+    {
+        (zeros, bits, ones) = (left, bits + 64, ones + word.count_ones() as usize);
+    }
+    (bits, ones)
 }
 
 /// How far past bit `from` each later bit is that is set.

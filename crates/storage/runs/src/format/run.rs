@@ -244,6 +244,9 @@ impl Run {
     }
 
     fn blocks_with(&self, (first, last): (u64, u64)) -> Range<usize> {
+        if (first, last) == self.summary.slots.prefixes() {
+            return 0..self.index().firsts.len();
+        }
         self.block_with(first).unwrap_or(0)..self.block_with(last).map_or(0, |block| block + 1)
     }
 

@@ -1,6 +1,7 @@
 //! Writes a run.
 
 use super::block::{self, Address, BlockBuilder};
+use super::filter::PATTERNS_MAX;
 use super::run::{Index, Section, Summary};
 use super::{Census, Filter, Pattern, Run, RunId};
 use crate::Config;
@@ -11,9 +12,6 @@ use std::io;
 use std::sync::Arc;
 use tallow_disk::File;
 use tallow_protocol::{RecordSum, Slots};
-
-/// Keys wait to go into the filter together, so that their cache misses overlap.
-const PATTERNS_MAX: usize = 64;
 
 /// A run that is synced, but not yet in the manifest.
 #[derive(Debug)]
@@ -108,6 +106,7 @@ impl RunWriter {
 
     fn fill_filter(&mut self) {
         if let Some(filter) = &mut self.filter {
+            filter.warm(&self.patterns);
             self.patterns.drain(..).for_each(|pattern| filter.insert(&pattern));
         }
     }

@@ -4,6 +4,7 @@
 mod ages;
 mod copying;
 mod damage;
+mod dense;
 mod kin;
 mod locating;
 mod model;
