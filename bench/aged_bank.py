@@ -170,7 +170,9 @@ class AgedBank(Bank):
         self.start(*NODES)
         with timed("Restoring, until payments clear"):
             self.run("recover", "--accept-loss=0")
-        print(f"It has {max(self.metric(store, 'runs_rows') for store in STORES) / 1e6:.0f} million rows.")
+        with timed("From then until every zone is whole"):
+            wait_for("the copies", lambda: all(map(self.is_ready, STORES)), self.args.patience)
+        self.describe()
 
 
 def main() -> None:
