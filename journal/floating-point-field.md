@@ -45,7 +45,8 @@ Microseconds to sign and audit an output in a batch of 128 with AVX2, as a share
 | Doubles, left to the compiler, which spills a third of its instructions | about 0.85, in noisier runs |
 | One factor left in memory, by an `asm!` for each multiply-add | 0.77 |
 | The whole product in `asm!`, with each wrapped limb used as soon as it is made | 0.77 |
-| **The same from the highest column down,** so that no chain waits for another | 0.86 of the row above, for a product by itself |
+| [The same from the highest column down](../experiments/assembly-product/README.md), so that no chain waits for another | 0.86 of the row above, for a product by itself |
+| **That order in Rust,** with volatile reads that keep one factor in memory and the steps in order | 1.02 of the row above |
 
 - **A wrong guess.** We took the compiler's moves for the limit. Removing them gained nothing until the order changed.
 - **Five limbs of 51 bits** would take 120 operations, but a column overflows its high, and every difference needs a carry. Counted, it gains a tenth at most.

@@ -21,7 +21,7 @@
 //!
 //! # Safety
 //!
-//! All `unsafe` code is in `simd`, which includes `field/product.s`. A vector can only be made from a value that proves that the processor has its
+//! All `unsafe` code is in `simd`. A vector can only be made from a value that proves that the processor has its
 //! instructions, so holding a vector is itself that proof.
 //!
 //! # Layers

@@ -55,8 +55,10 @@ pub trait Doubles: Simd {
     fn times(self, b: Self) -> Self;
     /// `self·b + c`, rounded once.
     fn mul_add(self, b: Self, c: Self) -> Self;
-    /// Runs `field/product.s`. For a square, `b` is twice `a`.
-    fn product<const IS_SQUARE: u8>(a: [Self; 6], b: &[Self; 6]) -> [Self; 6];
+    /// `self·b - c`, rounded once.
+    fn mul_sub(self, b: Self, c: Self) -> Self;
+    /// Reads it from memory each time, and in order. Short of registers, the compiler would load it early and then spill it.
+    fn reread(&self) -> Self;
 
     /// `x` in every lane of a vector like this one.
     #[inline(always)]
@@ -116,7 +118,6 @@ pub use x86::{Avx2, Avx512, Ifma};
 #[cfg(target_arch = "x86_64")]
 mod x86 {
     use super::{Doubles, LANES_MAX, Simd};
-    use crate::field::CONSTANTS;
     use std::arch::asm;
     use std::arch::x86_64::*;
     use std::marker::PhantomData;
@@ -230,54 +231,27 @@ mod x86 {
     wide_vector!(Ifma, ["avx512f", "avx512ifma"]);
 
     macro_rules! doubles {
-        (
-            $name:ident, $features:literal, $prefix:literal,
-            [$from:ident $to:ident $add:ident $sub:ident $mul:ident $fused:ident],
-            [$($i:literal $factor:tt $limb:tt),*], [$($spare:tt)*]
-        ) => {
+        ($name:ident, $from:ident, $to:ident, $add:ident, $sub:ident, $mul:ident, $fused:ident, $fused_sub:ident) => {
             impl Doubles for $name {
                 instructions! {
                     plus(self, b: Self) -> Self = Self($to($add($from(self.0), $from(b.0))));
                     minus(self, b: Self) -> Self = Self($to($sub($from(self.0), $from(b.0))));
                     times(self, b: Self) -> Self = Self($to($mul($from(self.0), $from(b.0))));
                     mul_add(self, b: Self, c: Self) -> Self = Self($to($fused($from(self.0), $from(b.0), $from(c.0))));
-                }
-
-                #[inline(always)]
-                fn product<const IS_SQUARE: u8>(a: [Self; 6], b: &[Self; 6]) -> [Self; 6] {
-                    #[inline]
-                    #[target_feature(enable = $features)]
-                    fn inside<const IS_SQUARE: u8>(mut a: [$name; 6], b: &[$name; 6]) -> [$name; 6] {
-                        // SAFETY: it reads only `b` and the constants, and writes only the registers that are named here.
-                        unsafe {
-                            asm!(
-                                concat!(".irp V, ", $prefix), include_str!("field/product.s"), ".endr",
-                                is_square = const IS_SQUARE, stride = const size_of::<$name>(),
-                                b = in(reg) b, constants = in(reg) &CONSTANTS.0,
-                                $(in($factor) a[$i].0, out($limb) a[$i].0,)* $(out($spare) _,)*
-                                options(pure, readonly, nostack, preserves_flags),
-                            );
-                        }
-                        a
-                    }
-                    // SAFETY: the vectors prove these features.
-                    unsafe { inside::<IS_SQUARE>(a, b) }
+                    mul_sub(self, b: Self, c: Self) -> Self = Self($to($fused_sub($from(self.0), $from(b.0), $from(c.0))));
+                    reread(&self) -> Self = Self(std::ptr::read_volatile(&self.0));
                 }
             }
         };
     }
 
     doubles! {
-        Avx2, "avx2,fma", "ymm",
-        [_mm256_castsi256_pd _mm256_castpd_si256 _mm256_add_pd _mm256_sub_pd _mm256_mul_pd _mm256_fmadd_pd],
-        [0 "ymm0" "ymm10", 1 "ymm1" "ymm11", 2 "ymm2" "ymm12", 3 "ymm3" "ymm13", 4 "ymm4" "ymm14", 5 "ymm5" "ymm15"],
-        ["ymm6" "ymm7"]
+        Avx2, _mm256_castsi256_pd, _mm256_castpd_si256, _mm256_add_pd, _mm256_sub_pd, _mm256_mul_pd,
+        _mm256_fmadd_pd, _mm256_fmsub_pd
     }
     doubles! {
-        Avx512, "avx512f", "zmm",
-        [_mm512_castsi512_pd _mm512_castpd_si512 _mm512_add_pd _mm512_sub_pd _mm512_mul_pd _mm512_fmadd_pd],
-        [0 "zmm0" "zmm10", 1 "zmm1" "zmm11", 2 "zmm2" "zmm12", 3 "zmm3" "zmm13", 4 "zmm4" "zmm14", 5 "zmm5" "zmm15"],
-        ["zmm6" "zmm7"]
+        Avx512, _mm512_castsi512_pd, _mm512_castpd_si512, _mm512_add_pd, _mm512_sub_pd, _mm512_mul_pd,
+        _mm512_fmadd_pd, _mm512_fmsub_pd
     }
 
     /// Adding the low or the high half of a product of 52-bit numbers, and a shift that keeps the sign.

@@ -19,12 +19,53 @@ const ROUNDER: f64 = (3u64 << 51) as f64;
 /// R^6 modulo p.
 const WRAP: f64 = (4 * FOLD) as f64;
 
-#[repr(align(64))]
-pub struct Constants(pub [[f64; 8]; 5]);
+/// A sum of products of limbs, as a multiple of R and a rest.
+#[derive(Clone, Copy)]
+struct Column<V> {
+    /// The multiple, plus `ROUNDER`·R. At that size a double's last place is R.
+    high: V,
+    /// The rest. In all columns but the lowest it lacks `ROUNDER`, which the `high` of the column below brings.
+    low: V,
+}
 
-/// For `product.s`.
-pub static CONSTANTS: Constants =
-    Constants([[ROUNDER * RADIX; 8], [ROUNDER * RADIX - ROUNDER; 8], [1.0 / RADIX; 8], [WRAP; 8], [-ROUNDER; 8]]);
+impl<V: Doubles> Column<V> {
+    #[inline(always)]
+    fn new(a: V, b: impl Fn() -> V, is_lowest: bool) -> Self {
+        let high = a.mul_add(b(), a.number(ROUNDER * RADIX));
+        let start = a.number(ROUNDER * RADIX - if is_lowest { 0.0 } else { ROUNDER });
+        Self { high, low: a.mul_sub(b(), high.minus(start)) }
+    }
+
+    #[inline(always)]
+    fn add(self, a: V, b: impl Fn() -> V) -> Self {
+        let high = a.mul_add(b(), self.high);
+        Self { high, low: self.low.plus(a.mul_sub(b(), high.minus(self.high))) }
+    }
+}
+
+/// The loose product. For a square `b` is twice `a`, and each pair of limbs is taken once.
+///
+/// Up to the sixth, a column starts with `WRAP` times the limb that lies six places higher, and takes over its place. Going from
+/// the highest column down, that limb is ready long before it is needed.
+#[inline(always)]
+fn product<V: Doubles, const IS_SQUARE: bool>(a: [V; 6], b: &[V; 6]) -> Float<V> {
+    let (mut limbs, wrap) = ([a[0].number(-ROUNDER); 6], a[0].number(WRAP));
+    each!(k in [10 9 8 7 6 5 4 3 2 1 0] {
+        let factor = |i: usize| if IS_SQUARE && 2 * i == k { a[i] } else { b[k - i].reread() };
+        let mut column = match k.checked_sub(6) {
+            Some(below) => Column::new(a[below + 1], || factor(below + 1), false),
+            None => Column::new(limbs[k % 6], || wrap, k == 0),
+        };
+        each!(i in [0 1 2 3 4 5] {
+            if i <= k && (k < 6 || k < i + 5) && (!IS_SQUARE || 2 * i <= k) {
+                column = column.add(a[i], || factor(i));
+            }
+        });
+        limbs[k % 6] = column.low;
+        limbs[(k + 1) % 6] = column.high.mul_add(a[0].number(1.0 / RADIX), limbs[(k + 1) % 6]);
+    });
+    Float(limbs)
+}
 
 impl<V: Doubles> Field for Float<V> {
     layout!(V, 6 x 43);
@@ -32,12 +73,12 @@ impl<V: Doubles> Field for Float<V> {
 
     #[inline(always)]
     fn mul_loose(self, b: &Self) -> Self {
-        Self(V::product::<0>(self.0, &b.0))
+        product::<V, false>(self.0, &b.0)
     }
 
     #[inline(always)]
     fn square_loose(&self) -> Self {
-        Self(V::product::<1>(self.0, &self.add(*self).0))
+        product::<V, true>(self.0, &self.add(*self).0)
     }
 
     #[inline(always)]

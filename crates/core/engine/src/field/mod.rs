@@ -50,7 +50,7 @@ use crate::simd::Simd;
 use crate::words::Words;
 pub use portable::Portable;
 #[cfg(target_arch = "x86_64")]
-pub use {float::CONSTANTS, float::Float, ifma::Ifma};
+pub use {float::Float, ifma::Ifma};
 
 /// 2^256 modulo p.
 const FOLD: u64 = 0x1_0000_03d1;
