@@ -1,7 +1,7 @@
 //! A shop's calls, each checked against the API's description.
 
 use crate::described;
-use crate::rig::{Response, Till};
+use crate::rig::{Response, Till, until};
 use serde_json::{Value, json};
 
 impl Till {
@@ -17,8 +17,11 @@ impl Till {
     /// Repeats it while its outcome is not known, as a shop would.
     #[track_caller]
     pub fn insist(&self, method: &str, path: &str, body: Value) -> Response {
-        let mut responses = (0..15).map(|_| self.call(method, path, body.clone()));
-        responses.find(|response| ![202, 503].contains(&response.status)).expect("the bank answers")
+        let mut response = None;
+        until(&format!("an answer to {method} {path}"), || {
+            response.insert(self.call(method, path, body.clone())).is_final()
+        });
+        response.unwrap()
     }
 
     #[track_caller]

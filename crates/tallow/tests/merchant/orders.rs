@@ -5,7 +5,7 @@ use crate::link::proxy_with;
 use crate::rig::{Market, Till, after, in_parallel, link, text, until};
 use serde_json::{Value, json};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The kind and order of each event.
 pub fn summary(till: &Till) -> Vec<String> {
@@ -13,16 +13,25 @@ pub fn summary(till: &Till) -> Vec<String> {
     till.events().iter().map(line).collect()
 }
 
-/// A shop whose swaps get no answer while the flag is set.
-pub fn shop_with_outage(market: &Market) -> (Till, Arc<AtomicBool>) {
-    let is_away = Arc::new(AtomicBool::new(true));
-    let flag = is_away.clone();
+#[derive(Default)]
+pub struct Outage {
+    is_away: AtomicBool,
+    /// How many have had no answer.
+    swaps: AtomicUsize,
+}
+
+/// A shop whose swaps get no answer while the bank is away.
+pub fn shop_with_outage(market: &Market) -> (Till, Arc<Outage>) {
+    let outage = Arc::new(Outage { is_away: true.into(), ..Outage::default() });
+    let shared = outage.clone();
     let url = proxy_with(market.url(), move |path| {
-        (path.starts_with("/v1/swap") && flag.load(Relaxed)).then(|| (503, Vec::new()))
+        let is_lost = path.starts_with("/v1/swap") && shared.is_away.load(Relaxed);
+        shared.swaps.fetch_add(is_lost.into(), Relaxed);
+        is_lost.then(|| (503, Vec::new()))
     });
     let till = market.add_shop("cafe", &url, &[]);
     market.serve();
-    (till, is_away)
+    (till, outage)
 }
 
 #[test]
@@ -126,7 +135,7 @@ fn a_request_that_can_be_paid_many_times_is_paid_once_for_each_order() {
 #[test]
 fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let market = Market::start(&[]);
-    let (till, is_away) = shop_with_outage(&market);
+    let (till, outage) = shop_with_outage(&market);
     let paths = ["orders/0/token".to_owned(), link(&till.order("1", 5)).into()];
     till.order("0", 5);
     let post_twice = |path, token| [(); 2].map(|()| till.call("POST", path, with(&token)));
@@ -134,7 +143,7 @@ fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
         assert_eq!((reply.status, &reply.body["state"], &reply.body["pending"]), (202, &json!("open"), &json!(true)));
     }
     market.serve();
-    is_away.store(false, Relaxed);
+    outage.is_away.store(false, Relaxed);
     until("both sales", || till.events().len() == 2);
     assert_eq!(till.balance(), 10);
 }
@@ -162,19 +171,32 @@ fn shops_whose_bank_is_away_share_one_limit_and_none_is_shut_out() {
 #[test]
 fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
     let market = Market::start(&[]);
-    let (till, is_away) = shop_with_outage(&market);
+    let (till, outage) = shop_with_outage(&market);
+    let Outage { is_away, swaps } = &*outage;
     let [token, late] = [market.issue(5), market.issue(5)];
-    till.ok("PUT", "orders/doubtful", json!({ "amount": 5, "expires_at": after(5) }));
-    assert_eq!(till.call("POST", "orders/doubtful/token", with(&token)).status, 202);
-    assert_eq!(till.get("orders/doubtful?wait=60")["state"], "expired");
+    // On a slow machine an order may expire before its token's swap is sent, and the next then gets longer.
+    let is_sent_in_time = |seconds: &u64| {
+        till.ok("PUT", &format!("orders/{seconds}"), json!({ "amount": 5, "expires_at": after(*seconds) }));
+        let swaps_before = swaps.load(Relaxed);
+        let mut response = Value::Null;
+        until("the swap or the expiry", || {
+            response = till.call("POST", &format!("orders/{seconds}/token"), with(&token)).body;
+            swaps.load(Relaxed) > swaps_before || response["code"] == "order_expired"
+        });
+        let is_sent = swaps.load(Relaxed) > swaps_before;
+        assert_eq!(response["code"].is_null(), is_sent, "a token in doubt was refused: {response}");
+        is_sent
+    };
+    let doubtful = [5, 15, 45].into_iter().find(is_sent_in_time).unwrap();
+    until("its expiry", || till.get(&format!("orders/{doubtful}?wait=60"))["state"] == "expired");
     let order = till.ok("PUT", "orders/unpaid", json!({ "amount": 5, "expires_at": after(1) }));
-    until("the expiry", || summary(&till) == ["expired doubtful", "expired unpaid"]);
+    until("the expiry", || summary(&till).ends_with(&[format!("expired {doubtful}"), "expired unpaid".into()]));
     assert_eq!(till.get("orders/unpaid")["state"], "expired");
 
     is_away.store(false, Relaxed);
     till.refused("POST", link(&order), with(&late), "order_expired");
     assert!(market.take_back(&late));
-    till.refused("POST", "orders/doubtful/token", with(&token), "order_expired");
+    till.refused("POST", &format!("orders/{doubtful}/token"), with(&token), "order_expired");
     assert!(market.take_back(&token));
 }
 

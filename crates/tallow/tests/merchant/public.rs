@@ -128,7 +128,7 @@ fn connections_that_have_shown_a_link_leave_room_for_payers_who_have_yet_to_spea
 #[test]
 fn second_tries_do_not_wait_for_each_others_outcomes() {
     let market = Market::start(&[]);
-    let (till, _is_away) = shop_with_outage(&market);
+    let (till, _outage) = shop_with_outage(&market);
     in_parallel(12, 12, |_, number| {
         let order = till.order(&number.to_string(), 5);
         till.refused("POST", link(&order), with(&market.issue(4)), "wrong_amount");

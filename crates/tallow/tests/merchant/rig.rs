@@ -54,6 +54,13 @@ pub struct Response {
     pub body: Value,
 }
 
+impl Response {
+    /// After any other, the manual has the client send the same request again.
+    pub fn is_final(&self) -> bool {
+        ![202, 408, 429, 503].contains(&self.status)
+    }
+}
+
 impl Market {
     /// It has no shop yet.
     pub fn start(flags: &[&str]) -> Self {

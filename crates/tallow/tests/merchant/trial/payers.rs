@@ -40,7 +40,7 @@ pub struct Answer {
 pub fn insist(till: &Till, agent: &Agent, method: &str, path: &str, body: &Value) -> Response {
     let (body, mut response) = (if body.is_null() { String::new() } else { body.to_string() }, None);
     until(&format!("an answer to {method} {path} at {}", till.name), || {
-        let is_answer = |it: &Response| ![202, 429, 503].contains(&it.status) || it.body["code"] == "order_lost";
+        let is_answer = |it: &Response| it.is_final() || it.body["code"] == "order_lost";
         response = till.send(agent, method, path, &body).ok().filter(is_answer);
         response.is_some()
     });
