@@ -152,7 +152,7 @@ paths:
           | Part | Is |
           |---|---|
           | Swap | A list of inputs, a list of outputs, sale? |
-          | Input | The byte 0, keyset id (33), amount (8), secret as text, the byte 0 and C (33) or the byte 1 and a note (64), witness as text? |
+          | Input | The byte 0, keyset id (33), amount (8), secret as text, the byte 0 and C (33), or 1 and a note (64), or 2, C and r (32), witness as text? |
           | Output | The byte 0, keyset id (33), amount (8), B_ (33) |
           | Sale | Name (32), expiry (8)?, a list of more names |
         content:
@@ -792,6 +792,7 @@ components:
         description: { type: string }
         demo: { const: true, description: "Present if the bank's plan has `dev = true`, as that of `tallow dev` does." }
         contact: { type: array }
+        successors: { $ref: "#/components/schemas/Successors" }
         motd: { type: string, description: The operator's notice. }
         limits:
           type: object
@@ -811,17 +812,23 @@ components:
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
         marks: { const: true, description: "The bank keeps a mark on a plain coin for its receipt, and records a swap's sale." }
         frozen: { const: true, description: Present while an operator has stopped new spends of it. }
+        revoked: { const: true, description: Present once its coins can be spent only as a `recoup`. }
         expired: { const: true, description: Present for good once log time has reached `final_expiry`. }
     Input:
       type: object
       required: [id, amount, secret]
-      oneOf: [{ required: [C] }, { required: [note] }]
+      oneOf: [{ required: [C] }, { required: [note] }, { required: [recoup] }]
       properties:
         id: { $ref: "#/components/schemas/KeysetId" }
         amount: { $ref: "#/components/schemas/Amount" }
         secret: { type: string, maxLength: 1024, description: "At most 1,024 bytes." }
         C: { $ref: "#/components/schemas/Point", description: "The bank's signature, for a coin." }
         note: { $ref: "#/components/schemas/Schnorr", description: "The treasury's signature, for new money." }
+        recoup:
+          type: object
+          description: A coin of a revoked keyset, with its blinding factor.
+          required: [C, r]
+          properties: { C: { $ref: "#/components/schemas/Point" }, r: { $ref: "#/components/schemas/Hex32" } }
         witness: { type: [string, "null"], maxLength: 2048, description: Opens the secret's lock. }
     Output:
       type: object
@@ -868,6 +875,14 @@ components:
         spent_by: { $ref: "#/components/schemas/Hex32" }
         witness: { type: string }
         signature: { $ref: "#/components/schemas/Schnorr" }
+        successors: { $ref: "#/components/schemas/Successors" }
+    Successors:
+      type: array
+      description: The keys that have replaced `pubkey` as the signer, each signed by the one before.
+      items:
+        type: object
+        required: [key, signature]
+        properties: { key: { $ref: "#/components/schemas/Point" }, signature: { $ref: "#/components/schemas/Schnorr" } }
     FeedQuery:
       type: object
       required: [after, expiry, signature]

@@ -135,6 +135,8 @@ enum Command {
     Freeze(Epoch),
     /// Allow spends of a frozen keyset again
     Unfreeze(Epoch),
+    /// After a theft and `rotate seed`, accept old coins only with proof that they were paid for; it cannot be undone
+    Revoke(Folder),
     /// Stop new deposits or payouts; payments and retries still work
     Pause(terms::PauseOptions),
     /// Allow paused deposits or payouts again
@@ -220,6 +222,7 @@ impl Cli {
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,
             Command::ConfirmTime(options) => operate::time::confirm(options)?,
             Command::Unfreeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, false)?,
+            Command::Revoke(bank) => operate::revoke::run(bank.open()?)?,
             Command::Pause(options) => terms::pause(options, true)?,
             Command::Resume(options) => terms::pause(options, false)?,
             Command::Recover(options) => return operate::recover::run(options),

@@ -35,6 +35,8 @@ pub struct Treasury {
     client: Client,
     key: SecretKey,
     bank: Point,
+    /// The keys that have replaced that one.
+    successors: Vec<Point>,
     /// A feed key gets no mark.
     keeps_mark: bool,
     path: PathBuf,
@@ -47,9 +49,11 @@ impl Treasury {
     pub fn open(folder: &BankFolder) -> Result<Self> {
         let plan = folder.plan()?;
         let treasury = Self {
-            client: Client::new(&plan.urls, plan.public_authority.as_deref())?,
+            client: Client::new(&plan.urls, plan.public_authority.as_deref())?
+                .with_successor(folder.successors()?.pop()),
             key: folder.treasury_key()?,
             bank: folder.receipt_key()?,
+            successors: folder.successors()?,
             keeps_mark: true,
             path: path_in(folder),
             mark: RefCell::default(),
@@ -62,8 +66,17 @@ impl Treasury {
     pub fn open_to_read(folder: &BankFolder) -> Result<Self> {
         let Some((key, bank)) = folder.lone_feed_key()? else { return Self::open(folder) };
         let plan = folder.plan()?;
-        let client = Client::new(&plan.urls, plan.public_authority.as_deref())?;
-        Ok(Self { client, key, bank, keeps_mark: false, path: path_in(folder), mark: RefCell::default() })
+        let client =
+            Client::new(&plan.urls, plan.public_authority.as_deref())?.with_successor(folder.successors()?.pop());
+        Ok(Self {
+            client,
+            key,
+            bank,
+            successors: Vec::new(),
+            keeps_mark: false,
+            path: path_in(folder),
+            mark: RefCell::default(),
+        })
     }
 
     /// The URL that tokens name.
@@ -102,7 +115,7 @@ impl Treasury {
             let folder = self.path.parent().expect("the file is in a folder").display();
             format!("{progress}, but the bank's mark cannot be kept; make {folder} writable, with room on its disk")
         };
-        let mut saved = read(&self.path, &self.bank)?;
+        let mut saved = read(&self.path, &self.bank, &self.successors)?;
         for _ in 0..2 {
             let seen = match self.core().mark(saved.as_ref()).into_result() {
                 // This must not pass for a refusal of the work.
@@ -112,7 +125,7 @@ impl Treasury {
             let _turn = self.take_turn().with_context(unwritable)?.ok_or_else(|| {
                 Failure::Unknown(format!("another command is stuck while it writes {}", self.path.display()))
             })?;
-            let shown = std::mem::replace(&mut saved, read(&self.path, &self.bank)?);
+            let shown = std::mem::replace(&mut saved, read(&self.path, &self.bank, &self.successors)?);
             if saved == shown || saved.is_none() {
                 let new = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
                 write_atomically(&self.path, &serde_json::to_vec_pretty(&new)?).with_context(unwritable)?;
@@ -139,7 +152,7 @@ impl Treasury {
 
 /// The commit that `treasury/` vouches for, if that part of this bank's folder is here.
 pub fn kept(folder: &BankFolder) -> Result<Option<LastSeen>> {
-    let seen = read(&path_in(folder), &folder.genesis()?.charter.receipt_key)?;
+    let seen = read(&path_in(folder), &folder.genesis()?.charter.receipt_key, &folder.successors()?)?;
     Ok(seen.and_then(|seen| seen.decode()))
 }
 
@@ -148,14 +161,14 @@ fn path_in(folder: &BankFolder) -> PathBuf {
 }
 
 /// One that a bank which was in this folder before has left counts for nothing.
-fn read(path: &Path, own: &Point) -> Result<Option<SignedMark>> {
+fn read(path: &Path, own: &Point, successors: &[Point]) -> Result<Option<SignedMark>> {
     let damaged = || format!("{} is damaged; delete it, or put back a copy", path.display());
     let Saved { bank, seen, .. } = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
         bytes => serde_json::from_slice(&bytes.with_context(|| format!("cannot read {}", path.display()))?)
             .with_context(damaged)?,
     };
-    let is_ours = CoreSystem::is_signed_by(own, &seen);
+    let is_ours = successors.iter().chain([own]).any(|key| CoreSystem::is_signed_by(key, &seen));
     ensure!(is_ours || bank != *own, damaged());
     Ok(is_ours.then_some(seen))
 }

@@ -8,8 +8,8 @@ use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::{METHOD, MeltQuoteResponse, MeltRequest, RefundQuery};
 use tallow_cashu::treasury::{MintQuote, MintQuoteResponse, MintRequest};
-use tallow_cashu::{Backing, Proof, SaleState, SalesRequest, SalesResponse};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
+use tallow_cashu::{Proof, SaleState, SalesRequest, SalesResponse};
 
 /// An operation of the bank's public API.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -226,7 +226,7 @@ fn is_sound(request: &SwapRequest) -> bool {
     let is_sound = |input: &Proof| {
         input.secret.len() <= SECRET_BYTES_MAX
             && input.witness.as_ref().is_none_or(|witness| witness.len() <= WITNESS_BYTES_MAX)
-            && !matches!(&input.backing, Backing::Coin(c) if !is_on_curve(c))
+            && input.backing.coin().is_none_or(is_on_curve)
     };
     request.inputs.iter().all(is_sound) && request.outputs.iter().all(|output| is_on_curve(&output.b)) && fits(request)
 }

@@ -170,7 +170,7 @@ impl CoreSystem<'_> {
     pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<SignedMark> {
         let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
         let form = if seen.is_some() { Form::Doubtful } else { Form::Sound };
-        self.post("/v1/treasury/mark", &query, form).and_then(|mark| match Self::is_signed_by(&self.bank, &mark) {
+        self.post("/v1/treasury/mark", &query, form).and_then(|mark| match Self::is_signed_by(&self.signer(), &mark) {
             true => Outcome::Cleared(mark),
             false => Outcome::Unknown("a gateway gave a mark that the bank has not signed".into()),
         })
@@ -179,6 +179,11 @@ impl CoreSystem<'_> {
     /// Whether the bank with this key gave the mark.
     pub fn is_signed_by(bank: &Point, mark: &SignedMark) -> bool {
         schnorr::verify(&bank.0, &SignedMark::digest(&mark.mark).0, &mark.signature.0)
+    }
+
+    /// The key that signs the bank's answers.
+    fn signer(&self) -> Point {
+        self.client.successor.unwrap_or(self.bank)
     }
 
     fn payout_query(&self, after: u64) -> PayoutQuery {
@@ -202,11 +207,11 @@ impl CoreSystem<'_> {
 
     fn attests(&self, digest: Digest, body: &[u8]) -> bool {
         serde_json::from_slice(body)
-            .is_ok_and(|Attested { signature }| schnorr::verify(&self.bank.0, &digest.0, &signature.0))
+            .is_ok_and(|Attested { signature }| schnorr::verify(&self.signer().0, &digest.0, &signature.0))
     }
 
     fn if_signed<P>(&self, digest: Digest, signature: Signature, page: P) -> Outcome<P> {
-        if schnorr::verify(&self.bank.0, &digest.0, &signature.0) {
+        if schnorr::verify(&self.signer().0, &digest.0, &signature.0) {
             Outcome::Cleared(page)
         } else {
             Outcome::Unknown("a gateway gave a page that the bank has not signed".into())

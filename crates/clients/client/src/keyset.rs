@@ -24,6 +24,9 @@ pub struct KeysetInfo {
     /// Whether the bank's time has passed `final_expiry`.
     #[serde(default)]
     pub expired: bool,
+    /// Whether its coins must be [recouped](tallow_cashu::token::Coin::recoup).
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub revoked: bool,
 }
 
 /// A keyset with its public keys.

@@ -55,7 +55,7 @@ pub enum Failure {
 /// 40001. Other mints send 11002 and 11004 while a rival request, or an earlier copy of this one, is still running.
 fn is_final(code: u32) -> bool {
     let is_of_a_swap = matches!(code, 10000..=10003 | 11000 | 11001 | 11003 | 11005..=11017 | 12000..=12003);
-    is_of_a_swap || matches!(code, 20002 | 20006 | 20008 | 20009 | 90001..=90003)
+    is_of_a_swap || matches!(code, 20002 | 20006 | 20008 | 20009 | 90001..=90004)
 }
 
 /// What the bank says, if a request has met a limit or a pause. Only an operator can end those, so a prompt retry is no use.

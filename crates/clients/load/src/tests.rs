@@ -57,6 +57,7 @@ impl Rig {
             final_expiry: None,
             frozen: false,
             expired: false,
+            revoked: false,
         };
         let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
         let secrets = Secrets::new(&[7; 32]);

@@ -14,7 +14,7 @@ pub mod secrets;
 mod seed;
 mod words;
 
-pub use evidence::{Evidence, Finding, Forged, SpentCoin};
+pub use evidence::{Evidence, Finding, Forged, SpentCoin, is_signed};
 pub use forwarded::{find_invoice, find_token};
 pub use invoice::{Id, Invoice, InvoiceError, LOCK_SECONDS_MAX, Lock};
 pub use orders::*;

@@ -37,6 +37,32 @@ pub enum Backing {
     /// The treasury's signature over [`note_digest`](crate::note_digest). This is how money enters.
     #[serde(rename = "note")]
     Note(Signature),
+    /// A coin with proof that it was paid for, which it needs once its keyset is revoked.
+    #[serde(rename = "recoup")]
+    Recoup {
+        /// The bank's unblinded signature.
+        #[serde(rename = "C")]
+        c: Point,
+        /// The blinding factor. It shows the bank which output became this coin.
+        r: Hex<32>,
+    },
+}
+
+impl Backing {
+    /// The bank's signature, unless it is a note.
+    #[inline]
+    pub fn coin(&self) -> Option<&Point> {
+        match self {
+            Self::Coin(c) | Self::Recoup { c, .. } => Some(c),
+            Self::Note(_) => None,
+        }
+    }
+
+    /// The blinding factor, if it is a recoup.
+    #[inline]
+    pub fn factor(&self) -> Option<&Hex<32>> {
+        if let Self::Recoup { r, .. } = self { Some(r) } else { None }
+    }
 }
 
 /// An output for the bank to sign.

@@ -53,6 +53,8 @@ pub enum Code {
     SaleCollected = 90002,
     /// The swap's sale is past its expiry. This code is Tallow's own.
     SaleExpired = 90003,
+    /// A coin of a revoked keyset lacks its blinding factor. This code is Tallow's own.
+    KeysetRevoked = 90004,
 }
 
 impl Code {

@@ -26,4 +26,4 @@ pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};
 pub use sale::{Sale, SaleId, SaleNames, SaleState, SalesRequest, SalesResponse};
 pub use spend::{SpendId, fee, note_digest, side_digest};
-pub use status::{Receipt, Spent, StatusRequest};
+pub use status::{Receipt, Spent, StatusRequest, Successor};

@@ -53,10 +53,29 @@ pub struct Receipt {
     pub witness: Option<String>,
     /// Over [`Receipt::digest`].
     pub signature: Signature,
+    /// The keys that have replaced `pubkey`, in order. The last has signed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub successors: Vec<Successor>,
+}
+
+/// A key that signs for the bank in place of one that was revoked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Successor {
+    /// The new key.
+    pub key: Point,
+    /// By the key before it, over [`Successor::digest`].
+    pub signature: Signature,
+}
+
+impl Successor {
+    /// What a key signs to name its successor.
+    pub fn digest(key: &Point) -> Digest {
+        Hex(Sha256::new_with_prefix("Tallow_Successor_v1").chain_update(key.0).finalize().into())
+    }
 }
 
 impl Receipt {
-    /// The hash that the bank signs. It covers every other field.
+    /// The hash that the bank signs. It covers every field before the signature.
     pub fn digest(&self) -> Digest {
         let hash = Sha256::new_with_prefix("Tallow_Receipt_v1")
             .chain_update(crate::spend::coin_bytes(&self.id, self.amount, &self.y))

@@ -36,7 +36,7 @@ pub struct Coin {
     pub witness: Option<String>,
 }
 
-/// The bank's proof with the blinding factor (NUT-12). The bank must never see it: `r` links the coin to its issue.
+/// The bank's proof with the blinding factor (NUT-12). The bank sees it only in a recoup: `r` links the coin to its issue.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CoinDleq {
     /// The challenge.
@@ -52,6 +52,11 @@ impl Coin {
     pub fn to_input(&self) -> Proof {
         let (secret, witness) = (self.secret.clone(), self.witness.clone());
         Proof { id: self.id, amount: self.amount, secret, backing: Backing::Coin(self.c), witness }
+    }
+
+    /// What backs it once its keyset is revoked, unless it has lost its proof.
+    pub fn recoup(&self) -> Option<Backing> {
+        self.dleq.map(|CoinDleq { r, .. }| Backing::Recoup { c: self.c, r })
     }
 }
 

@@ -139,7 +139,7 @@ impl Ledger {
             let [opening, closing] = [day, day + 1].map(|day| before(day).unwrap_or_default());
             let moved = |figure| closing[figure] - opening[figure];
             Statement {
-                bank: self.view.charter.receipt_key,
+                bank: self.view.receipt_key(),
                 unit: self.view.charter.unit.clone(),
                 date: format_day(day),
                 closed: day < book.open,

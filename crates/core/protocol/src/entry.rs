@@ -95,4 +95,11 @@ pub enum Command {
     Operators(Vec<NamedOperator>),
     /// Has every node run another program.
     Switch(Switch),
+    /// Revokes the keysets of every seed but one, and the key that signs receipts. Retries are still answered.
+    Revoke {
+        /// The seed of the active epoch.
+        keep: Fingerprint,
+        /// The key for receipts that signers derive from it.
+        receipt_key: Point,
+    },
 }

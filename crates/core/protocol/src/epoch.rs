@@ -1,6 +1,6 @@
 //! The life of a keyset.
 
-use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, is_sales};
+use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, VOUCHERS, is_sales};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Epochs count up from one, and [jump](crate::View::number_after_reseed) at each new seed, fee or length.
@@ -21,7 +21,7 @@ pub fn is_keyless(epoch: EpochNumber) -> bool {
 /// Whether the epoch's totals are amounts of money. The others only count records.
 #[inline]
 pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE) && !is_sales(epoch)
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS) && !is_sales(epoch)
 }
 
 /// Seconds since 1970.
@@ -99,6 +99,8 @@ pub struct Epoch {
     pub state: EpochState,
     /// Whether an operator has stopped new spends and outputs in it.
     pub frozen: bool,
+    /// Whether its keys are stolen, so that its coins can only be recouped.
+    pub revoked: bool,
 }
 
 impl Epoch {

@@ -3,7 +3,7 @@
 use crate::{
     BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Daybook, Entry, Epoch, EpochNumber, EpochState,
     FeedGap, Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction,
-    Timekeeping, Timestamp, Turnover, View, Write, day_of, is_money, is_sales,
+    Timekeeping, Timestamp, Turnover, VOUCHERS, View, Write, day_of, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -185,12 +185,12 @@ impl Ledger {
         self.balance(epoch).max(0).cast_unsigned()
     }
 
-    /// The value by which epochs are overdrawn, which only an accepted loss allows.
+    /// The value by which epochs are overdrawn beyond [forgeries](Self::forged), which only an accepted loss allows.
     pub fn overdraft(&self) -> u128 {
         self.totals
             .keys()
             .filter(|epoch| is_money(**epoch))
-            .map(|&epoch| self.balance(epoch).min(0).unsigned_abs())
+            .map(|&epoch| self.balance(epoch).min(0).unsigned_abs().saturating_sub(self.allowance(epoch)))
             .sum()
     }
 
@@ -221,9 +221,9 @@ impl Ledger {
                 continue;
             }
             let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
-            let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen;
+            let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen && !epoch.bars(write, claim);
             let is_booked = write.epoch == BOOKS
-                || write.kind == Kind::Output && (write.epoch == CANCELLED || is_sales(write.epoch));
+                || write.kind == Kind::Output && (matches!(write.epoch, CANCELLED | VOUCHERS) || is_sales(write.epoch));
             if !is_booked && !self.view.epoch(write.epoch).is_some_and(allows) {
                 return Err(Objection::Epoch(write.epoch));
             }
@@ -245,8 +245,12 @@ impl Ledger {
         }
         // A deposit that is recorded as cancelled spends only what it brings itself.
         let brought = |epoch| if epoch == BOOKS && claim.payout.is_none() { booked(claim) } else { 0 };
-        let excess =
-            |&(epoch, amount): &(EpochNumber, u128)| amount.saturating_sub(self.spendable(epoch) + brought(epoch));
+        let excess = |&(epoch, amount): &(EpochNumber, u128)| match amount
+            .saturating_sub(self.spendable(epoch) + brought(epoch))
+        {
+            0 => 0,
+            excess => excess.saturating_sub(self.allowance(epoch).saturating_add_signed(self.balance(epoch).min(0))),
+        };
         if let Some(&(epoch, _)) = spent.iter().find(|spent| excess(spent) > 0)
             && self.overdraft() + spent.iter().map(excess).sum::<u128>() > self.losses_accepted()
         {

@@ -40,6 +40,8 @@ pub struct Amendment {
     pub terms: Option<Terms>,
     /// What is paused.
     pub paused: BTreeSet<Service>,
+    /// The keys that have replaced the charter's.
+    pub later_receipt_keys: Vec<Point>,
     /// The keys of the feeds, the named operators and the latest upgrade.
     pub controls: crate::Controls,
 }
@@ -76,8 +78,16 @@ impl std::ops::Deref for LoggedRecovery {
 impl View {
     /// The view with the changes of a recovery, if it has any.
     pub fn amended(&self, amendment: Option<&Amendment>) -> Self {
-        let Some(Amendment { treasury_keys, mut epochs, members, placement, terms, paused, controls }) =
-            amendment.cloned()
+        let Some(Amendment {
+            treasury_keys,
+            mut epochs,
+            members,
+            placement,
+            terms,
+            later_receipt_keys,
+            paused,
+            controls,
+        }) = amendment.cloned()
         else {
             return self.clone();
         };
@@ -87,7 +97,17 @@ impl View {
             epochs.iter_mut().for_each(|epoch| epoch.fee_ppk = self.terms.fee_ppk);
             self.terms.clone()
         });
-        let mut view = Self { treasury_keys, epochs, members, placement, registry, terms, paused, ..self.clone() };
+        let mut view = Self {
+            treasury_keys,
+            epochs,
+            members,
+            placement,
+            registry,
+            terms,
+            later_receipt_keys,
+            paused,
+            ..self.clone()
+        };
         view.set_controls(controls);
         view
     }

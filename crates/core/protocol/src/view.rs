@@ -27,7 +27,7 @@ pub struct Charter {
     pub bank: Fingerprint,
     /// The unit of every keyset.
     pub unit: String,
-    /// Verifies the bank's receipts.
+    /// Names the bank, and verifies its receipts [until a revocation](View::receipt_key).
     pub receipt_key: Point,
 }
 
@@ -66,6 +66,8 @@ pub struct View {
     pub terms: Terms,
     /// What operators have paused.
     pub paused: BTreeSet<Service>,
+    /// The keys that revocations have put in the place of the charter's, in order.
+    pub later_receipt_keys: Vec<Point>,
     /// The keys that may sign treasury notes.
     pub treasury_keys: Vec<Point>,
     /// Every epoch so far. The last has not started yet, and the one before it is active. They are in order of number,
@@ -100,6 +102,7 @@ impl View {
             charter,
             terms,
             paused: BTreeSet::new(),
+            later_receipt_keys: Vec::new(),
             treasury_keys,
             epochs: Vec::new(),
             members,
@@ -217,6 +220,7 @@ impl View {
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             // It is kept in the ledger. The new version makes a late copy of it stale.
             Command::SetArchive(_) | Command::SetAtRisk(_) => {}
+            Command::Revoke { keep, receipt_key } => self.revoke(*keep, *receipt_key),
             Command::SetTerms(terms) => self.terms.clone_from(terms),
             Command::Pause { service, paused: true } => _ = self.paused.insert(*service),
             Command::Pause { service, paused: false } => _ = self.paused.remove(service),
@@ -273,6 +277,7 @@ impl View {
             expires_at: ends_at + schedule.spendable,
             state: EpochState::Issuing,
             frozen: false,
+            revoked: false,
         });
     }
 }

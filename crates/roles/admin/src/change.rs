@@ -32,6 +32,13 @@ pub enum Change {
     Switch(Switch),
     /// Replaces the certificate authorities. The leader refuses any that are not newer than its own.
     Authorities(Authorities),
+    /// Revokes the keysets of every seed but the active one, and the key that signs receipts.
+    Revoke {
+        /// The active seed.
+        keep: Fingerprint,
+        /// The key for receipts that follows from it.
+        receipt_key: Point,
+    },
     /// Replaces the bank's terms.
     Terms(Box<Terms>),
     /// Stops or resumes deposits or payouts.
@@ -59,6 +66,11 @@ impl Change {
                 (found.frozen != frozen).then_some(Command::Freeze { epoch, frozen })
             }
             Self::TreasuryKeys(ref keys) => (view.treasury_keys != *keys).then(|| Command::TreasuryKeys(keys.clone())),
+            Self::Revoke { keep, receipt_key } => {
+                view.check_revocation(keep).map_err(Error::Refused)?;
+                let is_done = view.epochs.iter().all(|epoch| epoch.revoked || epoch.seed == keep);
+                (!is_done || view.receipt_key() != receipt_key).then_some(Command::Revoke { keep, receipt_key })
+            }
             Self::Terms(ref terms) => (view.terms != **terms).then(|| Command::SetTerms(terms.clone())),
             Self::Pause { service, paused } => {
                 (view.paused.contains(&service) != paused).then_some(Command::Pause { service, paused })

@@ -35,6 +35,8 @@ pub struct Money {
     pub loss_accepted: u128,
     /// How much of that has shown, as keysets that took back more than they issued.
     pub overdrawn: u128,
+    /// What revoked keysets have taken back and never issued: the least that a thief has gained.
+    pub forged: u128,
     /// Whether some loss was of unknown size, so that the books lack spends and no figure here shows them.
     pub has_unknown_loss: bool,
     /// The payouts that such losses took.
@@ -66,6 +68,7 @@ impl Money {
             deficit: ledger.deficit,
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
+            forged: ledger.forged(),
             has_unknown_loss: ledger.losses.iter().any(|loss| loss.bound.is_none()),
             lost_payouts: LostPayouts::list(ledger.losses.iter().map(|loss| &loss.feed_gap)),
             doubtful_payouts: payouts.doubtful().len(),
@@ -90,6 +93,7 @@ impl fmt::Display for Money {
             (self.deficit, "honoured twice"),
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
+            (self.forged, "lost to forgeries"),
         ];
         rest.iter()
             .filter(|(amount, _)| *amount > 0)
@@ -119,6 +123,8 @@ pub struct EpochStatus {
     pub(crate) archived: bool,
     /// Whether an operator has stopped new spends in it.
     pub frozen: bool,
+    /// Whether its coins can only be recouped.
+    pub revoked: bool,
     /// Its `final_expiry`.
     pub expires_at: Timestamp,
     /// The value of the outputs signed.
@@ -147,6 +153,7 @@ impl EpochStatus {
             },
             archived: epoch.state == EpochState::Archived,
             frozen: epoch.frozen,
+            revoked: epoch.revoked,
             expires_at: epoch.expires_at,
             issued: totals.issued,
             spent: totals.spent,
@@ -163,7 +170,8 @@ impl EpochStatus {
     }
 
     pub(crate) fn cells(&self, unit: &str) -> [String; 6] {
-        let state = format!("{}{}", self.state, if self.frozen { ", frozen" } else { "" });
+        let flag = |is_set, text| if is_set { text } else { "" };
+        let state = [self.state, flag(self.revoked, ", revoked"), flag(self.frozen, ", frozen")].concat();
         let [issued, spent, expired, outstanding] =
             [self.issued, self.spent, self.expired, self.outstanding].map(|amount| figure(amount, unit));
         [self.number.to_string(), state, issued, spent, expired, outstanding]

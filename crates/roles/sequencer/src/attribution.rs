@@ -25,6 +25,7 @@ pub(crate) fn describe(command: &Command, view: &View) -> Option<String> {
             let (old, new) = (list_terms(&view.terms), list_terms(terms));
             format!("set {}", new.into_iter().filter(|term| !old.contains(term)).collect::<Vec<_>>().join(", "))
         }
+        Command::Revoke { keep, .. } => format!("revoked every seed but {keep}"),
         Command::Place(_) => "moved ranges between stores".into(),
         Command::Authorities(authorities) => {
             format!("moved the certificate authorities to step {}", authorities.version)

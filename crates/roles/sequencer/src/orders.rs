@@ -131,6 +131,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Members(members) => check_members(members, view, membership),
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),
         Command::Authorities(authorities) => view.registry.check_authorities(authorities),
+        Command::Revoke { keep, .. } => view.check_revocation(*keep),
         Command::Place(placement) => check_placement(placement, view),
         Command::Reseed(_)
         | Command::Freeze { .. }

@@ -3,7 +3,7 @@
 use crate::Secrets;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_cashu::{Denomination, Hex, KeysetId, keyset_id};
+use tallow_cashu::{Denomination, Hex, KeysetId, Point, Successor, keyset_id};
 use tallow_curve::SigningKey;
 use tallow_protocol::message::operation::{Catalogue, Keyset};
 use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, Lineage, Map, View};
@@ -26,11 +26,19 @@ struct EpochKeys {
 pub(crate) struct Keyring {
     epochs: Map<EpochNumber, Arc<EpochKeys>>,
     by_id: BTreeMap<KeysetId, EpochNumber>,
+    /// The later keys for receipts, up to the first whose seed is missing.
+    pub successors: Vec<Successor>,
 }
 
 impl Keyring {
     /// Derives the epochs that `view` has opened, up to the first whose seed is missing.
     pub fn extend(&mut self, view: &View, secrets: &Secrets) {
+        for key in view.later_receipt_keys.iter().skip(self.successors.len()) {
+            let Some(last) = secrets.receipt_secret(key).and(secrets.receipt_secret(&self.receipt_key(secrets))) else {
+                break;
+            };
+            self.successors.push(Successor { key: *key, signature: Hex(last.sign(&Successor::digest(key).0)) });
+        }
         for epoch in &view.epochs[self.epochs.len()..] {
             let Some(keys) = EpochKeys::derive(epoch, &view.charter, secrets) else {
                 tracing::error!(epoch = epoch.number, seed = %epoch.seed, "this signer lacks an epoch's seed");
@@ -39,6 +47,11 @@ impl Keyring {
             self.by_id.insert(keys.public.id, epoch.number);
             self.epochs.insert(epoch.number, Arc::new(keys));
         }
+    }
+
+    /// The key with which it signs receipts.
+    pub fn receipt_key(&self, secrets: &Secrets) -> Point {
+        self.successors.last().map_or(secrets.receipt_key(), |last| last.key)
     }
 
     /// Whether it has every epoch of `view`.
@@ -65,6 +78,7 @@ impl Keyring {
         self.covers(view).then(|| Catalogue {
             view: view.clone(),
             keysets: listed.map(|epoch| self.epochs[&epoch.number].public.clone()).collect(),
+            successors: self.successors.clone(),
             lineage: lineage.clone(),
             is_v1_bank,
             is_borrowed: false,

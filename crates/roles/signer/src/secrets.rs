@@ -20,7 +20,8 @@ pub struct Secrets {
     sale_hasher: Secret,
     nonces: Secret,
     refunds: Secret,
-    pub(crate) receipts: schnorr::SecretKey,
+    /// The bank's first key for receipts, and then the one that each seed gives, with their public halves.
+    receipt_keys: Vec<(Point, schnorr::SecretKey)>,
     seeds: Vec<(Fingerprint, Secret)>,
 }
 
@@ -34,6 +35,9 @@ impl Secrets {
     /// an epoch has ever used. Each is 32 random bytes.
     pub fn new(index: [u8; 32], receipt: [u8; 32], seeds: Vec<[u8; 32]>) -> Self {
         let (index, receipt, seeds) = (Zeroizing::new(index), Zeroizing::new(receipt), Zeroizing::new(seeds));
+        let first = first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new);
+        let later =
+            seeds.iter().map(|seed| first_scalar(&derive("tallow v5 receipt key", seed), &[], schnorr::SecretKey::new));
         Self {
             bank: Hex(truncate(&derive("tallow v1 bank fingerprint", &index))),
             serial_hasher: derive("tallow v1 serial keys", &index),
@@ -43,7 +47,7 @@ impl Secrets {
             sale_hasher: derive("tallow v4 sale keys", &index),
             nonces: derive("tallow v1 quote nonces", &index),
             refunds: derive("tallow v5 refund nonces", &index),
-            receipts: first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new),
+            receipt_keys: [first].into_iter().chain(later).map(|key| (Hex(key.public()), key)).collect(),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
         }
     }
@@ -53,9 +57,31 @@ impl Secrets {
         self.bank
     }
 
-    /// The public key of receipts.
+    /// The bank's first key for receipts.
     pub fn receipt_key(&self) -> Point {
-        Hex(self.receipts.public())
+        self.receipt_keys[0].0
+    }
+
+    /// The key for receipts once every seed before this one is revoked.
+    pub fn receipt_key_of(&self, seed: Fingerprint) -> Option<Point> {
+        self.seeds.iter().position(|(fingerprint, _)| *fingerprint == seed).map(|index| self.receipt_keys[index + 1].0)
+    }
+
+    pub(crate) fn receipt_secret(&self, public: &Point) -> Option<&schnorr::SecretKey> {
+        self.receipt_keys.iter().find(|(key, _)| key == public).map(|(_, secret)| secret)
+    }
+
+    /// The keys for receipts that are older than this one, and the rest.
+    pub(crate) fn receipt_keys_around(&self, present: &Point) -> [Vec<Point>; 2] {
+        let mut older = Vec::from_iter(self.receipt_keys.iter().map(|(key, _)| *key));
+        let rest = older.split_off(older.iter().position(|key| key == present).unwrap_or(older.len()));
+        [older, rest]
+    }
+
+    /// The key under which a recoup vouches for its coins of one epoch.
+    pub(crate) fn voucher_key(&self, recoup: &SpendId, epoch: EpochNumber) -> Key {
+        let label = [&recoup.0.0[..], b"voucher", &epoch.to_le_bytes()].concat();
+        Key(truncate(blake3::keyed_hash(&self.book_hasher, &label).as_bytes()))
     }
 
     pub(crate) fn seed_fingerprints(&self) -> Vec<Fingerprint> {
@@ -119,7 +145,7 @@ impl Secrets {
     }
 
     /// One denomination's key, unless we lack the seed. No key tells anything about another.
-    pub(crate) fn signing_key(&self, seed: Fingerprint, epoch: EpochNumber, of: Denomination) -> Option<SigningKey> {
+    pub fn signing_key(&self, seed: Fingerprint, epoch: EpochNumber, of: Denomination) -> Option<SigningKey> {
         let (_, root) = self.seeds.iter().find(|(fingerprint, _)| *fingerprint == seed)?;
         let label = [&self.bank.0[..], &epoch.to_be_bytes(), &[of.exponent()]].concat();
         Some(first_scalar(root, &label, SigningKey::new))

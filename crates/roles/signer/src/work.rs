@@ -7,7 +7,7 @@ use crate::task::Deal;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tallow_cashu::{Backing, Digest, Hex, Proof, Signature, lock};
+use tallow_cashu::{Digest, Hex, Proof, Signature, lock};
 use tallow_curve::{Backend, Blinded, Coin, Fault, Point, Signed, schnorr};
 use tallow_protocol::message::operation::{Operation, USUAL_PAIRS_MAX};
 use tallow_protocol::{Key, Table, Timestamp, View};
@@ -26,13 +26,15 @@ pub(crate) enum Raw {
     /// The secret of the operation's input with this index. A coin is also verified against the key, which saves its
     /// payment a second wait for a thread.
     Secret(Arc<Operation>, usize, KeyName),
+    /// The output that became the recouped input with this index, if its factor is true.
+    Origin(Arc<Operation>, usize),
     /// A serial or an output.
     Point(Table, tallow_cashu::Point),
 }
 
 impl Raw {
     pub fn is_secret(&self) -> bool {
-        matches!(self, Self::Secret(..))
+        !matches!(self, Self::Point(..))
     }
 }
 
@@ -41,7 +43,7 @@ impl Raw {
 pub(crate) struct Decoded {
     pub point: Point,
     pub key: Key,
-    /// Whether it is the serial of a coin that the bank signed.
+    /// Whether it is the serial of a coin that the bank signed, or the origin that a valid factor gives.
     pub is_genuine: bool,
 }
 
@@ -165,17 +167,21 @@ impl Tools {
     /// `None` for an encoding that is not on the curve.
     pub fn decode(&self, items: &[Raw]) -> Vec<Option<Decoded>> {
         let (mut inputs, mut encodings) = (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
+        let mut recouped = Vec::new();
         for item in items {
             match item {
+                Raw::Origin(operation, index) => recouped.push(&Deal::expect(operation).inputs()[*index]),
                 Raw::Secret(operation, index, key) => inputs.push((&Deal::expect(operation).inputs()[*index], *key)),
                 Raw::Point(_, point) => encodings.push(point.0),
             }
         }
         let mut inputs = self.serials(&inputs).into_iter();
+        let mut origins = self.origins(&recouped).into_iter();
         let mut parsed = self.backend.parse(&encodings).into_iter();
         let decode = |item: &Raw| {
             let (table, (point, is_genuine)) = match item {
                 Raw::Secret(..) => (Table::Serials, inputs.next()?),
+                Raw::Origin(..) => (Table::Outputs, origins.next()?),
                 // A fault in a square root could give the point's negative, whose signature would pass every check.
                 Raw::Point(table, sent) => (*table, (parsed.next()?.filter(|it| it.to_bytes() == sent.0)?, false)),
             };
@@ -184,12 +190,22 @@ impl Tools {
         items.iter().map(decode).collect()
     }
 
+    /// Blinds each secret again with its factor, and says whether that is a valid one.
+    fn origins(&self, inputs: &[&Proof]) -> Vec<(Point, bool)> {
+        if inputs.is_empty() {
+            return Vec::new();
+        }
+        let ys = self.backend.hash_to_curve(&Vec::from_iter(inputs.iter().map(|input| input.secret.as_bytes())));
+        let factors = inputs.iter().map(|input| input.backing.factor().expect("only a recoup has an origin").0);
+        let blinded = self.backend.blind(&Vec::from_iter(ys.iter().copied().zip(factors)));
+        blinded.into_iter().zip(ys).map(|(b, y)| (b.unwrap_or(y), b.is_some())).collect()
+    }
+
     /// The serial of each input, and whether the input is a coin that its key signed.
     fn serials(&self, inputs: &[(&Proof, KeyName)]) -> Vec<(Point, bool)> {
         let ys = self.backend.hash_to_curve(&Vec::from_iter(inputs.iter().map(|(input, _)| input.secret.as_bytes())));
-        let coin = |(&(input, key), &y): (&(&Proof, KeyName), &Point)| match input.backing {
-            Backing::Coin(c) => Some(Coin { key: self.keyring.key(key), y, c: c.0 }),
-            Backing::Note(_) => None,
+        let coin = |(&(input, key), &y): (&(&Proof, KeyName), &Point)| {
+            input.backing.coin().map(|c| Coin { key: self.keyring.key(key), y, c: c.0 })
         };
         let coins: Vec<_> = inputs.iter().zip(&ys).map(coin).collect();
         let mut verdicts = self.backend.verify(&Vec::from_iter(coins.iter().flatten().copied())).into_iter();
@@ -252,20 +268,17 @@ impl Tools {
     }
 
     pub fn attest(&self, receipts: &[Digest]) -> Vec<Signature> {
-        self.secrets
-            .receipts
-            .sign_all(receipts.iter().map(|digest| digest.0), self.backend)
-            .into_iter()
-            .map(Hex)
-            .collect()
+        let key =
+            self.secrets.receipt_secret(&self.keyring.receipt_key(&self.secrets)).expect("a keyring has only our keys");
+        key.sign_all(receipts.iter().map(|digest| digest.0), self.backend).into_iter().map(Hex).collect()
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use tallow_cashu::KeysetId;
     use tallow_cashu::lock::{Condition, Signers, Witness};
+    use tallow_cashu::{Backing, KeysetId};
 
     /// A lock of one to three keys with a refund key, at times off the curve, and a witness signed by any few keys.
     fn any_lock(random: &mut fastrand::Rng) -> Check {

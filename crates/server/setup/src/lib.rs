@@ -29,6 +29,7 @@ mod plan;
 pub mod program;
 mod roster;
 mod sealed;
+mod successors;
 mod treasury;
 mod vault;
 

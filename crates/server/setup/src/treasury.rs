@@ -48,6 +48,7 @@ impl KeyRotation {
         let genesis = folder.genesis()?;
         evidence::check_bank(&path, &genesis.charter)?;
         bundle::write_genesis(&path, &genesis)?;
+        folder.add_successors(&folder.known_view().unwrap_or(genesis).later_receipt_keys)?;
         let lock = File::open(&path).and_then(|lock| lock.lock().map(|()| lock)).at(&path)?;
         Ok(Self { present: path.join(KEY), next: path.join("key-next.json"), _lock: lock })
     }

@@ -80,6 +80,11 @@ impl Vault {
         Ok(seed)
     }
 
+    /// The key for receipts that follows from one of its seeds.
+    pub fn receipt_key_of(&self, seed: Fingerprint) -> Option<tallow_cashu::Point> {
+        self.keys.secrets().receipt_key_of(seed)
+    }
+
     /// Adds the seeds in a signer's `keys.json`, bundle or data folder, and says how many were new.
     pub fn import_seeds(&mut self, source: &Path) -> Result<usize, Error> {
         let before = self.keys.seeds().len();

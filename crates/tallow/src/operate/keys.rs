@@ -63,7 +63,9 @@ fn seed(operator: Operator) -> Result<()> {
     operator.folder.keep_last_seen_in_vault()?;
     operator.await_archive()?;
     print("Back up vault/ again, since it now has the new seed's keysets too.")?;
-    print("New coins are signed under the new seed. Old ones can still be spent, unless you `tallow freeze` them.")
+    print(
+        "New coins are signed under the new seed. Old ones can still be spent, so after a theft, run `tallow revoke`.",
+    )
 }
 
 /// What entitles an operator to replace the treasury's key or that of the feeds.

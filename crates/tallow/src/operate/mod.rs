@@ -7,6 +7,7 @@ pub mod mints;
 pub mod operators;
 mod page;
 pub mod recover;
+pub mod revoke;
 pub mod statement;
 pub mod status;
 pub mod terms;

@@ -127,3 +127,20 @@ fn a_refund_whose_coins_have_expired_is_not_called_returned() {
     assert_eq!(summary(&till), ["paid 1", "refunded 1", "refund_failed 1"]);
     assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(0), 0));
 }
+
+#[test]
+fn a_shop_sells_and_withdraws_through_a_new_fee_and_a_revocation() {
+    let (market, till) = Market::with_shop(&[]);
+    till.sell("1", 1000, &market.issue(1000));
+    let (old_token, plan) = (market.issue(100), market.path("bank/bank.toml"));
+    till.order("2", 100);
+    std::fs::write(&plan, std::fs::read_to_string(&plan).unwrap().replace("fee_ppk = 0", "fee_ppk = 1000")).unwrap();
+    for command in [&["apply"][..], &["rotate", "seed"], &["revoke"]] {
+        market.run(&[command, &["--dir=bank"]].concat());
+    }
+    till.sell("2", 100, &old_token);
+    let withdrawal = json!({ "amount": 900, "destination": "DE01" });
+    assert_eq!(till.ok("PUT", "withdrawals/a", withdrawal)["state"], "sent");
+    let fees = || market.run(&["audit", "--json", "--dir=bank"]).parse::<Value>().unwrap()["money"]["fees"].as_u64();
+    until("the rest of the money", || fees().is_some_and(|fees| fees > 0 && till.balance() + fees == 200));
+}

@@ -47,6 +47,7 @@ mod status;
 mod store_backups;
 mod taken_ports;
 mod terms;
+mod theft;
 mod traffic;
 mod treasury;
 mod treasury_commands;

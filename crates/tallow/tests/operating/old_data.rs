@@ -12,7 +12,7 @@ use crate::bank::{Bank, Paid, until};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
-use tallow_cashu::{StatusRequest, token::Coin};
+use tallow_cashu::{StatusRequest, token::Coin, treasury::Statement};
 use tallow_wallet::serial;
 use tempfile::TempDir;
 
@@ -63,6 +63,11 @@ fn check(archive: &Path) {
         if name == "live" {
             paid.still_stands(&bank.gateways());
             Paid::new(&bank.client(), paid.coins);
+            // Its first statement is of its first day, or of the next one.
+            crate::bank::confirm_time(bank.dir());
+            until("a statement", || crate::bank::tallow(bank.dir(), &["statement"]).status.success());
+            let days: Vec<Statement> = serde_json::from_str(&bank.run(&["statement", "--json"])).unwrap();
+            assert!(days[0].closing == 255 && days.iter().all(Statement::adds_up));
         }
         bank.run(&["audit"]);
     }

@@ -7,6 +7,7 @@ mod history;
 mod judge;
 mod keysets;
 mod moves;
+mod thief;
 mod treasury;
 mod wire;
 
@@ -209,17 +210,19 @@ impl Crowd {
             return self.returned.pop();
         }
         let oldest = if world.random.percent(85) { self.purse.len().saturating_sub(8) } else { 0 };
-        self.unblind(world.random.choice(oldest..self.purse.len())?)
+        self.unblind(world.random.choice(oldest..self.purse.len())?, world)
     }
 
     /// Takes the coin at this place in the purse.
-    fn unblind(&mut self, index: usize) -> Option<Input> {
+    fn unblind(&mut self, index: usize, world: &mut World) -> Option<Input> {
         let (spend, place, signature) = self.purse.remove(index);
         let output = &self.spends[spend].outputs[place];
         let (id, amount, secret) = (output.message.id, output.message.amount, output.secret.clone());
         let c = wallet::unblind(&signature.c.0, &output.r, &self.keysets.get(&id).keys[&amount].0)?;
         let y = tallow_wallet::serial(&secret);
-        Some(Input { y, proof: Proof { id, amount, secret, backing: Backing::Coin(Hex(c)), witness: None } })
+        let recoups = world.random.percent(if self.is_revoked(&id, world) { 85 } else { 2 });
+        let backing = if recoups { Backing::Recoup { c: Hex(c), r: Hex(output.r) } } else { Backing::Coin(Hex(c)) };
+        Some(Input { y, proof: Proof { id, amount, secret, backing, witness: None } })
     }
 
     /// Asks about everything once more, now that every question must get an answer.

@@ -5,7 +5,7 @@ use super::{Crowd, POLL};
 use crate::{Dice, Phase, World};
 use fastrand::Rng;
 use tallow_cashu::lock::{self, Condition, Witness};
-use tallow_cashu::{Backing, Denomination, Hex, KeysetId, Sale, StatusRequest, fee};
+use tallow_cashu::{Denomination, Hex, KeysetId, Sale, StatusRequest, fee};
 use tallow_curve::schnorr::SecretKey;
 use tallow_wallet::{note, serial};
 
@@ -33,6 +33,8 @@ pub(super) enum Move {
     /// Sends an earlier spend with a bad signature or witness.
     Spoil,
     Cheat,
+    /// Makes a coin with a stolen key.
+    Forge,
     Status,
     Restore,
     /// Pays, and asks again and again whether the payment has gone through.
@@ -52,7 +54,7 @@ impl Move {
         let others = [PayMany, Race, Overlap, ReuseOutput, ReuseSecret, Lock, Retry, Spoil, Cheat, Status, Restore];
         let others = others
             .into_iter()
-            .chain([LockTwins, Sell, Watch, Deposit, Melt, ReadPayouts, ShowMark])
+            .chain([Forge, LockTwins, Sell, Watch, Deposit, Melt, ReadPayouts, ShowMark])
             .map(|each| (each, random.pick(&[0, 1, 2, 4])));
         [(Issue, 2), (PayOne, 10)].into_iter().chain(others).collect()
     }
@@ -190,6 +192,7 @@ impl Crowd {
             Move::Melt => self.melt(world)?,
             Move::ReadPayouts => self.read_payouts(world, false),
             Move::ShowMark => self.show_mark(world),
+            Move::Forge => self.forge(world, keyset)?,
             Move::Cheat => self.cheat(world, keyset)?,
             Move::Overlap | Move::Retry | Move::Spoil | Move::Status | Move::Restore => {
                 let spend = self.choose_spend(world)?;
@@ -332,7 +335,7 @@ impl Crowd {
 
     /// The inputs' value less the fee, unless that is nothing.
     pub(super) fn worth(&self, inputs: &[Input], world: &World) -> Option<u64> {
-        let coins = inputs.iter().filter(|input| matches!(input.proof.backing, Backing::Coin(_)));
+        let coins = inputs.iter().filter(|input| input.proof.backing.coin().is_some());
         let fee = fee(
             coins.map(|it| self.keysets.find(&it.proof.id).map_or(world.setup.fee_ppk, |it| it.info.input_fee_ppk))
         ) as u64;
@@ -340,7 +343,7 @@ impl Crowd {
     }
 
     /// New outputs of the inputs' worth.
-    fn change(&self, inputs: &[Input], keyset: KeysetId, world: &mut World) -> Option<Vec<Output>> {
+    pub(super) fn change(&self, inputs: &[Input], keyset: KeysetId, world: &mut World) -> Option<Vec<Output>> {
         let mut amounts: Vec<_> = Denomination::split(self.worth(inputs, world)?).map(Denomination::amount).collect();
         let largest = amounts.last_mut()?;
         if *largest > 1 && world.random.percent(if self.purse.len() < 8 { 70 } else { 15 }) {

@@ -103,7 +103,7 @@ impl Crowd {
                 let twin = self.purse.iter().rposition(|(_, _, it)| {
                     terms(it.amount, &it.id) == terms(inputs[0].proof.amount, &inputs[0].proof.id)
                 });
-                let twin = twin.and_then(|index| self.unblind(index));
+                let twin = twin.and_then(|index| self.unblind(index, world));
                 twin.into_iter()
                     .for_each(|twin| self.pay(world, Form::Melt(quote.clone()), vec![twin], blanks.clone()));
             }

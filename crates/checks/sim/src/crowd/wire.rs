@@ -43,7 +43,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     }
     match inputs.first_mut().filter(|_| spoiled) {
         Some(Proof { witness: witness @ Some(_), .. }) => *witness = Some(lock::Witness::default().to_json()),
-        Some(Proof { backing: Backing::Coin(c), .. }) => *c = spend.inputs[0].y,
+        Some(Proof { backing: Backing::Coin(c) | Backing::Recoup { c, .. }, .. }) => *c = spend.inputs[0].y,
         Some(Proof { backing: Backing::Note(signature), .. }) => signature.0[63] ^= 1,
         None => {}
     }

@@ -38,6 +38,7 @@ enum Wish {
     ReplaceStore,
     ReplaceSigner,
     Reseed,
+    Revoke,
     Freeze,
     ChangeTreasuryKey,
     ChangeFeedKey,
@@ -58,6 +59,8 @@ enum Task {
     /// Adds a node, removes one, or both. They have this role.
     Staff(Role, Option<Member>, Option<NodeId>),
     Reseed(u64),
+    /// Revokes the seeds before this one.
+    Revoke(u64),
     Freeze(EpochNumber, bool),
     TreasuryKey(u64),
     /// A change of the controls, with the lowest role that may make it.
@@ -79,6 +82,7 @@ impl Operator {
         let staffing = [ReplaceSequencer, AddStore, RemoveStore, ReplaceStore, ReplaceSigner];
         let wishes = staffing.into_iter().chain([
             Reseed,
+            Revoke,
             Freeze,
             ChangeTreasuryKey,
             ChangeFeedKey,
@@ -148,7 +152,7 @@ impl Operator {
             if world.random.bool() {
                 self.take_on(Wish::Reprice, world);
             }
-            self.take_on(Wish::Reseed, world);
+            self.take_on(world.random.pick(&[Wish::Reseed, Wish::Revoke]), world);
         }
     }
 
@@ -192,6 +196,10 @@ impl Operator {
             }
             Wish::ReplaceSequencer | Wish::ReplaceStore | Wish::ReplaceSigner => {
                 Task::Enrol(applicant_like(&old, world), Some(old.id))
+            }
+            Wish::Revoke => {
+                self.take_on(Wish::Reseed, world);
+                Task::Revoke(self.reseeds)
             }
             Wish::Reseed => {
                 self.reseeds += 1;
@@ -332,6 +340,8 @@ impl Operator {
                 self.tasks[0] = Task::Enrol(applicant_like(new, world), old);
                 return;
             }
+            // The history that moved to that seed has been lost.
+            (Err(Error::Refused(_)), Task::Revoke(_)) if world.observer.tree.branches.len() > 1 => {}
             // The history that opened the epoch has been lost.
             (Err(Error::Refused(_)), &Task::Freeze(number, _))
                 if world
@@ -441,6 +451,11 @@ impl Task {
             }
             Self::Reprice(fee_ppk, schedule) => {
                 world.administer(Change::Terms(Terms { fee_ppk, schedule, ..world.log().view().terms.clone() }.into()))
+            }
+            Self::Revoke(index) => {
+                let keep = seed_fingerprint(&world.setup.coin_seed(index));
+                let receipt_key = world.setup.secrets(world.seeds).receipt_key_of(keep).expect("the vault has it");
+                world.administer(Change::Revoke { keep, receipt_key })
             }
             Self::Statements => world.administer_as(Role::Auditor, ReadStatements::new(None, None)),
             Self::Audit { last } => world.administer(if last { Audit::recounting() } else { Audit::new() }),

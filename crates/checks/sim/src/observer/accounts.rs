@@ -72,12 +72,18 @@ pub(super) fn check_sums(days: &[Statement]) -> Result<(), Violation> {
 }
 
 impl super::Observer {
+    /// Every key with which some history has had receipts signed.
+    pub(crate) fn receipt_keys(&self) -> impl Iterator<Item = tallow_cashu::Point> {
+        let later = self.tree.branches.iter().flat_map(|log| &log.view().later_receipt_keys);
+        later.copied().chain([self.tree.log().view().charter.receipt_key])
+    }
+
     /// Checks what an operator was given for all of the bank's days.
     pub(crate) fn check_statements(&self, days: &[Statement]) -> Result<(), Violation> {
-        let bank = self.tree.log().view().charter.receipt_key;
         require!(days.first().is_some_and(|first| first.opening == 0), Audit, "the first day is missing: {days:?}");
         for day in days {
-            require!(schnorr::verify(&bank.0, &day.digest().0, &day.signature.0), Audit, "{day:?} is not signed");
+            let is_signed = schnorr::verify(&day.bank.0, &day.digest().0, &day.signature.0);
+            require!(is_signed && self.receipt_keys().any(|key| key == day.bank), Audit, "{day:?} is not signed");
             require!(self.tree.branches.iter().any(|log| log.bears_out(day)), Audit, "no history bears out {day:?}");
         }
         check_sums(days)

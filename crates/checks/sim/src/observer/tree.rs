@@ -148,6 +148,15 @@ impl Tree {
         steps
     }
 
+    /// Whether some history has a revocation that another lacks.
+    pub fn has_lost_revocation(&self) -> bool {
+        let mut entries = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        entries.any(|it| {
+            matches!(it.entry, Some(tallow_protocol::Entry::Command(tallow_protocol::Command::Revoke { .. })))
+                && self.branches.iter().any(|other| !other.holds(it.mark))
+        })
+    }
+
     /// Whether, at some time in `during`, the bank ran on another branch, which lacked this entry of its log.
     ///
     /// That lasts from any commit of the branch's own until the next recovery in the log.

@@ -209,7 +209,11 @@ impl Teller {
             _ => return Err(Error::Amount.into()),
         };
         let nonce = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
-        let inputs = token.coins.iter().map(Coin::to_input).collect();
+        let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
+            Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
+            None => coin.to_input(),
+        };
+        let inputs = token.coins.iter().map(input).collect();
         let melt = MeltRequest { quote: MeltQuote { amount, nonce, destination }, inputs, outputs: None };
         match self.client.perform(&Call::Melt(melt)).into_result() {
             Ok(Answer::MeltQuote(melted)) => {

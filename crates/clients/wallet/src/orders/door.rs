@@ -33,7 +33,7 @@ fn check_sizes<'a>(mut coins: impl ExactSizeIterator<Item = (&'a String, &'a Opt
 }
 
 impl Shop<'_> {
-    pub(super) fn check_coins(&mut self, coins: &[Coin]) -> Result<(), Error> {
+    pub(super) fn check_coins(&mut self, coins: &[Coin], checks_proofs: bool) -> Result<(), Error> {
         check_sizes(coins.iter().map(|coin| (&coin.secret, &coin.witness)))?;
         if coins.iter().map(key_of).collect::<BTreeSet<_>>().len() < coins.len() {
             return Err(Error::Coins("it has a coin twice"));
@@ -43,7 +43,7 @@ impl Shop<'_> {
             let holds = |CoinDleq { e, s, r }| {
                 tallow_curve::wallet::verify_coin(&key.0, coin.secret.as_bytes(), &coin.c.0, &e.0, &s.0, &r.0)
             };
-            if !coin.dleq.is_none_or(holds) {
+            if checks_proofs && !coin.dleq.is_none_or(holds) {
                 return Err(Error::Coins("a coin is forged or damaged"));
             }
             check_binding(&coin.secret, &coin.id, coin.amount)?;

@@ -141,6 +141,7 @@ impl Keysets {
             }
             entry.info.active = listed.is_some_and(|info| info.active);
             entry.info.frozen = listed.is_some_and(|info| info.frozen);
+            entry.info.revoked |= listed.is_some_and(|info| info.revoked);
             entry.info.expired |= listed.is_some_and(|info| info.expired);
             if entry.is_gone() {
                 entry.counters.forget_gaps();

@@ -35,6 +35,7 @@ mod plan;
 mod purse;
 mod question;
 mod receiving;
+mod recoup;
 mod refunds;
 mod scan;
 mod selling;

@@ -77,7 +77,9 @@ impl Shop<'_> {
             self.race_frozen_payments();
         }
         if !active.frozen && self.memory.is_upkeep_due {
-            self.begin_refreshes(0, |shop, kept| shop.is_stale(&kept.coin));
+            self.begin_refreshes(0, |shop, kept| {
+                shop.is_stale(&kept.coin) || shop.keysets()[kept.coin.id].info.revoked && kept.coin.dleq.is_some()
+            });
         }
         // A server's purse fills up between two upkeeps.
         if !active.frozen

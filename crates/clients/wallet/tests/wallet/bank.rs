@@ -32,7 +32,8 @@ pub struct Bank {
     /// The fees that it has been paid.
     pub fees: u128,
     fee_ppk: u64,
-    receipts: schnorr::SecretKey,
+    pub receipts: schnorr::SecretKey,
+    pub successors: Vec<tallow_cashu::Successor>,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     signed: BTreeMap<Point, BlindedMessage>,
@@ -60,6 +61,7 @@ impl Bank {
             fees: 0,
             fee_ppk,
             receipts,
+            successors: Vec::new(),
             keysets,
             spent,
             signed,
@@ -80,7 +82,16 @@ impl Bank {
         let final_expiry = Some(self.now + LIFE);
         let id = keyset_id(keys.clone(), "sat", self.fee_ppk, final_expiry);
         let (unit, input_fee_ppk) = ("sat".into(), self.fee_ppk);
-        let info = KeysetInfo { id, unit, active: true, input_fee_ppk, final_expiry, frozen: false, expired: false };
+        let info = KeysetInfo {
+            id,
+            unit,
+            active: true,
+            input_fee_ppk,
+            final_expiry,
+            frozen: false,
+            expired: false,
+            revoked: false,
+        };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
         self.keysets.push((Keyset { info, keys }, secret));
     }
@@ -261,8 +272,15 @@ impl Bank {
             for (index, (input, y)) in inputs.iter().zip(ys).enumerate() {
                 let witness = lock::witness_to_record(inputs, index).map(String::from);
                 let spent_by = spend.spent_by(&y);
-                let mut receipt =
-                    Receipt { id: input.id, amount: input.amount, y, spent_by, witness, signature: Hex([0; 64]) };
+                let mut receipt = Receipt {
+                    id: input.id,
+                    amount: input.amount,
+                    y,
+                    spent_by,
+                    witness,
+                    signature: Hex([0; 64]),
+                    successors: self.successors.clone(),
+                };
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }

@@ -162,3 +162,28 @@ fn an_invoice_that_the_words_write_again_in_a_later_keyset_is_the_same_sale() {
         assert_eq!(lost.receive(&mut bank, &late).unwrap(), Ending::Refused(Reason::SalePaid));
     }
 }
+
+#[test]
+fn a_wallet_follows_a_new_receipt_key_and_then_believes_the_old_one_no_more() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let (pinned, [old, new, thiefs]) = (bank.key(), [1, 2, 3]);
+    let key = |byte| tallow_curve::schnorr::SecretKey::new(&[byte; 32]).unwrap();
+    let successor = |byte| {
+        let next = Hex(key(byte).public());
+        tallow_cashu::Successor { key: next, signature: Hex(key(old).sign(&tallow_cashu::Successor::digest(&next).0)) }
+    };
+    for (signer, is_believed) in [(old, true), (new, true), (old, false), (thiefs, false)] {
+        (bank.receipts, bank.successors) = (key(signer), Vec::from_iter((signer != old).then(|| successor(signer))));
+        let invoice = payee.wallet.invoice(21, None, None).unwrap();
+        let token = payer.pay(&mut bank, &invoice).unwrap();
+        payee.receive(&mut bank, &token).unwrap();
+        if is_believed {
+            let evidence = payer.evidence_of_settle(&mut bank, invoice.id());
+            assert!(evidence.verify(&pinned).is_ok());
+            assert_eq!(evidence.verify(&successor(new).key).is_ok(), signer == new);
+        } else {
+            payer.wallet.settle(invoice.id()).unwrap();
+            assert_eq!(payer.finish(&mut bank, invoice.id()).unwrap(), Standing::Working);
+        }
+    }
+}

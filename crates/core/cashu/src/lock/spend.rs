@@ -226,7 +226,7 @@ impl Spend<'_> {
         for input in self.inputs {
             message.update(&input.secret);
             message.update(match input.backing {
-                Backing::Coin(c) => c.to_string(),
+                Backing::Coin(c) | Backing::Recoup { c, .. } => c.to_string(),
                 Backing::Note(signature) => signature.to_string(),
             });
         }

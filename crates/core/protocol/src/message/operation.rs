@@ -232,6 +232,8 @@ pub struct Catalogue {
     pub view: View,
     /// The keyset of each epoch that is not archived, in order.
     pub keysets: Vec<Keyset>,
+    /// The keys that have replaced the charter's for receipts.
+    pub successors: Vec<tallow_cashu::Successor>,
     /// Of the view's generation.
     pub lineage: Lineage,
     /// Whether release 0.1.0 created the bank, which may then hold deposits whose payment ids are too long.

@@ -42,9 +42,12 @@ impl Command {
                 Role::Admin
             }
             // Each says whose keys count. A seed that the bank has left may be a thief's.
-            Self::TreasuryKeys(_) | Self::FeedKeys(_) | Self::Operators(_) | Self::Authorities(_) | Self::Reseed(_) => {
-                Role::Vault
-            }
+            Self::TreasuryKeys(_)
+            | Self::FeedKeys(_)
+            | Self::Operators(_)
+            | Self::Authorities(_)
+            | Self::Reseed(_)
+            | Self::Revoke { .. } => Role::Vault,
             _ => Role::Operator,
         }
     }

@@ -138,6 +138,7 @@ pub(crate) fn read_recovery(reader: &mut impl io::Read) -> io::Result<(crate::Re
             members,
             placement,
             terms: None,
+            later_receipt_keys: Vec::new(),
             paused: Default::default(),
             controls: Default::default(),
         }),

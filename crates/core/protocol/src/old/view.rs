@@ -30,7 +30,7 @@ impl Epoch {
     pub(super) fn with_fee(self, fee_ppk: u64) -> crate::Epoch {
         let Self { number, seed, starts_at, ends_at, expires_at, state, frozen } = self;
         let opens_at = starts_at.saturating_sub(ends_at.saturating_sub(starts_at));
-        crate::Epoch { number, seed, fee_ppk, opens_at, starts_at, ends_at, expires_at, state, frozen }
+        crate::Epoch { number, seed, fee_ppk, opens_at, starts_at, ends_at, expires_at, state, frozen, revoked: false }
     }
 }
 
@@ -55,6 +55,7 @@ impl From<V1> for crate::View {
             time,
             charter: crate::Charter { bank, unit, receipt_key },
             terms: Terms { name, fee_ppk, schedule, ..Terms::default() },
+            later_receipt_keys: Vec::new(),
             paused: Default::default(),
             treasury_keys,
             epochs: epochs.into_iter().map(|epoch| epoch.with_fee(fee_ppk)).collect(),

@@ -146,15 +146,25 @@ struct Input<'a> {
     #[serde(rename = "C")]
     c: Option<Text<'a>>,
     note: Option<Text<'a>>,
+    recoup: Option<Box<Recoup<'a>>>,
     witness: Option<Text<'a>>,
+}
+
+#[derive(serde::Deserialize)]
+#[serde(bound = "'de: 'a", expecting = "a signature and a blinding factor")]
+struct Recoup<'a> {
+    #[serde(rename = "C")]
+    c: Text<'a>,
+    r: Text<'a>,
 }
 
 impl Input<'_> {
     fn convert(&self) -> Result<Proof, Refusal> {
-        let backing = match (&self.c, &self.note) {
-            (Some(c), None) => Backing::Coin(hex(&c.0, "C")?),
-            (None, Some(note)) => Backing::Note(hex(&note.0, "note")?),
-            _ => return Err(malformed("an input needs either C or note")),
+        let backing = match (&self.c, &self.note, &self.recoup) {
+            (Some(c), None, None) => Backing::Coin(hex(&c.0, "C")?),
+            (None, Some(note), None) => Backing::Note(hex(&note.0, "note")?),
+            (None, None, Some(it)) => Backing::Recoup { c: hex(&it.c.0, "C")?, r: hex(&it.r.0, "r")? },
+            _ => return Err(malformed("an input needs either C or note or recoup")),
         };
         Ok(Proof {
             id: keyset(&self.id.0)?,

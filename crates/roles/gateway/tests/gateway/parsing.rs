@@ -128,6 +128,7 @@ fn outputs() -> impl Strategy<Value = Vec<BlindedMessage>> {
 fn request() -> impl Strategy<Value = (&'static str, String, Operation)> {
     let backing = prop_oneof![
         any::<[u8; 33]>().prop_map(|c| Backing::Coin(Hex(c))),
+        any::<([u8; 33], [u8; 32])>().prop_map(|(c, r)| Backing::Recoup { c: Hex(c), r: Hex(r) }),
         any::<[u8; 64]>().prop_map(|note| Backing::Note(Hex(note)))
     ];
     let input = (id(), any::<u64>(), "(?s).{0,40}", backing, any::<Option<String>>())

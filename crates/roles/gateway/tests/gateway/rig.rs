@@ -342,6 +342,7 @@ impl Rig {
                     seeds: Vec::new(),
                     catalogue: (ping.catalogue < Some(view.edition())).then(|| {
                         Arc::new(Catalogue {
+                            successors: Vec::new(),
                             view: view.clone(),
                             keysets: keysets.collect(),
                             lineage: Lineage::new(view.generation, []),

@@ -24,18 +24,26 @@ pub(super) enum MarkExchange {
 impl MarkExchange {
     pub fn start(query: &MarkQuery, known: &Known) -> (Self, Need) {
         let Some(seen) = &query.seen else { return (Self::Showing(Generation::default()), Need::Refresh) };
-        let (keys, digests) = (vec![known.view.charter.receipt_key], vec![SignedMark::digest(&seen.mark)]);
+        // A bank that has gone back to before a revocation must still know the key that it had afterwards.
+        let (digests, signature) = (vec![SignedMark::digest(&seen.mark)], Some(seen.signature));
+        let keys = known.secrets.receipt_keys_around(&known.view.receipt_key());
         (
             Self::CheckingMark,
-            Need::Check(smallvec![Check::Signature { keys, digests, signature: Some(seen.signature) }]),
+            Need::Check(
+                keys.into_iter().map(|keys| Check::Signature { keys, digests: digests.clone(), signature }).collect(),
+            ),
         )
     }
 
     pub fn advance(&mut self, progress: Progress, query: &MarkQuery, known: &Known) -> Result<Need, Stop> {
         let need;
         (*self, need) = match (&*self, progress) {
+            // A revoked key is a thief's, who must not be able to stop the bank.
+            (Self::CheckingMark, Progress::Checked(results)) if results[0] == Checked::Holds => {
+                (Self::Showing(Generation::default()), Need::Refresh)
+            }
             (Self::CheckingMark, Progress::Checked(results)) => {
-                let seen = query.seen.as_ref().filter(|_| results[..] == [Checked::Holds]).and_then(SignedMark::decode);
+                let seen = query.seen.as_ref().filter(|_| results[1] == Checked::Holds).and_then(SignedMark::decode);
                 let seen: LastSeen =
                     seen.ok_or_else(|| Refusal::new(Code::Malformed, "the mark is damaged, or not this bank's"))?;
                 (Self::Showing(seen.mark.generation()), Need::Show(seen))

@@ -13,6 +13,7 @@ mod mark;
 mod paging;
 mod payout_feed;
 mod payout_search;
+mod recoup;
 mod reject;
 mod restore;
 mod sales;
@@ -247,7 +248,7 @@ impl Task {
                 task.advance(progress, after..=through, known)
             }
             (State::Statements(task), Operation::Treasury(call), progress) if let Call::Statements(days) = &**call => {
-                Ok(task.advance(progress, days))
+                task.advance(progress, days, known)
             }
             (State::Reject(task), Operation::Treasury(call), progress) if let Call::Reject(order) = &**call => {
                 task.advance(progress, order, &setting)
@@ -391,6 +392,11 @@ impl Known<'_> {
     /// Whether the bank has ever been recovered. Until then it holds all of a spend's records or none.
     fn may_have_lost_records(&self) -> bool {
         self.view.generation != Generation::default()
+    }
+
+    /// The key with which this signer signs receipts now. A revocation can change it while a signature is being made.
+    fn receipt_key(&self) -> tallow_cashu::Point {
+        self.keyring.receipt_key(self.secrets)
     }
 
     fn epoch_of(&self, id: &KeysetId) -> Result<EpochNumber, Stop> {

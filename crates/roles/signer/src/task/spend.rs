@@ -2,6 +2,7 @@
 
 use super::change::Change;
 use super::deal::{self, Deal};
+use super::recoup::{self, Recoup};
 use super::traces::Traces;
 use super::{
     Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
@@ -23,6 +24,7 @@ pub(super) struct Spend {
     /// Their points, once decoded, and then those of any spare blanks.
     points: Few<Decoded>,
     change: Option<Box<Change>>,
+    recoup: Option<Box<Recoup>>,
     /// What it will write, inputs first. Empty until the points are decoded.
     claim: Claim,
     /// What the next claim will say of its keys.
@@ -60,6 +62,7 @@ impl Spend {
         let outputs = if change.is_some() { deal.blanks() } else { deal.outputs() };
         let locks = lock::Locks::read(inputs);
         let spend = Self {
+            recoup: Recoup::of(deal, &names),
             names,
             change,
             points: Few::new(),
@@ -76,8 +79,11 @@ impl Spend {
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
         let outputs = outputs.iter().map(|output| Raw::Point(Table::Outputs, output.b));
-        let need = Need::Decode((0..deal.inputs().len()).map(secret).chain(outputs).collect());
-        Ok((spend, need))
+        let mut items: Few<_> = (0..deal.inputs().len()).map(secret).chain(outputs).collect();
+        if let Some(recoup) = &spend.recoup {
+            items.extend(recoup.to_decode(setting));
+        }
+        Ok((spend, Need::Decode(items)))
     }
 
     pub fn advance(&mut self, progress: Progress, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
@@ -86,6 +92,9 @@ impl Spend {
             // An output that cannot be signed is refused here, before the coins are at stake.
             Progress::Decoded(decoded) => {
                 self.points = on_curve(decoded)?;
+                if let Some(others) = self.recoup.as_mut().map(|recoup| recoup.take_decoded(&self.points)) {
+                    self.points.truncate(others);
+                }
                 let mut inputs = deal.inputs().iter().zip(&self.points);
                 self.are_coins_genuine =
                     inputs.all(|(input, y)| y.is_genuine || matches!(input.backing, Backing::Note(_)));
@@ -135,11 +144,11 @@ impl Spend {
         let inputs = deal.inputs();
         let write = |(index, (name, decoded)): (usize, (&KeyName, &Decoded))| {
             let (kind, witness) = match inputs.get(index).map(|input| input.backing) {
-                Some(Backing::Coin(_)) if !self.locks.is_empty() || inputs[index].witness.is_some() => {
+                Some(Backing::Note(_)) => (Kind::Note, None),
+                Some(_) if !self.locks.is_empty() || inputs[index].witness.is_some() => {
                     (Kind::Coin, self.locks.witness_to_record(inputs, index))
                 }
-                Some(Backing::Coin(_)) => (Kind::Coin, None),
-                Some(Backing::Note(_)) => (Kind::Note, None),
+                Some(_) => (Kind::Coin, None),
                 None => (Kind::Output, None),
             };
             let witness = witness.map(tallow_protocol::witness::pack);
@@ -158,6 +167,9 @@ impl Spend {
             self.claim.writes.push(write);
         }
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), self.change.is_some());
+        if let Some(recoup) = &self.recoup {
+            self.claim.writes.extend(recoup.vouchers(deal, &self.names, &self.claim.spend, setting.known));
+        }
         let blanks = &self.points[inputs.len()..];
         self.claim.writes.extend(self.change.as_ref().map(|it| it.allotment(blanks, &self.claim.spend, setting.known)));
     }
@@ -182,12 +194,16 @@ impl Spend {
     }
 
     /// Looks up every key that it will write, then its sale under other expiries, then each secret that may have a twin
-    /// under every keyset, and then its prerequisite.
+    /// under every keyset, then its prerequisite, and then the origins of any recouped coins.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
         let twins = self.unbound.iter().map(|&index| Lookup { key: self.points[index].key, scope: Scope::AllSerials });
         let prerequisite = deal.prerequisite().into_iter().flat_map(|request| Traces::lookups(&request, setting.known));
         let own = self.claim.writes.iter().map(deal::lookup).chain(self.other_expiries.iter().copied());
-        Need::Read(own.chain(twins).chain(prerequisite).collect(), position_min)
+        let mut lookups: Few<_> = own.chain(twins).chain(prerequisite).collect();
+        if let Some(recoup) = &self.recoup {
+            lookups.extend(recoup.lookups());
+        }
+        Need::Read(lookups, position_min)
     }
 
     /// Whether a locked secret is spent under another keyset, by an earlier spend or by this one. A witness signs the
@@ -201,6 +217,7 @@ impl Spend {
     /// Decides what the records mean for this spend.
     fn judge(&mut self, reading: &Reading, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         let (answers, rest) = reading.answers.split_at(self.claim.writes.len() + self.other_expiries.len());
+        let (rest, origins) = rest.split_at(rest.len() - self.recoup.as_ref().map_or(0, |it| it.lookups().len()));
         let (twins, prerequisite) = rest.split_at(self.unbound.len());
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
@@ -242,7 +259,7 @@ impl Spend {
                 let late = Refusal::new(Code::SaleExpired, "the sale has expired");
                 Some((setting.known.position, Outcome::Refused(late)))
             } else {
-                self.epoch_objection(view).map(|outcome| (view.version, outcome))
+                self.epoch_objection(deal, view).map(|outcome| (view.version, outcome))
             };
         }
         let position_min = setting.refreshed.max(self.barred.as_ref().map(|(position, _)| *position)).unwrap_or(0);
@@ -270,6 +287,11 @@ impl Spend {
             }
         }
 
+        if self.recoup.as_ref().is_some_and(|recoup| !recoup.is_proven(origins)) {
+            let unpaid = Refusal::new(Code::ProofInvalid, "no output on record fits a coin and its blinding factor");
+            return Err(Stop::Unsure(Outcome::Refused(unpaid)));
+        }
+
         self.absent_at = reading.absent_at;
         // Unlike a coin, a note stops being valid when its key is replaced. Dating the claim no later than our view
         // makes the leader send it back if that has happened.
@@ -286,13 +308,18 @@ impl Spend {
         }
     }
 
-    fn epoch_objection(&self, view: &View) -> Option<Outcome> {
+    fn epoch_objection(&self, deal: Deal, view: &View) -> Option<Outcome> {
         // The books have no epoch, and allow anything.
         let epochs = || self.claim.writes.iter().filter_map(|write| Some((write.kind, view.epoch(write.epoch)?)));
         if epochs().any(|(kind, epoch)| kind != Kind::Output && epoch.state >= EpochState::Expired) {
             Some(Outcome::Refused(Refusal::new(Code::KeysetExpired, "an input's keyset has expired")))
         } else if epochs().any(|(kind, epoch)| kind == Kind::Output && epoch.state != EpochState::Issuing) {
             Some(Outcome::Refused(Refusal::new(Code::KeysetInactive, "an output's keyset is inactive")))
+        } else if !epochs().any(|(_, epoch)| epoch.frozen || epoch.revoked) {
+            None
+        } else if recoup::untraced(deal, &self.names).any(|epoch| view.epoch(epoch).is_some_and(|it| it.revoked)) {
+            let detail = "an input's keyset is revoked, so it needs its blinding factor";
+            Some(Outcome::Refused(Refusal::new(Code::KeysetRevoked, detail)))
         } else {
             epochs().any(|(_, epoch)| epoch.frozen).then_some(Outcome::Unknown(Doubt::Frozen))
         }

@@ -37,6 +37,10 @@ impl Status {
 
     pub fn advance(&mut self, progress: Progress, request: &StatusRequest, setting: &Setting) -> Result<Need, Stop> {
         match progress {
+            // A revocation has come while they were being signed.
+            Progress::Attested(_) if self.receipts().any(|it| it.successors != setting.known.keyring.successors) => {
+                return Err(Doubt::Unavailable.into());
+            }
             Progress::Attested(signatures) => {
                 self.receipts().zip(signatures).for_each(|(receipt, signature)| receipt.signature = signature);
             }
@@ -134,7 +138,15 @@ fn spent(record: &Record, y: &Point, with_receipt: bool, known: &Known) -> Resul
     if with_receipt {
         let id = keyset.ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)))?;
         let (amount, witness) = (record.denomination.amount(), witness.clone());
-        receipt = Some(Box::new(Receipt { id, amount, y: *y, spent_by, witness, signature: Hex([0; 64]) }));
+        receipt = Some(Box::new(Receipt {
+            id,
+            amount,
+            y: *y,
+            spent_by,
+            witness,
+            signature: Hex([0; 64]),
+            successors: known.keyring.successors.clone(),
+        }));
     }
     Ok(Spent { keyset, spent_by: Some(spent_by), witness, receipt })
 }

@@ -7,7 +7,7 @@ use crate::keyring::KeyName;
 use smallvec::SmallVec;
 use tallow_cashu::limits::SECRET_BYTES_MAX;
 use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote};
-use tallow_cashu::{Backing, BlindedMessage, Code, Denomination, KeysetId, Refusal, fee};
+use tallow_cashu::{BlindedMessage, Code, Denomination, KeysetId, Refusal, fee};
 use tallow_protocol::EpochNumber;
 
 /// Checks sizes, repeats, amounts and keysets, and names the key of each input and then of each output.
@@ -102,7 +102,7 @@ pub(super) fn excess(deal: Deal, fee: u128) -> Option<u64> {
 
 /// What its coins pay, given the epoch of each input. Notes pay nothing.
 pub(super) fn fee_of(deal: Deal, epochs: impl IntoIterator<Item = EpochNumber>, known: &Known) -> u128 {
-    let coins = deal.inputs().iter().zip(epochs).filter(|(input, _)| matches!(input.backing, Backing::Coin(_)));
+    let coins = deal.inputs().iter().zip(epochs).filter(|(input, _)| input.backing.coin().is_some());
     fee(coins.filter_map(|(_, epoch)| known.view.epoch(epoch)).map(|epoch| epoch.fee_ppk))
 }
 

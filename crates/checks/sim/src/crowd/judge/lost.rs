@@ -26,6 +26,8 @@ pub(super) struct Lost {
     steps: Vec<(KeysetId, EpochState, Duration)>,
     /// Whether a change of the treasury's keys is lost, so that a key may have been refused for a while.
     pub has_key_change: bool,
+    /// Whether a revocation is lost, so that a coin may have needed its factor only for a while.
+    has_revocation: bool,
     /// Whether the feeds may pass over numbers, as they do after an accepted loss.
     pub has_gaps: bool,
     /// Whether the feeds may give out a number again, because the bank did not know what it had lost.
@@ -49,6 +51,7 @@ impl Lost {
         }
         lost.payouts = world.observer.tree.lost_payouts();
         lost.has_key_change = world.observer.tree.has_lost_key_change();
+        lost.has_revocation = world.observer.tree.has_lost_revocation();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
         lost
@@ -56,17 +59,24 @@ impl Lost {
 
     /// Whether the refusal was true of one of the keysets before a step was undone, or has become true by that.
     pub fn explains(&self, refused: &Refused, inputs: &[KeysetId], outputs: &[KeysetId], at: Duration) -> bool {
-        self.steps.iter().filter(|(.., committed_at)| *committed_at <= at).any(|(id, state, _)| {
-            let (is_input, is_output) = (inputs.contains(id), outputs.contains(id));
-            refused.is(Code::KeysetUnknown) && *state == EpochState::Issuing && (is_input || is_output)
-                || refused.is(Code::KeysetInactive) && *state >= EpochState::Retired && is_output
-                || refused.is(Code::KeysetExpired) && *state >= EpochState::Expired && is_input
-        })
+        self.has_revocation && refused.is(Code::KeysetRevoked)
+            || self.steps.iter().filter(|(.., committed_at)| *committed_at <= at).any(|(id, state, _)| {
+                let (is_input, is_output) = (inputs.contains(id), outputs.contains(id));
+                refused.is(Code::KeysetUnknown) && *state == EpochState::Issuing && (is_input || is_output)
+                    || refused.is(Code::KeysetInactive) && *state >= EpochState::Retired && is_output
+                    || refused.is(Code::KeysetExpired) && *state >= EpochState::Expired && is_input
+            })
     }
 
     /// The same for a query, which is refused only for a keyset that is not known.
     pub fn explains_unknown(&self, refused: &Refused, keysets: &[KeysetId], at: Duration) -> bool {
         refused.is(Code::KeysetUnknown) && self.explains(refused, keysets, &[], at)
+    }
+
+    /// Whether the input is recouped, and the spend that paid for it is lost.
+    pub fn has_origin_of(&self, Input { proof, .. }: &Input) -> bool {
+        let origin = proof.backing.factor().and_then(|r| tallow_curve::wallet::blind(proof.secret.as_bytes(), &r.0));
+        origin.is_some_and(|b| self.outputs.contains(&(proof.id, tallow_cashu::Hex(b))))
     }
 
     /// Whether the spend is lost, or is a rival of one that is.

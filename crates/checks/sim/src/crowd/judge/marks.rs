@@ -15,8 +15,12 @@ fn commit(mark: &SignedMark) -> Mark {
 impl Judge<'_> {
     /// A new mark covers the one that was shown for it, unless an operator has accepted an unknown loss in between.
     pub(super) fn check_mark(&self, seen: Option<&SignedMark>, new: &SignedMark) -> Result<(), Violation> {
-        let (observer, bank) = (&self.world.observer, &self.world.genesis.charter.receipt_key);
-        require!(CoreSystem::is_signed_by(bank, new), WrongAnswer, "the bank has not signed {new:?}");
+        let observer = &self.world.observer;
+        require!(
+            observer.receipt_keys().any(|key| CoreSystem::is_signed_by(&key, new)),
+            WrongAnswer,
+            "the bank has not signed {new:?}"
+        );
         let (seen, new) = (seen.map(commit).unwrap_or_default(), commit(new));
         let accounts_for = |log: &Log| {
             // Only its hash shows a term that an image wrote twice, and the leader may have that on its disk alone.

@@ -19,7 +19,7 @@ use lost::Lost;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, SaleId, Spent, StatusRequest, lock};
-use tallow_curve::{Signed, schnorr, wallet};
+use tallow_curve::{Signed, wallet};
 use tallow_protocol::Position;
 use tallow_wallet::Refused;
 
@@ -309,6 +309,7 @@ impl Judge<'_> {
         let is_about_treasury_key = matches!(spend.standing, Standing::Note(_))
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
+            || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(|input| self.lost.has_origin_of(input))
             || self.lost.has_key_change && is_about_treasury_key
             // Its output was found on one side of a fork, and its input was absent on the other.
             || (refused.is(Code::AlreadySigned) || refused.is(Code::SaleCollected)) && self.is_on_other_side(index, exchange)
@@ -346,6 +347,9 @@ impl Judge<'_> {
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
+        } else if refused.is(Code::KeysetRevoked) {
+            let mut bare = spend.inputs.iter().map(|input| &input.proof).filter(|it| it.backing.factor().is_none());
+            bare.any(|coin| view.epochs.iter().any(|it| it.revoked && it.expires_at == self.expiry(&coin.id)))
         } else if refused.is(Code::ProofInvalid) && self.has_twin(spend, exchange) {
             true
         } else {
@@ -388,7 +392,7 @@ impl Judge<'_> {
             let receipt_fits = spent.receipt.as_ref().is_some_and(|receipt| {
                 let key = self.world.log().view().charter.receipt_key;
                 (receipt.id, receipt.amount, receipt.y, receipt.spent_by) == (coin.id, coin.amount, *y, spent_by)
-                    && schnorr::verify(&key.0, &receipt.digest().0, &receipt.signature.0)
+                    && tallow_wallet::is_signed(receipt, &key)
             });
             let witness = coin.witness.as_deref().filter(|_| lock::is_condition(&coin.secret));
             let keyset_fits = spent.keyset.is_none_or(|id| id == coin.id);

@@ -508,6 +508,22 @@ fn a_freeze_a_seed_a_key_and_a_removal_that_only_the_folder_remembers_are_kept()
     assert!(later.epochs[0].frozen && later.epochs[0].state == EpochState::Retired);
 }
 
+#[test]
+fn terms_a_pause_and_a_revocation_that_only_the_folder_remembers_are_kept() {
+    let (bank, mut later, keep) = (Bank::new(20, 10), fixture::view(2), Hex([7; 16]));
+    let commands = [
+        Command::SetTerms(tallow_protocol::Terms { fee_ppk: 5, ..later.terms.clone() }.into()),
+        Command::Pause { service: tallow_protocol::Service::Payouts, paused: true },
+        Command::Reseed(keep),
+        Command::Revoke { keep, receipt_key: Hex([3; 33]) },
+    ];
+    (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 14).history.head(), ..LastSeen::default() }];
+    let known = bank.known(&later.members);
+    let view = view_after(&Inventory { own_marks, own_view: Some(&later), ..bank.inventory(&known) }.plan().unwrap());
+    assert_eq!(View { version: later.version, ..view }, later);
+}
+
 /// desk-1
 #[test]
 fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {

@@ -5,6 +5,7 @@ mod deposits;
 mod losses;
 mod payouts;
 mod queries;
+mod recoups;
 mod sales;
 mod spends;
 mod treasury;
@@ -40,7 +41,7 @@ struct Rig {
 
 impl Rig {
     fn new() -> Self {
-        let secrets = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
+        let secrets = Secrets::new([1; 32], [2; 32], vec![[3; 32], [5; 32]]);
         let treasury = schnorr::SecretKey::new(&[4; 32]).unwrap();
         let mut view = fixture::view(1);
         view.epochs.iter_mut().for_each(|epoch| epoch.seed = seed_fingerprint(&[3; 32]));

@@ -1,0 +1,53 @@
+//! What a shop does once the bank has revoked stolen keys.
+//!
+//! A blinding factor ties a coin to the swap that made it, so it is shown only for a keyset that is listed as revoked.
+
+use super::purse::key_of;
+use super::{Payment, Shop, Task};
+use tallow_cashu::token::Coin;
+use tallow_cashu::{Backing, Point, Proof, Spent};
+
+impl Shop<'_> {
+    /// What would recoup an input of this task's, if the shop has its factor.
+    fn recoup_of(&self, input: &Proof, task: &Task) -> Option<Backing> {
+        let token = match task {
+            Task::Pay(Payment { token, .. }) => token,
+            Task::Receive(receive) => &receive.coins,
+            _ => &Vec::new(),
+        };
+        let key = (input.id, input.secret.clone());
+        let own = self.memory.purse.get(&key).and_then(|kept| kept.coin.recoup());
+        own.or_else(|| token.iter().find(|coin| key_of(coin) == key).and_then(Coin::recoup))
+    }
+
+    /// Gives each input of a revoked keyset its factor.
+    pub(super) fn add_factors(&self, inputs: &mut [Proof], task: &Task) {
+        for input in inputs.iter_mut().filter(|input| self.keysets()[input.id].info.revoked) {
+            input.backing = self.recoup_of(input, task).unwrap_or(input.backing);
+        }
+    }
+
+    /// Takes the bank's word that one of these inputs is revoked and lacked its factor. Returns whether that can be mended.
+    pub(super) fn learn_of_revocation(&mut self, inputs: &[Proof], task: &Task) -> bool {
+        let bare = || inputs.iter().filter(|input| input.backing.factor().is_none());
+        let has_factor = |input: &Proof| self.recoup_of(input, task).is_some();
+        let can_mend = bare().any(has_factor) && bare().all(|it| has_factor(it) || !self.keysets()[it.id].info.revoked);
+        if !std::mem::replace(&mut self.memory.facts.awaits_revocation, true) {
+            self.relist();
+        }
+        can_mend
+    }
+
+    /// The latest of the bank's keys for receipts that it has met. Any earlier one is a thief's.
+    pub(super) fn receipt_key(&self) -> Point {
+        self.memory.stored.successor.unwrap_or(self.settings().receipt_key)
+    }
+
+    /// Follows the keys in receipts that have been checked against [`Self::receipt_key`].
+    pub(super) fn follow_successors<'a>(&mut self, states: impl Iterator<Item = &'a Spent>) {
+        let chains = states.filter_map(|spent| Some(&spent.receipt.as_ref()?.successors));
+        if let Some(latest) = chains.max_by_key(|chain| chain.len()).and_then(|chain| chain.last()) {
+            self.memory.stored.successor = Some(latest.key);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+//! Revoking stolen seeds, and taking back their honest coins.
+//!
+//! A coin of a revoked keyset is spent only in a *recoup*: its holder shows the blinding factor, and the signer finds the
+//! record of the output that became that coin. The claim then has a *voucher* for that keyset, so that the leader can tell
+//! it from the claim of a signer that has not heard of the revocation.
+
+use crate::{Claim, Epoch, EpochNumber, EpochState, Fingerprint, Key, Kind, Ledger, View, Write};
+use tallow_cashu::{Denomination, Point};
+
+/// Where vouchers are filed. It has no keys and never expires, and its totals count records.
+pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
+
+/// A signer's word that every coin of this epoch in a claim was paid for. Its key is `unique`, but ends in the epoch's number.
+pub fn voucher(epoch: EpochNumber, mut unique: Key) -> Write {
+    *unique.0.last_chunk_mut().expect("a key is longer than a number") = epoch.to_le_bytes();
+    let denomination = Denomination::of(1).expect("one is a power of two");
+    Write { epoch: VOUCHERS, key: unique, kind: Kind::Output, denomination, witness: None }
+}
+
+impl Epoch {
+    /// Whether a revocation bars this write of a claim.
+    #[inline]
+    pub(crate) fn bars(&self, write: &Write, claim: &Claim) -> bool {
+        let is_voucher = |it: &Write| it.epoch == VOUCHERS && it.key.0.ends_with(&self.number.to_le_bytes());
+        self.revoked
+            && match write.kind {
+                Kind::Coin => !claim.writes.iter().rev().any(is_voucher),
+                Kind::Output => true,
+                Kind::Note => false,
+            }
+    }
+
+    /// A freeze held forgeries back until now, and from here on would hold back only honest coins.
+    pub fn revoke(&mut self) {
+        if !std::mem::replace(&mut self.revoked, true) {
+            (self.frozen, self.state) = (false, self.state.max(EpochState::Retired));
+        }
+    }
+}
+
+impl View {
+    /// The key that signs for the bank now.
+    pub fn receipt_key(&self) -> Point {
+        *self.later_receipt_keys.last().unwrap_or(&self.charter.receipt_key)
+    }
+
+    /// Whether every seed but this one could be revoked now.
+    pub fn check_revocation(&self, keep: Fingerprint) -> Result<(), String> {
+        if self.active_epoch().seed != keep {
+            Err("the bank has moved to another seed meanwhile; run this again".into())
+        } else if self.epochs.iter().all(|epoch| epoch.seed == keep) {
+            Err("the bank has had only one seed; run `tallow rotate seed` first".into())
+        } else {
+            Ok(())
+        }
+    }
+
+    pub(crate) fn revoke(&mut self, keep: Fingerprint, receipt_key: Point) {
+        self.epochs.iter_mut().filter(|epoch| epoch.seed != keep).for_each(Epoch::revoke);
+        if self.receipt_key() != receipt_key {
+            self.later_receipt_keys.push(receipt_key);
+        }
+    }
+}
+
+impl Ledger {
+    /// How far an epoch may be overdrawn without an accepted loss. Forgeries may have taken all that a revoked one issued,
+    /// and each of its honest coins can still come back.
+    pub(crate) fn allowance(&self, epoch: EpochNumber) -> u128 {
+        let totals = self.totals.get(&epoch).filter(|_| self.view.epoch(epoch).is_some_and(|it| it.revoked));
+        totals.map_or(0, |totals| totals.issued)
+    }
+
+    /// What revoked keysets have taken back and never issued. It reaches the value of the forgeries that were honoured once
+    /// every honest coin is recouped.
+    pub fn forged(&self) -> u128 {
+        self.totals.iter().map(|(epoch, it)| it.spent.saturating_sub(it.issued).min(self.allowance(*epoch))).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Kind::*;
+    use crate::fixture::{self, claim, key, write};
+    use crate::{Command, Figure, Objection};
+    use tallow_cashu::Hex;
+
+    #[test]
+    fn honest_coins_come_back_with_a_voucher_even_if_forgeries_took_all_that_was_issued() {
+        let mut ledger = Ledger::new(fixture::view(1));
+        ledger.apply_claim(&claim([write(Note, 1, 1, 8), write(Output, 1, 2, 8)]));
+        ledger.apply_claim(&claim([write(Coin, 1, 3, 8), write(Output, 2, 4, 8)]));
+        let (keep, receipt_key) = (Hex([9; 16]), Hex([3; 33]));
+        for command in
+            [Command::Freeze { epoch: 1, frozen: true }, Command::Reseed(keep), Command::Revoke { keep, receipt_key }]
+        {
+            ledger.apply_command(1, &command);
+        }
+        let new = ledger.view.active_epoch().number;
+        let spend = |amount, vouched: Option<_>| {
+            let voucher = vouched.map(|epoch| voucher(epoch, key(7)));
+            claim([write(Coin, 1, 5, amount), write(Output, new, 6, amount)].into_iter().chain(voucher))
+        };
+        let verdicts = [None, Some(2), Some(1)].map(|vouched| ledger.check(&spend(8, vouched)));
+        assert_eq!(verdicts, [Err(Objection::Epoch(1)), Err(Objection::Epoch(1)), Ok(())]);
+        ledger.apply_claim(&spend(8, Some(1)));
+        assert_eq!((ledger.forged(), ledger.overdraft(), ledger.fees, ledger.figures()[Figure::Losses]), (8, 0, 0, 8));
+        assert_eq!(ledger.check(&spend(1, Some(1))), Err(Objection::Overdraft(1)));
+        let beyond = claim([write(Coin, new, 8, 16), write(Output, new, 9, 16)]);
+        assert_eq!(ledger.check(&beyond), Err(Objection::Overdraft(new)), "the new keyset has no allowance");
+    }
+}

@@ -1,0 +1,71 @@
+//! What changes at a revocation.
+
+use super::*;
+use tallow_cashu::treasury::{MarkQuery, SignedMark};
+use tallow_protocol::VOUCHERS;
+
+impl Rig {
+    fn reseed(&mut self) {
+        self.apply(10, &Command::Reseed(seed_fingerprint(&[5; 32])));
+    }
+
+    fn revoke(&mut self) {
+        let keep = self.view.active_epoch().seed;
+        self.apply(50, &Command::Revoke { keep, receipt_key: self.tools.secrets.receipt_key_of(keep).unwrap() });
+    }
+
+    /// Swaps a coin for an output of the new seed, with or without the factor that [`Rig::output`] uses.
+    fn swap_across(&self, from: &str, to: &str, has_factor: bool) -> Operation {
+        let mut swap = self.swap(from, to);
+        swap.outputs[0].id = self.keyset(self.view.active_epoch().number);
+        if has_factor {
+            swap.inputs[0].backing = Backing::Recoup { c: *swap.inputs[0].backing.coin().unwrap(), r: Hex([9; 32]) };
+        }
+        Operation::Swap(swap)
+    }
+}
+
+#[test]
+fn a_spend_from_before_the_revocation_is_not_refused_on_the_word_of_a_lagging_store() {
+    let mut rig = Rig::new();
+    rig.reseed();
+    let first = rig.run(rig.swap_across("a", "b", false));
+    rig.revoke();
+    let (mut task, need) = rig.start(rig.swap_across("a", "b", false));
+    let need = rig.give(&mut task, rig.read(&need, &[0, 1]));
+    assert!(matches!(first, Outcome::Swapped(_)) && rig.finish(&mut task, need) == first);
+}
+
+#[test]
+fn a_recoup_has_a_voucher_and_its_retry_needs_no_factor() {
+    let mut rig = Rig::new();
+    rig.run(Operation::Swap(rig.swap("a", "b")));
+    rig.reseed();
+    rig.revoke();
+    assert_eq!(code(rig.run(rig.swap_across("b", "c", false))), Code::KeysetRevoked);
+    assert_eq!(code(rig.run(rig.swap_across("forged", "c", true))), Code::ProofInvalid);
+    let recouped = rig.run(rig.swap_across("b", "c", true));
+    assert!(matches!(recouped, Outcome::Swapped(_)) && rig.run(rig.swap_across("b", "c", false)) == recouped);
+    assert_eq!(rig.records.iter().filter(|record| record.epoch == VOUCHERS).count(), 1);
+}
+
+#[test]
+fn a_mark_under_a_revoked_key_is_no_evidence_and_one_under_a_later_key_is() {
+    let mut rig = Rig::new();
+    rig.reseed();
+    let secrets = rig.tools.secrets.clone();
+    let keys = [secrets.receipt_key(), secrets.receipt_key_of(rig.view.active_epoch().seed).unwrap()];
+    let is_shown = |rig: &Rig, key| {
+        let mark = SignedMark::encode(&LastSeen::default());
+        let signature = Hex(secrets.receipt_secret(&key).unwrap().sign(&SignedMark::digest(&mark).0));
+        let query = MarkQuery { seen: Some(SignedMark { mark, signature }), signature };
+        match rig.start(Operation::Treasury(Call::Mark(query).into())).1 {
+            Need::Show(_) => true,
+            Need::Refresh => false,
+            other => panic!("{other:?}"),
+        }
+    };
+    assert_eq!(keys.map(|key| is_shown(&rig, key)), [true, true]);
+    rig.revoke();
+    assert_eq!(keys.map(|key| is_shown(&rig, key)), [false, true]);
+}

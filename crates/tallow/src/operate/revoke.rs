@@ -1,0 +1,30 @@
+//! `tallow revoke`.
+
+use super::vault::Checked;
+use super::{Operator, print};
+use anyhow::{Context, Result};
+use tallow_admin::Change;
+use tallow_protocol::{Role, format_time};
+use tallow_setup::BankFolder;
+
+/// A signer has every seed, so whoever stole one of them has all that came before the last rotation.
+pub fn run(folder: BankFolder) -> Result<()> {
+    let operator = Operator::open(folder)?;
+    let (checked, view) = Checked::with_bank(&operator)?;
+    let keep = view.active_epoch().seed;
+    let receipt_key =
+        checked.settle(&operator)?.receipt_key_of(keep).context("vault/ lacks the bank's present seed")?;
+    operator.acting_as(Role::Vault)?.run(Change::Revoke { keep, receipt_key })?;
+    operator.folder.add_successors(&view.later_receipt_keys)?;
+    operator.folder.add_successors(&[receipt_key])?;
+    operator.folder.keep_last_seen_in_vault()?;
+    operator.await_archive()?;
+    let since = view.epochs.iter().find(|epoch| epoch.seed == keep).map_or(view.time, |first| first.starts_at);
+    print(format_args!(
+        "Every seed from before {} is revoked, and its coins are accepted only with their blinding factors.\n\
+         If the theft was later than that, run `tallow rotate seed` and then this again.\n\
+         The bank now signs with {receipt_key}.\n\
+         Back up vault/. Give the core system that key, or the file successors.json in treasury/ and feeds/.",
+        format_time(since)
+    ))
+}
