@@ -112,6 +112,13 @@ class AgedBank(Bank):
         print(f"p99 {waits['p99_ms']:.1f} ms; stores {cpu / report['cleared'] * 1e6:.0f} µs,", end=" ")
         print(f"{reads / lookups:.2f} reads a key", flush=True)
 
+    @contextlib.contextmanager
+    def under_load(self) -> Iterator[None]:
+        load = threading.Thread(target=self.pay, args=("Meanwhile", self.args.rates[0], self.args.seconds))
+        load.start()
+        yield
+        load.join()
+
     def describe(self) -> None:
         names = ["runs_rows", "runs_disk_bytes", "runs_memory_bytes", "runs_files"]
         rows, disk, memory, files = (self.metric(STORES[0], name) for name in names)
@@ -137,7 +144,7 @@ class AgedBank(Bank):
             wait_for("the start", lambda: self.is_ready(STORES[-1]), self.args.patience)
 
     def audit(self) -> None:
-        with timed("An audit with a recount"):
+        with self.under_load(), timed("An audit with a recount"):
             self.check_replicas("--recount")
         with timed("An audit"):
             self.check_replicas()
@@ -148,11 +155,9 @@ class AgedBank(Bank):
         shutil.rmtree(self.folder / "data" / store)
         started = time.monotonic()
         self.start(store)
-        load = threading.Thread(target=self.pay, args=("Meanwhile", self.args.rates[0], self.args.seconds))
-        load.start()
-        wait_for("the copy", lambda: self.metric(store, "store_copied_slots") >= 1 << 16, self.args.patience)
-        seconds, moved = time.monotonic() - started, self.metric(store, "store_copy_received_bytes")
-        load.join()
+        with self.under_load():
+            wait_for("the copy", lambda: self.metric(store, "store_copied_slots") >= 1 << 16, self.args.patience)
+            seconds, moved = time.monotonic() - started, self.metric(store, "store_copy_received_bytes")
         print(f"Replacing a store: {seconds:.1f} s, at {moved / seconds / 1e6:.0f} MB/s", flush=True)
 
     def restore(self) -> None:
@@ -176,7 +181,7 @@ class AgedBank(Bank):
 
 
 def main() -> None:
-    steps = ["describe", "compare", "restart", "audit", "replace", "restore"]
+    steps = ["compare", "describe", "restart", "audit", "replace", "restore"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--tallow", default="target/release/tallow", help="the program")
     parser.add_argument("--full-store", default="target/release/examples/full_store", help="the example")

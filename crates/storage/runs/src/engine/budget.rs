@@ -26,8 +26,10 @@ pub(super) enum Need {
     Sales,
     /// It stands in for the filters of retired and expired serials, and saves only time if those are in memory.
     Locator,
-    /// It costs one read without a filter: closed outputs, and the largest run of tombstones.
+    /// It costs one read without a filter: closed outputs.
     Closed,
+    /// So does the largest run of tombstones, which in time outgrows any memory.
+    Spare,
 }
 
 impl Planner {
@@ -45,7 +47,7 @@ impl Planner {
         self.config.memory_bytes.saturating_sub(memtables as u64 + building + indexes.values().sum::<u64>())
     }
 
-    /// A part of each live run that has a filter on disk, neediest first.
+    /// A part of each live run that can have a filter, neediest first.
     fn needs(&self, relies_on_locator: bool) -> Vec<(Need, &Part)> {
         let densest = |parts: &Stacks| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
         let coins = self.layout.places().filter(|(place, _)| place.shelf().is_some() && !place.is_sales());
@@ -55,11 +57,11 @@ impl Planner {
             let shelf = place.shelf().map(|Shelf { epoch, table }| (self.layout.stages().of(epoch), table));
             // Sales pile up for years, so a run that is small among them could still displace the filters of coins.
             let density_max = if place.is_sales() { coins_max } else { densest(parts) };
-            for part in parts.iter().filter(|part| part.run.summary.has_filter()) {
+            for part in parts.iter().filter(|part| part.run.summary.filter_bytes() > 0) {
                 let is_small = part.run.density() * 8.0 < density_max;
                 let need = match shelf {
                     None if place == Place::Tombstones && is_small => Need::Serials,
-                    None if place == Place::Tombstones => Need::Closed,
+                    None if place == Place::Tombstones => Need::Spare,
                     None if relies_on_locator && is_small => Need::Small,
                     None => Need::Locator,
                     Some(_) if place.is_sales() && is_small => Need::Small,
@@ -86,12 +88,12 @@ impl Planner {
         let of_serials = needs.iter().filter(|(need, _)| *need <= Need::Serials);
         // The margin keeps a filter at the edge of the budget from being dropped and loaded over and over.
         let margin = budget / 32;
-        if of_serials.map(|(_, part)| part.run.summary.filter.bytes).sum::<u64>() + margin > budget {
+        if of_serials.map(|(_, part)| part.run.summary.filter_bytes()).sum::<u64>() + margin > budget {
             needs = self.needs(true);
         }
         let (mut spare, mut wanted, mut unwanted) = (budget, Vec::new(), Vec::new());
         for (need, Part { run, filter, .. }) in needs {
-            let (id, bytes, is_loaded) = (run.id(), run.summary.filter.bytes, filter.is_some());
+            let (id, bytes, is_loaded) = (run.id(), run.summary.filter_bytes(), filter.is_some());
             if bytes + if is_loaded { 0 } else { margin } <= spare {
                 spare -= bytes;
                 wanted.extend((!is_loaded && !self.damaged.contains(&id)).then_some((need, id)));

@@ -95,6 +95,12 @@ impl Summary {
     pub fn has_filter(&self) -> bool {
         self.filter.bytes > 0
     }
+
+    /// The size of its filter in memory, or zero. Tombstones that have none on disk can have one built from their blocks.
+    pub fn filter_bytes(&self) -> u64 {
+        let is_built = self.place == Place::Tombstones && !self.has_filter();
+        if is_built { Filter::bytes_for(self.rows, Filter::COARSE) } else { self.filter.bytes }
+    }
 }
 
 /// Finds the one block that could hold a key.
@@ -389,17 +395,19 @@ impl Run {
         is_sound.then_some(None).ok_or_else(|| self.total_damage())
     }
 
-    /// Reads the filter, or builds it again if it is damaged. That reads every block, since withdrawn slots may come back
+    /// Reads the filter, or builds it if it is damaged or not stored. That reads every block, since withdrawn slots may come back
     /// into use, but only damage in the live `slots` stops it.
     pub fn load_filter(&self, slots: &[Slots]) -> Result<Filter, Damage> {
         let stored = self.read_filter();
         // A bad filter may be the one sign of a foreign file, whose blocks would make a filter that hides our records.
-        self.is_genuine.get_or_init(|| stored.is_some() || self.blocks_match_summary());
+        if self.summary.has_filter() {
+            self.is_genuine.get_or_init(|| stored.is_some() || self.blocks_match_summary());
+        }
         self.vouch()?;
         if let Some(filter) = stored {
             return Ok(filter.seal());
         }
-        let (mut filter, mut rows) = (Filter::empty(self.summary.filter.bytes), Rows::new(self.summary.place));
+        let (mut filter, mut rows) = (Filter::empty(self.summary.filter_bytes()), Rows::new(self.summary.place));
         let mut blocks = self.blocks(self.summary.slots.prefixes());
         loop {
             match blocks.read_next(&mut rows) {

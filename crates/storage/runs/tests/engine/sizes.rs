@@ -52,13 +52,34 @@ fn a_payment_is_small_and_its_tombstone_smaller() {
 
 #[test]
 fn tombstones_of_many_epochs_take_three_reads() {
-    let mut rig = Rig::new(2, Config { run_bytes: 100_000, ..config() });
+    let mut rig = Rig::new(2, Config { run_bytes: 100_000, memory_bytes: 0, ..config() });
     for epoch in 1..=60 {
         pay(&mut rig, epoch, u64::from(epoch) * 500..u64::from(epoch + 1) * 500);
         rig.advance(epoch, EpochState::Archived);
         rig.save();
         assert!(reads(&mut rig, Scope::AllSerials) <= 3.0);
     }
+}
+
+#[test]
+fn spare_memory_filters_all_tombstones_and_they_give_it_back_first() {
+    let mut rig = Rig::new(2, config());
+    rig.fill(1, 0..1500);
+    rig.fill(2, 1500..3000);
+    rig.advance(1, EpochState::Archived);
+    rig.save();
+    let usage = rig.engine.usage();
+    assert!(reads(&mut rig, Scope::AllSerials) < 0.05);
+    rig.check(Slots::ALL);
+    let is_short = |memory_bytes| {
+        rig.config.memory_bytes = memory_bytes;
+        rig.reopen().unwrap();
+        rig.settle();
+        rig.engine.usage().filter_memory < usage.filter_memory
+    };
+    assert!((1_800_000..2_000_000).rev().step_by(1000).any(is_short));
+    assert_eq!(rig.engine.usage().filtered_records, usage.records);
+    assert!((0.9..1.05).contains(&reads(&mut rig, Scope::AllSerials)));
 }
 
 #[test]
