@@ -40,3 +40,11 @@ fn overloaded_signers_keep_busy_through_syncs_of_a_second() {
     let report = Trial::OverloadOnLongSyncs.run(0);
     assert!(report.violation.is_none(), "{:?}", report.figures);
 }
+
+#[test]
+fn an_overload_that_comes_in_batches_keeps_to_the_same_bounds() {
+    for seed in 0..3 {
+        let report = Trial::OverloadInBatches.run(seed);
+        assert!(report.violation.is_none(), "seed {seed}: {:?}, {:?}", report.violation, report.figures);
+    }
+}

@@ -29,6 +29,8 @@ pub(super) struct Load {
     pub steady: u64,
     /// Payments a second that are sent once.
     pub burst: u64,
+    /// If above one, those go in batches of this many.
+    pub batch: usize,
     /// Payments that are sent once, and replaced by another as soon as they end.
     pub in_flight: usize,
     /// Status queries a second.
@@ -46,6 +48,9 @@ pub(super) struct Clients {
     payments: u64,
     /// By call, and with its gateway. A payment that is waiting to be repeated stays under its old id.
     open: BTreeMap<CallId, (NodeId, Payment)>,
+    /// The batch that is being filled, and those that have been sent.
+    unsent: Vec<Arc<Swap>>,
+    batches: BTreeMap<CallId, Vec<Arc<Swap>>>,
     /// The serial of the last payment that cleared, and the status queries that have asked about such a one.
     spent: Option<Point>,
     polls: BTreeMap<CallId, Point>,
@@ -86,6 +91,8 @@ impl Clients {
             keyset,
             payments,
             open,
+            unsent: Vec::new(),
+            batches: BTreeMap::new(),
             spent,
             polls,
             cleared,
@@ -146,7 +153,11 @@ impl Clients {
         for is_steady in (0..steady + single).map(|index| index < steady) {
             self.payments += 1;
             let swap = Swap::numbered(self.payments, keyset, world);
-            self.send(Payment { swap, due_at: world.now(), is_steady, is_timed: is_steady }, world);
+            if is_steady || self.load.batch <= 1 {
+                self.send(Payment { swap, due_at: world.now(), is_steady, is_timed: is_steady }, world);
+            } else {
+                self.add_to_batch(swap, world);
+            }
         }
         for y in (0..polls).filter_map(|_| self.spent) {
             let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
@@ -162,11 +173,37 @@ impl Clients {
         self.open.insert(world.call(gateway, payment.swap.call.clone(), patience), (gateway, payment));
     }
 
+    fn add_to_batch(&mut self, swap: Arc<Swap>, world: &mut World) {
+        self.unsent.push(swap);
+        if self.unsent.len() >= self.load.batch {
+            let bodies: Vec<_> = self.unsent.iter().filter_map(|swap| swap.call.body.as_deref()).collect();
+            let body = [&br#"{"swaps":["#[..], &bodies.join(&b','), b"]}"].concat();
+            let (gateway, patience) = (world.random.pick(&self.gateways), millis(world.random.u64(2000..10_000)));
+            let id = world.call(gateway, Call { path: "/v1/swaps".into(), body: Some(body.into()) }, patience);
+            self.batches.insert(id, std::mem::take(&mut self.unsent));
+        }
+    }
+
+    fn receive_batch(&mut self, swaps: &[Arc<Swap>], body: &[u8], world: &World) -> Result<(), Violation> {
+        let results = &parse::<serde_json::Value>(body)?["results"];
+        for (result, swap) in (0..).map(|place| &results[place]).zip(swaps).filter(|(it, _)| it["status"] != 503) {
+            let count = result["body"]["signatures"].as_array().map(Vec::len);
+            require!(result["status"] == 200 && count == Some(OUTPUTS as usize), WrongAnswer, "a swap got {result}");
+            self.spent = Some(swap.y);
+            // A response waits for the slowest swap, so its time would leave the last batches' work out of a span.
+            self.cleared.push((world.log().spent_at(&swap.spend).unwrap_or(world.now()), swap.spend));
+        }
+        Ok(())
+    }
+
     fn receive(&mut self, id: CallId, response: Option<Response>, world: &mut World) -> Result<(), Violation> {
         let status = response.as_ref().map_or(503, |response| response.status);
         require!([200, 503].contains(&status), WrongAnswer, "an honest request got {response:?}");
         let is_refusal = response.as_ref().is_some_and(|response| response.status == 503);
         let body = response.filter(|_| status == 200).map(|response| response.body);
+        if let Some(swaps) = self.batches.remove(&id) {
+            return body.map_or(Ok(()), |body| self.receive_batch(&swaps, &body, world));
+        }
         match (self.open.remove(&id), self.polls.remove(&id), body) {
             (Some((_, payment)), _, Some(body)) => {
                 let SwapResponse { signatures } = parse(&body)?;
@@ -219,7 +256,8 @@ impl Clients {
     /// The longest time in which no payment cleared.
     pub fn longest_pause(&self, span: &Range<Duration>) -> Duration {
         let within = self.cleared.iter().map(|(at, _)| *at).filter(|at| span.contains(at));
-        let times: Vec<_> = [span.start].into_iter().chain(within).chain([span.end]).collect();
+        let mut times: Vec<_> = within.chain([span.start, span.end]).collect();
+        times.sort_unstable();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 

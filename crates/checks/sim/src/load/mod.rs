@@ -76,6 +76,9 @@ pub enum Trial {
     /// Twice what the signers can do is offered, and syncs take up to a second. Only its test runs it.
     #[value(hide = true)]
     OverloadOnLongSyncs,
+    /// Signers, stores or sequencers are starved, and the overload comes in batches. Only its test runs it.
+    #[value(hide = true)]
+    OverloadInBatches,
 }
 
 impl Trial {
@@ -118,6 +121,7 @@ impl Trial {
             ReturnNearPeak => failure::return_near_peak(bench),
             UnequalGateways => overload::unequal_gateways(bench),
             OverloadOnLongSyncs => overload::on_long_syncs(bench),
+            OverloadInBatches => overload::in_batches(bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
             RollingRestart => lead::roll(bench),

@@ -18,6 +18,17 @@ const P99_MAX: Duration = millis(50);
 pub(super) const SEQUENCER_SLOWNESS: u32 = 1500;
 
 pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
+    play_with(trial, 1, bench)
+}
+
+pub(super) fn in_batches(bench: &mut Bench) -> Result<(), Violation> {
+    let part = bench.world.random.pick(&[Trial::StarvedSigners, Trial::StarvedStores, Trial::StarvedSequencers]);
+    let batch = bench.world.random.pick(&[8, 64]);
+    bench.note(format_args!("{part:?}, batches of {batch}"));
+    play_with(part, batch, bench)
+}
+
+fn play_with(trial: Trial, batch: usize, bench: &mut Bench) -> Result<(), Violation> {
     starve(trial, bench);
     if bench.world.random.bool() {
         let follower = bench.any(Role::Sequencer);
@@ -35,7 +46,7 @@ pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
 
     let (times, term) = (bench.world.random.pick(&[3, 10]), bench.world.log().head().term);
     // Shed payments are given up. If they came back, the load would stay above capacity whatever the bank did.
-    bench.clients.load = Load { steady: 0, burst: times * best, ..steady };
+    bench.clients.load = Load { steady: 0, burst: times * best, batch, ..steady };
     let overload = bench.pass(OVERLOAD_TIME)?;
     bench.clients.load = steady;
     bench.pass(RECOVERY_MAX)?;
