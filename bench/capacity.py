@@ -1,6 +1,8 @@
 """Measures the ceiling of a bank, its best rate within 50 ms, and its processor time for each payment by role.
 
 Programs take turns, and each run has a new bank on the same cores. Every proof is checked. Linux only.
+A program may be followed by flags of `tallow dev`, in which {dir} is a new folder: "new=./tallow --archive=file://{dir}".
+Traffic with ten or more polls for each payment is reported by the query.
 """
 
 import argparse
@@ -23,6 +25,7 @@ ROLES = ("curve", "signer", "gateway", "store", "sequencer")
 P99_MS_MAX = 50
 # A bank that clears less than this share of what is offered is at its ceiling.
 SATURATED = 0.93
+POLLS_MANY = 10
 
 
 class Run(NamedTuple):
@@ -48,14 +51,21 @@ def cpu_used(roles: dict[int, str]) -> dict[str, float]:
     return used
 
 
-def run(program: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
-    with tempfile.TemporaryDirectory(dir=args.scratch) as name:
-        folder = Path(name)
-        bank = ["taskset", "-c", args.bank_cores, program, "dev", *shlex.split(args.dev)]
+def requests_each(traffic: str) -> float:
+    """How many of the requests that are reported come with each payment."""
+    polls = re.search(r"--polls[= ]([\d.]+)", traffic)
+    return float(polls[1]) if polls and float(polls[1]) >= POLLS_MANY else 1
+
+
+def run(command: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
+    with tempfile.TemporaryDirectory(dir=args.scratch) as name, tempfile.TemporaryDirectory(dir=args.scratch) as spare:
+        folder, each = Path(name), requests_each(traffic)
+        program, *flags = shlex.split(f"{command} {args.dev}".replace("{dir}", os.path.abspath(spare)))
+        bank = ["taskset", "-c", args.bank_cores, program, "dev", *flags]
         with dev_bank(bank, folder, tls=False):
             roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
             load = ["taskset", "-c", args.load_cores, args.generator, "load", "run", f"--dir={folder}", "--audit=0.05"]
-            load += [f"--rate={rate:.0f}", f"--duration={args.seconds}s", f"--json={folder}/report.json"]
+            load += [f"--rate={max(1, rate / each):.0f}", f"--duration={args.seconds}s", f"--json={folder}/report.json"]
             seconds: list[tuple[int, dict[str, float]]] = []
             lines, profiler = [], None
             with subprocess.Popen(
@@ -75,7 +85,7 @@ def run(program: str, traffic: str, rate: float, args: argparse.Namespace) -> Ru
             if generator.returncode:
                 raise SystemExit("the load failed:\n" + "".join(lines[-20:]))
             report = json.loads((folder / "report.json").read_text())
-    cleared = statistics.mean(count for count, _ in seconds[1:])
+    cleared = each * statistics.mean(count for count, _ in seconds[1:])
     first, last = seconds[0][1], seconds[-1][1]
     cpu = {role: (last[role] - first[role]) / max(1, cleared * (last["time"] - first["time"])) for role in ROLES}
     return Run(cleared, report["p99_ms"], cpu, report["tally"]["busiest"])
@@ -134,8 +144,9 @@ def main() -> None:
     args = parser.parse_args()
     if args.seconds < 3:
         parser.error("--seconds must be at least 3")
-    programs = {text.split("=")[0]: text.split("=")[-1] for text in args.programs}
-    args.generator = args.generator or list(programs.values())[-1]
+    named = [re.fullmatch(r"([\w.-]+)=(.+)", text) for text in args.programs]
+    programs = dict((it[1], it[2]) if it else (text, text) for it, text in zip(named, args.programs, strict=True))
+    args.generator = args.generator or shlex.split(list(programs.values())[-1])[0]
     cases = [(traffic, name) for traffic in args.traffic or [""] for name in programs]
     results: dict[tuple[str, str], tuple[list[Run], list[float]]] = {case: ([], []) for case in cases}
     for _ in range(args.rounds):
