@@ -5,6 +5,8 @@ use tallow_protocol::Map;
 
 /// Bounds the responses that wait for slower swaps of their batches.
 const BYTES_MAX: usize = 64 << 20;
+/// So many of a batch's swaps take their turn in a queue together. More would put all of a large batch behind a flood.
+const RUN_SWAPS: u16 = 64;
 
 /// How a batch and its response are written.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -19,7 +21,15 @@ pub(crate) struct Part {
     /// The number of the batch's ticket.
     pub(crate) batch: u64,
     pub(crate) index: u16,
+    pub(crate) count: u16,
     pub(crate) encoding: Encoding,
+}
+
+impl Part {
+    /// How many later swaps are in its run.
+    pub(crate) fn following(self) -> u8 {
+        ((self.index + 1).next_multiple_of(RUN_SWAPS).min(self.count) - (self.index + 1)) as u8
+    }
 }
 
 /// For each swap in order, the ticket under which it waits or else its response.

@@ -71,12 +71,19 @@ impl<T> FairQueue<T> {
 
     /// Adds an item, whose work must be at least one.
     pub fn push(&mut self, caller: Caller, work: u64, item: T) -> Place {
+        self.push_part(caller, work, 0, item)
+    }
+
+    /// Adds an item that its caller has no use for until `rest` more of its work is done. It waits for the turn of the last
+    /// of that, so that the parts are served together, and a caller that leaves wastes none.
+    pub fn push_part(&mut self, caller: Caller, work: u64, rest: u64, item: T) -> Place {
         let (own, network) =
             (self.callers.entry(caller).or_default(), self.networks.entry(caller.network).or_default());
         network.callers += u64::from(*own == 0);
         (*own, network.work, self.work) = (*own + work, network.work + work, self.work + work);
         self.arrivals += 1;
-        let turn = self.turn + wait(*own, *network, self.networks.len() as u64, self.work);
+        let network = Network { work: network.work + rest, ..*network };
+        let turn = self.turn + wait(*own + rest, network, self.networks.len() as u64, self.work);
         let place = Place { turn, arrival: self.arrivals };
         self.items.insert(place, (caller, work, item));
         place
@@ -167,6 +174,17 @@ mod tests {
 
     fn caller(network: u64, connection: u64) -> Caller {
         Caller { network, connection }
+    }
+
+    #[test]
+    fn batches_are_served_one_after_another_and_ahead_of_a_flood() {
+        let mut queue = FairQueue::default();
+        (0..1000).for_each(|_| _ = queue.push(caller(0, 0), 2, 0));
+        for n in [1, 2] {
+            (0..10).rev().for_each(|following| _ = queue.push_part(caller(n, n), 2, 2 * following, n));
+        }
+        let served: Vec<_> = std::iter::from_fn(|| queue.pop()).take(60).filter(|n| *n > 0).collect();
+        assert_eq!(served, [[1; 10], [2; 10]].concat());
     }
 
     #[test]

@@ -17,6 +17,8 @@ use tallow_protocol::message::operation::Operation;
 pub(crate) struct Origin {
     pub(crate) caller: Caller,
     pub(crate) spend: Option<Fingerprint>,
+    /// How many later swaps of its batch it is to be served with.
+    pub(crate) following: u8,
 }
 
 pub(super) struct Flight {

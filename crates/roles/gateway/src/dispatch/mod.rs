@@ -181,7 +181,7 @@ impl Dispatcher {
         }
         self.submitted += 1;
         let id = self.id_base + self.submitted;
-        let place = self.queues[lane as usize].push(id, origin.caller, size, now);
+        let place = self.queues[lane as usize].push(id, origin, size, now);
         self.flights.insert(id, Flight::queued(operation, lane, origin, size, place));
         id
     }
@@ -513,13 +513,13 @@ impl Dispatcher {
     /// thousands admitted before the first is refused.
     fn demote(&mut self, id: RequestId, screen: &Screen, now: Duration) -> bool {
         let flight = self.flights.get_mut(id).expect("only flights are queued");
-        let Origin { caller, spend } = flight.origin;
+        let Origin { caller, spend, .. } = flight.origin;
         let is_suspect =
             screen.is_suspect(caller, spend) && Lane::of(&flight.operation, flight.size.work, true) == Lane::Suspect;
         let moves = is_suspect && flight.lane != Lane::Suspect && self.queues[Lane::Suspect as usize].has_memory();
         if moves {
             self.queues[flight.lane as usize].bytes -= flight.size.bytes;
-            let place = self.queues[Lane::Suspect as usize].push(id, caller, flight.size, now);
+            let place = self.queues[Lane::Suspect as usize].push(id, flight.origin, flight.size, now);
             (flight.lane, flight.stage) = (Lane::Suspect, Stage::Queued(place));
         }
         moves
