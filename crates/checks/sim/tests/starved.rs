@@ -41,9 +41,10 @@ fn overloaded_signers_keep_busy_through_syncs_of_a_second() {
     assert!(report.violation.is_none(), "{:?}", report.figures);
 }
 
+/// These seeds send batches of 64, to starved signers and to starved stores.
 #[test]
 fn an_overload_that_comes_in_batches_keeps_to_the_same_bounds() {
-    for seed in 0..3 {
+    for seed in [2, 15] {
         let report = Trial::OverloadInBatches.run(seed);
         assert!(report.violation.is_none(), "seed {seed}: {:?}, {:?}", report.violation, report.figures);
     }

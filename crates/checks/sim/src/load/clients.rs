@@ -190,8 +190,7 @@ impl Clients {
             let count = result["body"]["signatures"].as_array().map(Vec::len);
             require!(result["status"] == 200 && count == Some(OUTPUTS as usize), WrongAnswer, "a swap got {result}");
             self.spent = Some(swap.y);
-            // A response waits for the slowest swap, so its time would leave the last batches' work out of a span.
-            self.cleared.push((world.log().spent_at(&swap.spend).unwrap_or(world.now()), swap.spend));
+            self.cleared.push((world.now(), swap.spend));
         }
         Ok(())
     }
@@ -256,8 +255,7 @@ impl Clients {
     /// The longest time in which no payment cleared.
     pub fn longest_pause(&self, span: &Range<Duration>) -> Duration {
         let within = self.cleared.iter().map(|(at, _)| *at).filter(|at| span.contains(at));
-        let mut times: Vec<_> = within.chain([span.start, span.end]).collect();
-        times.sort_unstable();
+        let times: Vec<_> = [span.start].into_iter().chain(within).chain([span.end]).collect();
         times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or_default()
     }
 
