@@ -60,7 +60,7 @@ def requests_each(traffic: str) -> float:
 def run(command: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
     with tempfile.TemporaryDirectory(dir=args.scratch) as name, tempfile.TemporaryDirectory(dir=args.scratch) as spare:
         folder, each = Path(name), requests_each(traffic)
-        program, *flags = shlex.split(f"{command} {args.dev}".replace("{dir}", os.path.abspath(spare)))
+        program, *flags = shlex.split(f"{command} {args.dev}".replace("{dir}", str(Path(spare).resolve())))
         bank = ["taskset", "-c", args.bank_cores, program, "dev", *flags]
         with dev_bank(bank, folder, tls=False):
             roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}

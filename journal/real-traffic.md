@@ -37,7 +37,7 @@ Nothing in the last two rows is over 1.5%. So we estimate that whole batches wou
   computing threads went from 209 µs to 23. Unspent coins gain nothing.
 - **Hex needs no escapes.** States and signatures are written by hand, and a test holds them to the JSON library's bytes. With the new HTTP server, that took the gateways from 129 µs to 85.
 
-A query about five coins costs the gateway 26 µs of 61, mostly for HTTP. An unspent coin is still read twice on a busy bank, before and after the leader confirms a position.
+A query about five coins costs the gateway 26 µs of 61, mostly for HTTP. An unspent coin was still read twice on a busy bank, until queries [waited for the leader first](signer-speed.md).
 
 ## What is left
 
