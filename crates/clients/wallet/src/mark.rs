@@ -6,7 +6,8 @@
 use crate::Swap;
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::lock::{self, Witness, is_condition};
-use tallow_cashu::{Digest, Hex, Point, Receipt, SpendId, SwapRequest, side_digest};
+use tallow_cashu::{Digest, Hex, Point, Receipt, Signature, SpendId, SwapRequest, side_digest};
+use tallow_curve::Backend;
 use tallow_curve::schnorr::{self, SecretKey};
 
 fn message(spend: &SpendId) -> [u8; 32] {
@@ -34,28 +35,41 @@ impl Marker {
 
     pub fn add_to(&self, swap: &mut Swap) {
         let mut request = swap.request();
-        self.add(&mut request);
+        add_all(vec![(self, &mut request)]);
         swap.inputs = request.inputs;
     }
+}
 
-    /// Marks a swap, on a plain coin if it has one. A lock whose witness has a mark, or no room for one, is left as it is.
-    pub fn add(&self, swap: &mut SwapRequest) {
-        let place = swap.inputs.iter().position(|input| !is_condition(&input.secret)).unwrap_or(0);
-        let Some(input) = swap.inputs.get(place) else { return };
-        let is_locked = is_condition(&input.secret);
-        let mut witness = Witness::parse(input.witness.as_deref().filter(|_| is_locked)).unwrap_or_default();
+/// Marks each swap. Signing them together costs less.
+pub fn add_all(swaps: Vec<(&Marker, &mut SwapRequest)>) {
+    let prepare = |(marker, swap): &(&Marker, &mut SwapRequest)| {
         let outputs = side_digest(swap.outputs.iter().map(|it| (it.id, it.amount, it.b)));
-        if witness.preimage.replace(outputs) == Some(outputs) {
-            return;
-        }
-        witness.signatures.push(Hex(self.key().sign(&message(&SpendId::new(&self.inputs, &outputs)))));
-        let verdict = |it: &SwapRequest| {
-            is_locked.then(|| lock::check(&lock::Spend { inputs: &it.inputs, outputs: &it.outputs, quote: None }, 0))
-        };
-        let (before, unmarked) = (verdict(swap), swap.inputs[place].witness.replace(witness.to_json()));
-        if verdict(swap) != before {
-            swap.inputs[place].witness = unmarked;
-        }
+        (marker.key(), message(&SpendId::new(&marker.inputs, &outputs)), outputs)
+    };
+    let prepared: Vec<_> = swaps.iter().map(prepare).collect();
+    let digests: Vec<_> = prepared.iter().map(|(key, digest, _)| (key, *digest)).collect();
+    let signatures = schnorr::sign_all(&digests, Backend::fastest());
+    for (((_, swap), (.., outputs)), signature) in swaps.into_iter().zip(&prepared).zip(signatures) {
+        attach(swap, *outputs, Hex(signature));
+    }
+}
+
+/// Puts a mark on a plain coin, if the swap has one. A lock whose witness has a mark, or no room for one, is left as it is.
+fn attach(swap: &mut SwapRequest, outputs: Digest, signature: Signature) {
+    let place = swap.inputs.iter().position(|input| !is_condition(&input.secret)).unwrap_or(0);
+    let Some(input) = swap.inputs.get(place) else { return };
+    let is_locked = is_condition(&input.secret);
+    let mut witness = Witness::parse(input.witness.as_deref().filter(|_| is_locked)).unwrap_or_default();
+    if witness.preimage.replace(outputs) == Some(outputs) {
+        return;
+    }
+    witness.signatures.push(signature);
+    let verdict = |it: &SwapRequest| {
+        is_locked.then(|| lock::check(&lock::Spend { inputs: &it.inputs, outputs: &it.outputs, quote: None }, 0))
+    };
+    let (before, unmarked) = (verdict(swap), swap.inputs[place].witness.replace(witness.to_json()));
+    if verdict(swap) != before {
+        swap.inputs[place].witness = unmarked;
     }
 }
 

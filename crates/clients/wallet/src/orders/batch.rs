@@ -94,9 +94,10 @@ impl Batch {
 
     /// What to send.
     pub fn call(&self) -> Call {
-        let mut whole = self.requests[0].marked_call();
-        for request in &self.requests[1..] {
-            match (&mut whole, request.marked_call()) {
+        let mut calls = Request::marked_calls(&self.requests).into_iter();
+        let mut whole = calls.next().expect("a batch has a request");
+        for call in calls {
+            match (&mut whole, call) {
                 (Call::Status(whole), Call::Status(part)) => whole.ys.extend(&part.ys),
                 (Call::Sales(whole), Call::Sales(part)) => whole.sales.extend(&part.sales),
                 (Call::Swap(first), Call::Swap(part)) => whole = Call::Swaps(vec![first.clone(), part]),
