@@ -45,12 +45,14 @@ Behind a proxy every payer has one address, so limits go by order. A forged toke
 
 It has 100 shops and 1,000 payers. Three messages in ten to and from the bank are lost, late or repeated. Tokens are replayed, raced by rivals and taken back by their payers. The server is killed 24 times,
 and starts from a backup after six of them. Every order, feed and balance is then held to what the payers were told and to the bank, which must pay out all of it. It has no seed.
+From run 5 on, one or two zones are also cut off every few seconds, and one sale in twenty gets a refund, and a second that must be refused.
 
 | Run | Outcome |
 |---|---|
 | 1, 2 | Payers starved in the slow lane |
 | 3 | Paid orders were called `open` after a restore |
 | 4, at 8360bef7 | Passed, with 136 faults in the bank and 85,501 orders paid |
+| 5, just before 3a7610e0 | Passed, with 174 faults, 74 partitions and 85,994 orders paid |
 
 A version of 1,000 sales runs with the other tests. It showed neither fault.
 

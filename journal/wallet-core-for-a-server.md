@@ -5,9 +5,9 @@
 A server is to take 5,000 sales a second over 1,000 shops on four cores, and 2,000 for one shop. That allows 800 µs of CPU for a sale, and 500 µs of the one thread that takes a shop's turns.
 The core made four requests for each sale, checked every signature alone on that thread, and had each shop ask for the keysets and the time.
 
-## Where it stands
+## Where it stood
 
-**Both rates are missed.** These are three runs each, in turn, on four cores of an AMD EPYC without AVX-512 IFMA, built with `--profile fast`.
+**Both rates were missed.** [The next entry](merchant-speed.md) goes on from here. These are three runs each, in turn, on four cores of an AMD EPYC without AVX-512 IFMA, built with `--profile fast`.
 
 | | With batches (fc8a6deb) | And the log, serials and one mark (7559b569) |
 |---|--:|--:|
@@ -39,7 +39,7 @@ Next we would mark and blind on the senders' threads, since neither result need 
 | Question | Options | Chosen, and why |
 |---|---|---|
 | The look before a swap, and the names after it | Drop either | Both stay. The bank answers an exact repeat whatever its names, so without them two copies could credit one token to two orders. |
-| Where recent rows wait | A second file, or rows of the same database | The same database. A copy of the one file is then still whole, and so is a snapshot. |
+| Where recent rows wait | A second file, or rows of the same database | The same database. A copy of the one file is then still whole, and so is a snapshot. A server has since got the second file. |
 | Refunds after a restore | Trust the shop's records, or number them at the bank | Numbered. Each refund's swap has its number as a second name, so a copy that has forgotten one cannot make the next. |
 | Stock wallets that underpay the fee | Refuse them, let the shop bear it, or ask for more | Ask for more. At 0.7 for a coin, cdk-cli sent 23 for a price of 21, which bought 20, and Nutshell was refused too. Bearing it would let every payer underpay. The request adds the fee of one coin for each bit of the price, and one more. A tag has the price, which our wallet pays. |
 | An expiry that a restored shop does not know | | At first it did not bind that shop. That was [revive-1](bugs/revive-1-an-expired-order-opens-again.md), and the caller now gives the date. |
