@@ -17,6 +17,14 @@ It is now the example `aged_store`. "Before" is 0.4.0 in the model's first versi
 
 So bytes and the longest pause miss their aims, and one read for status takes 40% more memory for filters. No real store of that size was run, so the time of its start is arithmetic: 2 s at 1.1 GB a second.
 
+[A real bank](a-large-real-bank.md) and [cheaper stores](cheaper-stores.md) came later. With the filter that scan-4 added, the bytes are 68.8 and 138.1.
+
+```sh
+cargo run --release --example aged_store -- --coins 427246 --slots 1 --weeks 17 --fresh 1 --flushes 20    # bytes; add --witness 67
+cargo run --release --example aged_store -- --reads --sales 0.2
+cargo run --release --example aged_store -- --coins 65000 --flushes 4 --run-kib 16                        # pauses
+```
+
 ## Bytes
 
 Blocks keep the first 64 bits of each key in Elias-Fano coding, and a denomination in the bits that it needs. Nothing is lost, so rows, copies and digests are as before, and a migration is an ordinary merge of one run.
@@ -56,7 +64,7 @@ An epoch of sales is deleted by the start of the latest keyset, not by log time.
 ## Pauses
 
 Planning again only for the shelf that changed would not have done: one checkpoint touches 15 shelves, and tombstones alone have 5,000 files. So the planner and the manifest's writer are tasks, on a shared copy of the lists, and a plan's merges are checked when it returns.
-The main thread copies only the list of a place that changes. **That still grows with the files of one place.**
+The main thread copies only the list of a place that changes. That still grew with the files of one place, until they were kept in [bands](cheaper-stores.md#pauses).
 
 ## Tombstones cannot be much smaller
 

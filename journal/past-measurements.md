@@ -383,3 +383,29 @@ promise was broken, and the audit passed. This was one run, with 6% stolen.
 Each second's p99 was 54 to 115 ms before, 264 at the kill, 89 to 140 on two zones, and 47 to 151 while the zone caught up.
 
 Every gateway thread connects to every signer, so those connections grow as the square of the bank's size. A bank of 117 nodes has run on one machine.
+
+## What a gateway's connections cost in 0.4.0
+
+A phone opens a connection for each payment, so the public certificate decides how many a gateway thread can serve. Use P-256. These are µs of CPU for a one-coin payment
+on a new TLS 1.3 connection over HTTP/1.1, in three runs of `bench/connections.py new`. The servers ran at the same time on one core of a shared AMD EPYC virtual machine,
+whose speed drifts by half.
+
+| Certificate | Gateway | nginx 1.22, returning a fixed reply | Ratio | New connections a second for a thread |
+|---|---|---|---|---|
+| P-256 | 200, 261, 169 | 420, 635, 366 | 0.48, 0.41, 0.46 | About 5,000 |
+| RSA-2048 | 438, 442, 746 | 626, 624, 1,060 | 0.70, 0.71, 0.70 | About 2,000, with AVX-512 IFMA |
+
+Longer RSA keys cost several times as much again. [storms.md](../docs/storms.md#a-crowd-of-new-connections) shows a gateway that is offered more phones than it can serve.
+
+On kept TLS connections, the median payment waited about 2 ms at 100 a second and 3 to 4 ms at 20,000, where p99 was 9 ms over HTTP/1.1 and 19 over HTTP/2. That is
+`bench/ordinary.py --tls --seconds 6`, on 8 cores of a busy AMD EPYC virtual machine.
+
+`bench/connections.py idle` holds [as many idle connections](../docs/protocol.md#limits) as a thread is said to, over TLS. None was lost in three runs of each kind.
+
+| Idle connection | Resident memory | Threads for 400,000, by arithmetic |
+|---|--:|--:|
+| HTTP/1.1 | 9 KiB | 22 |
+| HTTP/2 | 46 KiB | 34 |
+| WebSocket with one subscription | 17 KiB | 22 |
+
+An HTTP/1.1 connection is charged for the 30 KiB that it holds during a request. Those threads need not each have a core, but the process needs 20,000 open files for each. Leave room for phones, and for the loss of a zone.

@@ -1,5 +1,5 @@
 //! A scale model of one store of a bank that has run for years, on the real engine. Its disk is in memory, so it gives
-//! counts, and the CPU time of the store's main thread. `docs/sizing.md` has the commands and their results.
+//! counts, and the CPU time of the store's main thread. `journal/old-data.md` has the commands and their results.
 
 mod memory;
 mod store;

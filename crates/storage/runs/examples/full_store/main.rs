@@ -1,4 +1,4 @@
-//! Measures the engine with hundreds of millions of records, on a real disk. `docs/sizing.md` has the results.
+//! Measures the engine with hundreds of millions of records, on a real disk.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
 
