@@ -31,7 +31,8 @@ pub struct Bank {
     killed: BTreeSet<Point>,
     /// The fees that it has been paid.
     pub fees: u128,
-    fee_ppk: u64,
+    /// The fee of the next keyset.
+    pub fee_ppk: u64,
     pub receipts: schnorr::SecretKey,
     pub successors: Vec<tallow_cashu::Successor>,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
@@ -286,7 +287,7 @@ impl Bank {
             }
             self.sales.extend(sale.iter().flat_map(SaleNames::iter).map(|sale| sale.name));
             self.payouts.extend(melt.cloned());
-            self.fees += fee(inputs.iter().map(|_| self.fee_ppk));
+            self.fees += fee(inputs.iter().map(|it| self.keysets[self.index(it.id)].0.info.input_fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         }
         Outcome::Cleared(SwapResponse { signatures: outputs.iter().map(|output| self.sign(output)).collect() })
@@ -306,7 +307,7 @@ impl Bank {
                 [0]
         };
         let owed = outputs.iter().map(|output| output.amount).sum::<u64>()
-            + fee(inputs.iter().map(|_| self.fee_ppk)) as u64
+            + fee(inputs.iter().map(|it| self.keysets[self.index(it.id)].0.info.input_fee_ppk)) as u64
             + melted;
         let is_twin = |(input, y): (&tallow_cashu::Proof, &Point)| {
             lock::is_condition(&input.secret) && self.spent.keys().any(|(_, spent)| spent == y)

@@ -187,3 +187,17 @@ fn a_wallet_follows_a_new_receipt_key_and_then_believes_the_old_one_no_more() {
         }
     }
 }
+
+/// terms-1
+#[test]
+fn a_wallet_is_not_short_of_a_fee_that_the_bank_has_dropped() {
+    let (mut bank, mut payer, _) = world(2000);
+    let coins = payer.wallet.read(|shop| shop.coins()).len() as u128;
+    let all = (payer.available() - 2 * coins) as u64;
+    bank.fee_ppk = 0;
+    bank.rotate();
+    let too_much = payer.order(&mut bank, |shop| shop.send(None, all + 1000)).unwrap();
+    assert!(matches!(too_much, Standing::Ended(Ending::NotStarted(_))), "{too_much:?}");
+    let sent = payer.order(&mut bank, |shop| shop.send(None, all)).unwrap();
+    assert!(matches!(&sent, Standing::Handed(token) if token.amount() == all.into()), "{sent:?}");
+}
