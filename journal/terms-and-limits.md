@@ -39,3 +39,15 @@ Each epoch now records when it was due to open.
 
 A 503 has a cost. A melt above the limit may commit later, so its coins are tied up. Our wallet makes its own quotes and would
 have walked into that, so it now asks for one first.
+
+## What it costs a payment
+
+Instructions for one swap of five coins for five, counted by callgrind over 100 swaps in the `fast` profile, at each commit and its parent.
+The counts leave out the curve. Such a payment takes about 360 µs in all, so the 860 that were added are about 0.1%.
+
+| Change | The signer's task | The leader's ledger |
+|---|--:|--:|
+| Terms and limits (2318f4e2) | +488 | +50, from 2,845 |
+| [Recoups](revoke-and-recoup.md) (0fd2ec7b) | +284 | +40 |
+
+Statements add nothing to a payment's path. The longer epoch numbers after a change of fee were not timed.

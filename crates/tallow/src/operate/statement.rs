@@ -35,7 +35,7 @@ pub struct Options {
 pub struct VerifyOptions {
     /// What `tallow statement` printed with --json or --csv
     file: PathBuf,
-    /// The bank's key, which /v1/info gives as `pubkey`
+    /// The bank's key, which /v1/info gives as `pubkey`, or as the last of any `successors`. It may be repeated
     #[arg(long, required = true)]
     key: Vec<Point>,
 }
