@@ -27,4 +27,4 @@ The host withheld about a third of the processor time that was asked for.
 
 **It missed the rate and the p99.** Each unspent status read a block of tombstones, which had no filter "since it would never fit", while most of the memory was free.
 That is true only of the oldest banks. Storing such a filter would take a tombstone past 10 bytes, so a store now builds it from the blocks while it has memory to spare, and drops it first.
-With 50 million records that took the reads for a key from 0.40 to 0.01.
+With 50 million records that took the reads for a key from 0.40 to 0.01. In the scale model, with ample memory, an unspent status went from 1.02 reads to 0.03.
