@@ -52,9 +52,35 @@ An exceptional case is still never hidden, so a mistake in this list could cost 
 **s·B_ - e·C_** is exact. Where a digit is zero, the sum with its stand-in is thrown away. It starts from a fixed point, which it takes off at the end. A bank
 that sends a C_ related to B_ can cause an exceptional case, and the library then checks that batch, as it could before.
 
+## What it gains
+
+Microseconds for an item on one core of a quiet Zen 3, with AVX2, in batches of 128 with twelve uneven keys. Release builds took turns, three times each. The new one also had
+[the field of doubles](floating-point-field.md), with its product still in assembly.
+
+| | f30bd4bc | Both changes |
+|---|---|---|
+| Hash to the curve | 3.7, 3.6, 3.7 | 3.0, 3.2, 3.0 |
+| Verify a coin | 9.7, 9.6, 10.3 | 5.9, 6.4, 6.0 |
+| Parse an output | 1.6, 1.6, 1.7 | 1.3, 1.4, 1.3 |
+| Sign and audit | 34.2, 36.4, 35.1 | 24.7, 26.9, 25.2 |
+| **A coin in and out** | **49, 51, 51** | **35, 38, 35** |
+| A lock, five for each key | 6.9, 6.9, 7.1 | 4.5, 5.0, 4.6 |
+
+On a busy Zen 5, with the builds at once on one core, the field by itself took a coin from 50.7 to 39.5 µs, and the rest, with the product's new order, to 34.0.
+A wallet's check of a proof went from 43 to 21 µs in batches of 32, and unblinding from 13.5 to 4.8.
+
+**The roofline.** 4,570 products at about 160 operations each, on four lanes and four pipes, are 46,000 cycles, or 13 µs at 3.5 GHz. A product by itself ran at
+about 2.3 operations a cycle on the Zen 5, which would give 23 µs. With IFMA a product has about 55 multiplications, on eight lanes and two pipes: 4.5 µs, against 13.5.
+
+**A wrong guess.** We expected fewer products to gain as much with IFMA. A coin gained 2% to 5% in large batches and nothing in small ones, and sixteen locks together take 12% to 15% longer. Products are only half of
+its time there. SHA-256 is 11%, reading tables 9%, copying and wiping 5%, and inversions 4%.
+
+**Timing.** The `taint` example, on AVX2 and the portable field, showed no address that depends on a secret, and only the [known branches](batch-signer-review.md#the-experiments). It first showed
+stack bytes in the padding of a freed list, which is now two lists. The `leakage` example gave |t| of at most 2.0 on all five back ends with 20,000 samples, and 693 for its control.
+
 ## What it costs
 
-A forgery now fails a quarter of its batch with AVX2, or an eighth with AVX-512, where it failed one key's lane. A batch that is all retested costs less than it did.
+A forgery now fails a quarter of its batch with AVX2, or an eighth with AVX-512, where it failed one key's lane. By count, a batch that is all retested costs no more than it did.
 
 ## BIP-340 signatures
 

@@ -16,7 +16,7 @@ use sha2::{Digest, Sha256};
 use tallow_curve::{Backend, Blinded, Coin, Point, SigningKey};
 
 const T_MAX: f64 = 4.5;
-const BATCH: usize = 40;
+const BATCH: usize = 64;
 
 /// 2^64 + 1, which is nearly all zeros.
 const FIXED_KEY: [u8; 32] = {

@@ -2,7 +2,8 @@
 //!
 //! `cargo run --release -p tallow-curve --example speed [BACK_END]`
 //!
-//! Each figure is the median of 15 passes over 1,024 different items of 16 keys, and every answer is checked.
+//! Each figure is the median of 15 passes over 2,048 different items of 16 keys, and every answer is checked. Locks have more
+//! keys than the engine keeps tables for.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
 
@@ -11,7 +12,7 @@ use std::time::Instant;
 use sha2::{Digest, Sha256};
 use tallow_curve::{Backend, Blinded, Coin, Point, Proven, SigningKey, Unblinding, schnorr};
 
-const ITEMS: usize = 1024;
+const ITEMS: usize = 2048;
 const PASSES: usize = 15;
 const BATCHES: [usize; 6] = [1, 8, 16, 64, 256, 1024];
 

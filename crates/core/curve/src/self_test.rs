@@ -26,7 +26,7 @@ const SIGNED: Signed = Signed {
 /// More than one vector of lanes, and not a whole number of them.
 const BATCH: usize = 11;
 /// Enough coins of one key to be verified together.
-const CROWD: usize = 43;
+const CROWD: usize = 59;
 
 fn expect(operation: &'static str, holds: bool) -> Result<(), Fault> {
     holds.then_some(()).ok_or(Fault::SelfTest(operation))

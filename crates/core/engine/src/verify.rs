@@ -23,15 +23,15 @@ use subtle::ConstantTimeEq;
 
 /// There are 2^118 such weights. A forger can try without end, and each try succeeds with probability at most 2^-118.
 pub const WEIGHT_TERMS: usize = 19;
-/// With fewer vectors of claims, exact products take less time than a combination.
-const VECTORS_MIN: usize = 5;
+/// With fewer vectors of claims, exact products take less time than a combination: for up to four lanes, and for eight.
+const VECTORS_MIN: [usize; 2] = [5, 7];
 /// From so many claims of one key in each lane, it takes less time to sum them first, in a chain of doublings of their own.
 const DEPTH_MIN: usize = 8;
 
 /// Whether each claim is true.
 pub fn verify<F: Field>(combiner: &mut Combiner<F>, space: &mut Space<F>, claims: &[Claim]) -> Option<Vec<bool>> {
     let mut verdicts = vec![false; claims.len()];
-    if claims.len() >= VECTORS_MIN * F::LANES {
+    if claims.len() >= VECTORS_MIN[F::LANES / 8] * F::LANES {
         confirmed(combiner, space, claims).into_iter().flatten().for_each(|i| verdicts[i] = true);
     }
     let doubtful: Vec<_> = (0..claims.len()).filter(|&i| !verdicts[i]).collect();
