@@ -75,6 +75,26 @@ fn no_copy_withdraws_twice_for_one_order_and_each_can_take_back_its_rejected_pay
     }
 }
 
+/// withdraw-3
+#[test]
+fn wrong_terms_do_not_keep_a_copy_from_the_true_withdrawal() {
+    for place in 0..3 {
+        let (mut bank, mut lost, _) = world(0);
+        let disk = lost.copy_of_disk();
+        lost.order(&mut bank, withdraw(600, "here")).unwrap();
+        let copy = &mut successors(&mut bank, &disk, 1)[place];
+        for (amount, destination) in [(600, "there"), (600, "there"), (5, "here"), (600, "elsewhere")] {
+            let result = copy.order(&mut bank, withdraw(amount, destination));
+            assert!(matches!(result, Ok(Standing::Ended(Ending::Refused(Reason::OtherTerms))) | Err(Error::Conflict)));
+        }
+        assert_eq!(copy.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
+        bank.reject(0);
+        assert_eq!((check_all(copy, &mut bank).unwrap(), bank.payouts.len()), (1000, 1));
+        let kinds = copy.wallet.history().into_iter().filter(|event| event.2 == 600).map(|event| event.0);
+        assert_eq!(kinds.collect::<Vec<_>>(), [EventKind::Withdrawn, EventKind::Returned]);
+    }
+}
+
 /// withdraw-1
 #[test]
 fn a_destination_that_the_bank_would_refuse_starts_nothing() {
@@ -158,6 +178,7 @@ fn a_withdrawal_is_never_listed_as_collected() {
     original.work(&mut bank).unwrap();
     let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
     assert_eq!([&mut restored, &mut copy, &mut original].map(kinds), [[EventKind::Withdrawn]; 3]);
+    assert_eq!(original.order(&mut bank, withdraw(600, "there")).unwrap(), Standing::Melted);
 }
 
 /// withdraw-2
@@ -171,7 +192,7 @@ fn the_words_know_a_withdrawal_and_take_its_refund_after_its_keyset_is_archived(
         lost.catch_up(&mut bank);
         (bank.now, bank.archived) = (LIFE + 2, 1);
         let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
-        let other_terms = user.copy(&mut bank).order(&mut bank, withdraw(5, "there"));
+        let other_terms = user.order(&mut bank, withdraw(5, "there"));
         assert_eq!(closed(other_terms.unwrap()), Ending::MadeByCopy);
         if !is_rejected_first {
             assert_eq!(user.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
