@@ -1,6 +1,6 @@
 //! When memory is short, the client that holds most pays, and its neighbours do not.
 
-use crate::{Bank, HOUR, Y, exchange, states, status_of, with_limits};
+use crate::{Bank, HOUR, Y, exchange, states, status_of, until, with_limits};
 use bytes::Bytes;
 use futures_util::future::{join_all, select_all};
 use futures_util::{FutureExt, StreamExt};
@@ -46,6 +46,26 @@ async fn count_states(mut body: RecvStream) -> Result<usize, h2::Error> {
         whole.extend_from_slice(&chunk);
     }
     Ok(serde_json::from_slice::<serde_json::Value>(&whole).unwrap()["states"].as_array().unwrap().len())
+}
+
+#[test]
+fn a_stream_that_is_reset_is_withdrawn_and_its_neighbour_is_answered() {
+    with_little_memory(async |bank| {
+        bank.hold(true);
+        let proxy = proxy(bank).await;
+        let mut streams = Vec::new();
+        for coins in [1, 2] {
+            let head = Request::post("http://localhost/v1/checkstate").body(()).unwrap();
+            let (reply, mut upload) = proxy.clone().ready().await.unwrap().send_request(head, false).unwrap();
+            upload.send_data(json!({ "Ys": vec![Y; coins] }).to_string().into(), true).unwrap();
+            streams.push((reply, upload));
+        }
+        until(async || bank.sizes_held() == 2).await;
+        streams[0].1.send_reset(h2::Reason::CANCEL);
+        until(async || bank.sizes_held() == 1).await;
+        bank.hold(false);
+        assert_eq!(count_states(streams.remove(1).0.await.unwrap().into_body()).await.unwrap(), 2);
+    });
 }
 
 #[test]
