@@ -235,7 +235,6 @@ impl Sequencer {
         self.group.flush(cx)?;
         self.leader.iter_mut().for_each(|leader| leader.depute(&mut self.group, cx));
 
-        // Stores come before signers, so that a signer's next read finds its own spend.
         let has_more = self.feed.push(&self.group, cx)?;
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);

@@ -4,7 +4,7 @@ use crate::Context;
 use std::collections::BTreeMap;
 use tallow_protocol::message::claim::{Claims, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::view::Stamp;
-use tallow_protocol::{Message, Micros, NodeId, Objection, Peer};
+use tallow_protocol::{Micros, NodeId, Objection, Peer};
 
 #[derive(Debug, Default)]
 pub(crate) struct Outbox {
@@ -39,13 +39,13 @@ impl Outbox {
         self.push(to, VerdictRun::new(*first_tag, claims.count(), Verdict::NotLeader));
     }
 
-    /// They go ahead of the turn's answers to barriers, since a signer takes a claim that a barrier overtakes for lost.
+    /// They go ahead of the turn's other messages. Those are large, and a signer takes a claim that a barrier overtakes for lost.
     pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
-        let barriers = Vec::from_iter(cx.messages.extract_if(.., |(_, it)| matches!(it, Message::BarrierReply(_))));
+        let others = cx.messages.len();
         for (to, runs) in std::mem::take(&mut self.runs) {
             cx.reply(to, Verdicts { stamp, runs, floor: self.floor });
         }
-        cx.messages.extend(barriers);
+        cx.messages.rotate_left(others);
     }
 }
 
