@@ -71,7 +71,9 @@ struct Stream {
     items: Option<Vec<(ChainHash, Item)>>,
     /// Its share of the entry being dealt.
     records: Records,
-    /// Whether its store is quiet, or its next entry has proved to be missing in this turn.
+    /// Whether its store has missed its heartbeats.
+    is_quiet: bool,
+    /// Whether its next entry has proved to be missing in this turn.
     is_blocked: bool,
     is_closed: bool,
 }
@@ -118,6 +120,7 @@ impl Feed {
                 unacknowledged_weight: 0,
                 items: None,
                 records: Records::default(),
+                is_quiet: false,
                 is_blocked: false,
                 is_closed: false,
             });
@@ -277,13 +280,14 @@ impl Stream {
 
     /// Whether it has room for an entry that it may be sent.
     fn wants_more(&self) -> bool {
-        self.is_open() && self.unacknowledged_weight < WINDOW_BYTES && self.sent.position < self.end
+        self.is_open() && !self.is_quiet && self.unacknowledged_weight < WINDOW_BYTES && self.sent.position < self.end
     }
 
     /// Decides whether our log leads on from the store's. If a recovery has seen to it that it never will, says so.
     fn admit(&mut self, group: &Group, cx: &mut Context) {
         let (state, after_min) = (group.state(), group.log().trimmed());
-        self.is_blocked = self.number == 0 && !self.unacknowledged.is_empty() && cx.now > self.heard_at + QUIET_MAX;
+        self.is_blocked = false;
+        self.is_quiet = self.number == 0 && !self.unacknowledged.is_empty() && cx.now > self.heard_at + QUIET_MAX;
         if self.number == BACKFILLING_STREAM {
             // The recovery counts on all of the lot, whether or not it was committed.
             (self.is_admitted, self.end) = (group.holds(&self.seen), self.seen.position);

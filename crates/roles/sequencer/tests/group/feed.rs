@@ -56,6 +56,24 @@ fn streams_that_lag_by_different_amounts_each_get_their_own_part() {
     }
 }
 
+/// load-6
+#[test]
+fn a_silent_store_is_not_fed_along_with_one_that_speaks() {
+    let mut rig = Rig::new(1);
+    let leader = rig.leader();
+    let follow = rig.new_follow(Slots::ALL.into(), 0);
+    // Only a store's first stream falls silent so soon.
+    [0, 1].into_iter().for_each(|stream| rig.post(CLIENT, leader, Follow { stream, ..follow.clone() }));
+    rig.run(ms(150));
+    rig.commit(0..1);
+    rig.run(ms(10));
+    let keys = [0, 1].map(|stream| {
+        let spans = rig.inbox.iter().filter_map(|(_, it)| if let Message::Span(it) = it { Some(it) } else { None });
+        keys_in(spans.filter(|span| span.stream == stream).flat_map(items_of).collect())
+    });
+    assert_eq!(keys, [Vec::new(), keys_of(0..1)]);
+}
+
 /// reports-5
 #[test]
 fn a_backlog_comes_in_spans_that_a_narrow_line_carries_in_time() {
