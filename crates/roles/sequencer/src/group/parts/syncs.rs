@@ -27,6 +27,7 @@ impl Syncs {
         // While a queue lasts, no write is short enough to correct a time that is too long.
         let is_queued = took > self.time(bytes, took).mul_f64(QUEUED_AFTER.0) + QUEUED_AFTER.1;
         self.time = self.raised(if is_queued { self.time / 2 } else { self.time }, bytes, took);
+        self.time = self.time.max(fixed_part([self.last, (bytes, took)]));
         self.last = (bytes, took);
     }
 
@@ -35,6 +36,16 @@ impl Syncs {
         let least = took.saturating_sub(Duration::from_secs_f64(bytes as f64 / RATE_LEAST));
         (time + took.saturating_sub(explained)).clamp(least, took)
     }
+}
+
+/// What an empty write would take, by the line through these two. Those of about one size show nothing.
+fn fixed_part(mut writes: [(usize, Duration); 2]) -> Duration {
+    writes.sort_unstable();
+    let [(small, quick), (large, slow)] = writes;
+    if 2 * large <= 3 * small {
+        return Duration::ZERO;
+    }
+    quick.min(slow).saturating_sub(slow.saturating_sub(quick).mul_f64(small as f64 / (large - small) as f64))
 }
 
 #[cfg(test)]
@@ -62,6 +73,12 @@ mod tests {
     fn a_queue_is_no_sync_however_unevenly_it_is_written() {
         let writes = [(15, 5), (15, 100), (45, 300), (45, 300), (3, 20), (45, 300), (45, 300)];
         assert_eq!(after(writes), [5, 100, 50, 25, 20, 10, 5]);
+    }
+
+    /// sync-2
+    #[test]
+    fn a_slow_sync_that_began_with_a_large_write_shows_once_the_sizes_differ() {
+        assert_eq!(after([(1, 2), (900, 1000), (1000, 1000), (500, 1000)]), [2, 1, 0, 1000]);
     }
 
     #[test]
