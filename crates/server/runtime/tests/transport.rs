@@ -446,7 +446,7 @@ fn a_silent_path_is_given_up_and_old_messages_with_it() {
 
 /// Forwards connections as a distant and lossy path does: each carries 200 KB a second, however many there are.
 #[expect(clippy::unwrap_used, reason = "a test's helper")]
-fn lossy_proxy(to: String, is_first_stuck: Rc<Cell<bool>>) -> SocketAddr {
+fn lossy_proxy(to: String) -> SocketAddr {
     const ONE_WAY: Duration = Duration::from_millis(20);
     let socket = || {
         let socket = tokio::net::TcpSocket::new_v4().unwrap();
@@ -457,16 +457,13 @@ fn lossy_proxy(to: String, is_first_stuck: Rc<Cell<bool>>) -> SocketAddr {
     listener.bind(([127, 0, 0, 1], 0).into()).unwrap();
     let (address, listener) = (listener.local_addr().unwrap(), listener.listen(1024).unwrap());
     spawn_local(async move {
-        let mut is_next_stuck = is_first_stuck;
         while let Ok((near, _)) = listener.accept().await {
-            let is_stuck = std::mem::take(&mut is_next_stuck);
             let (near, far) = (near.into_split(), socket().connect(to.parse().unwrap()).await.unwrap().into_split());
             for (mut from, mut to) in [(near.0, far.1), (far.0, near.1)] {
-                let is_stuck = is_stuck.clone();
                 spawn_local(async move {
                     let mut bytes = [0; 4096];
                     while let Ok(count @ 1..) = from.read(&mut bytes).await {
-                        tokio::time::sleep(if is_stuck.get() { Duration::MAX } else { ONE_WAY }).await;
+                        tokio::time::sleep(ONE_WAY).await;
                         _ = to.write_all(&bytes[..count]).await;
                     }
                 });
@@ -482,8 +479,7 @@ fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
     for is_from_dialler in [true, false] {
         run(async move |mut bank| {
             let (sequencer, mut settings) = (bank.start(SEQUENCER), bank.settings(bank.identity(SIGNER)));
-            let is_first_stuck = Rc::new(Cell::new(false));
-            let proxy = lossy_proxy(bank.member(SEQUENCER).address.clone(), is_first_stuck.clone());
+            let proxy = lossy_proxy(bank.member(SEQUENCER).address.clone());
             settings.routes.insert(bank.member(SEQUENCER).name.clone(), proxy.to_string());
             let signer = bank.start_with(settings);
             signer.reach_sequencer(1).await;
@@ -511,14 +507,6 @@ fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
             arrival.expect("the link stayed as slow as one connection");
             assert!(to.messages().into_iter().filter(|message| sent.contains(message)).eq(sent.clone()));
             assert!(signer.metric("peer_connections").await > 1.0);
-
-            // loss-2: what one connection swallows comes on the others.
-            is_first_stuck.set(true);
-            let breaks = to.handle.peek(|recorder| recorder.unreachable);
-            let sent = Vec::from_iter((400..430).map(message));
-            from.handle.with(|_, cx| sent.iter().for_each(|message| cx.reply(peer, message.clone())));
-            to.until(|it| it.unreachable > breaks || it.messages.last().map(|(_, it)| it) == sent.last()).await;
-            assert!(to.messages().ends_with(&sent), "the link waited for its slowest connection");
         });
     }
 }

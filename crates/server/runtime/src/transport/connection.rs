@@ -5,7 +5,6 @@
 //! or for longer while [everything is slow](super::patience).
 
 use super::handshake::Session;
-use super::pieces::Request;
 use super::strands::{self, Strands};
 use super::{Arrival, Link, LinkError, Transport, dial, frame};
 use crate::Identity;
@@ -48,6 +47,7 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
         strands,
         redial,
         joining: JoinSet::new(),
+        must_ask: false,
         backlog: None,
         gap: (0, 0),
         incoming: Vec::new(),
@@ -91,6 +91,8 @@ struct Connection<'a> {
     /// If we dialled, where further strands go and under which number, and those that are being made.
     redial: Option<(SocketAddr, u64)>,
     joining: JoinSet<Result<Session, LinkError>>,
+    /// If not, whether we have to ask for them.
+    must_ask: bool,
     /// How much has been sent since the last tick, if the strands have been full ever since.
     backlog: Option<usize>,
     /// The piece whose turn it was at the last tick, and for how many ticks others have been waiting for it.
@@ -122,7 +124,7 @@ impl Connection<'_> {
 
     /// Has more strands made, unless most of the last ones are still on their way.
     fn widen(&mut self, cx: &mut Context) {
-        let Some(redial) = self.redial else { return self.strands.request(Request::Strands) };
+        let Some(redial) = self.redial else { return self.must_ask = true };
         if self.joining.len() < self.strands.count() {
             for _ in self.strands.count() + self.joining.len()..self.strands.count_wanted() {
                 self.joining.spawn_local(dial::join(self.transport, self.identity, redial));
@@ -142,7 +144,10 @@ impl Connection<'_> {
     }
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
-        ready!(self.strands.poll_urgent(cx))?;
+        if self.must_ask {
+            ready!(self.strands.poll_send(&[], cx))?;
+            self.must_ask = false;
+        }
         loop {
             if self.outgoing.is_empty()
                 && !self.link.queue.borrow().is_empty()
@@ -183,7 +188,7 @@ impl Connection<'_> {
                 }
             }
         }
-        if self.strands.exchange_requests(cx) && self.redial.is_some() {
+        if std::mem::take(&mut self.strands.order.is_asked) && self.redial.is_some() {
             self.widen(cx);
         }
         Ok(())
