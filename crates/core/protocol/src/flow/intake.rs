@@ -16,7 +16,7 @@ const FLOOR_SHORT: Duration = Duration::from_millis(100);
 /// For each second beyond that a lane takes this many times its least on trust, until its work meets a queue. That is
 /// about 3,000 wallet-shaped payments a second.
 const TRUST_A_SECOND: f64 = 128.0;
-/// It takes nothing on trust for this long after that. A full bank's slow round can pass for a floor, and would flood it.
+/// It takes nothing on trust for this long after it was nearly full. A full bank's slow write can pass for a floor, and would flood it.
 const DISTRUST: Duration = Duration::from_secs(10);
 /// While it meets one, the least would only add to that queue, and a part of it is enough to even out the signers' shares.
 const QUEUED_LEAST_SHARE: f64 = 0.25;
@@ -142,7 +142,7 @@ impl Intake {
         let stages = &mut self.lanes[lane as usize];
         self.senders.get_mut(&from).expect("its work was admitted").held[lane as usize] -= work;
         stages.took = took.unwrap_or(stages.took);
-        if took.is_some_and(|took| has_queued(took, self.floor)) {
+        if took.is_some_and(|took| took > horizon(self.floor) * 3 / 4) {
             stages.trusts_from = now + DISTRUST;
         }
         stages.whole.leave(work, took, horizon(self.floor), now);
