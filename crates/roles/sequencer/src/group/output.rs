@@ -63,6 +63,7 @@ impl Group {
         let Writing { batch, committed, promises, prompt_since, bytes, .. } =
             self.output.writing.take().expect("a write was under way");
         self.advance_clock(now);
+        self.pings.note_write(now);
         self.output.syncs.note_write(bytes, self.clock.prompt() - prompt_since);
         (self.output.committed_synced, self.output.synced) = (committed.position, promises);
         self.release(batch);
