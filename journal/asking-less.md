@@ -26,7 +26,7 @@ Each row includes those above it. A change redraws the seeds, so small differenc
 | Polls and probes that go unanswered thin out | | 5 of 36; 390, 594 |
 | Claims gather | 5 of 18; 306; 82% | 0 of 36; 330, 500 |
 | Verdicts leave before a turn's appends | 8 of 36; 315; 78% | 3 of 60; 338, 547 |
-| The silent store is not fed | | @NP@ |
+| The silent store is not fed | 7 of 36; 320; 78% | 4 of 300; 310, 699 |
 
 Verdicts first gained nothing that we could see, and stayed because it is less code.
 

@@ -58,3 +58,6 @@ A failover gains less than the round trip that we expected. At 100 ms a paused l
 
 - We first took the distance from the polls since the last election. A new leader with a backlog then looked far, and got a deputy's messages on top. The distance is now the quickest answer in ten minutes, leader or not.
 - Seed `5 --disaster hot-backups`, on a branch at eff88b91, failed in the observer. It took the stamp of a recovery's lot, which repeats a mark that the store names, for a deputy's commit.
+
+With three banks on one quiet machine, one failover of 63 was over 150 ms and six round trips, by 8 ms. With nine banks, which kept it 85% busy, [40 of 324 were](../docs/sequencers.md#by-distance), by up to 39 ms. The time-out of 90 ms is most of the 150,
+and a shorter one [deposes healthy leaders](failures-at-peak.md#what-stops-it), so the promise is now 200.

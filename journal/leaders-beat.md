@@ -17,3 +17,20 @@ and each cost about 1.8 ms in all: a third in the threads that sync, and the res
 [The code](../experiments/beat) has a pause that grows with the rate. It may pay where sequencers are the limit, which was not measured.
 
 Sending claims to all three sequencers, [which would spare the leader's link a third](tail.md#the-ledger), was not built. It sends the same bytes in all and more messages, so it can gain only where that link is full.
+
+## Fewer messages, without a pause
+
+A sequencer's profile is flat, so its cost is in being woken. Of about thirteen messages for each entry, four only tell followers of its commit. We tried [two ways](../experiments/fewer-messages) to save some that delay no payment.
+These are 40,000 one-coin payments a second on eight cores without IFMA, three times each in turn.
+
+| | Sequencers, µs a payment | The whole bank | p99, ms |
+|---|---|---|---|
+| **As it is** | 34.4, 33.8, 34.5 | 171, 169, 167 | 35, 20, 17 |
+| A commit is told in the next append | 33.5, 33.4, 31.6 | 167, 167, 167 | 17, 19, 20 |
+| Claims wait while the leader's own write is under way | 32.8, 33.2, 32.8 | 165, 166, 163 | 20, 19, 20 |
+
+Neither was kept. The gains are 2% of the bank at most, and both give way to status queries, which a real bank always has. The cost is also elastic: at the ceiling of 54,500, in one run, batches had grown and sequencers took 14 µs.
+
+**The tail is not the log's.** In one run at 48,000 a second on that quiet machine, each second's p99 was 21 to 38 ms. The slowest 1% spent 4 ms of their 30 on the way to the leader and committing, and 20 at the signers' threads.
+
+The question for several machines is whether the leader's link is full at a million claims a second, which is 240 MB/s in and out. `bench/across.py` runs the ledger alone. Only if it is would sending claims to all three be worth its extra messages.

@@ -33,3 +33,21 @@ A link waits for its slowest strand, and among 64 some packet is often lost twic
 
 Offered 10,000 a second, the bank with only CUBIC cleared about 55% of its ceiling, before the last change to the floor. Gateways then also send to far signers, and 700 connections were open. On a machine with IFMA that was busy with
 other work, an early build cleared 86% of 10,000.
+
+## Asking again
+
+We [built that](../experiments/repeated-pieces): the receiver asks for any piece that has been overtaken for a round trip, and the sender repeats it on another strand. Each row is one run at 4,000 a second with CUBIC, on eight cores that the bank shared with
+its load. All have [measured floors](timing-syncs.md). Waits are from the sixth second of the loss.
+
+| | Longest wait, s | 503s |
+|---|--:|--:|
+| **As it is:** a piece takes the first free strand | 1.0 | 0 |
+| Overdue pieces are repeated | 7.2 | 77,473 |
+| Strands take turns, and nothing is repeated | 8.3 | 66,964 |
+| Both | 0.9 | 0 |
+| Both, after half a round trip | 0.8 | 0 |
+
+With six cores to itself and 6,000 a second, "both" had longest waits of 0.54 and 0.42 s, and 902 503s in the first seconds of one run. We have no such run without it. At 12,000, which is about its ceiling, it cleared 63%, and 73% with BBR.
+
+It was in the tree for under an hour. On a machine so busy that the relay fell behind, links widened to 859 connections and the bank stopped, in three runs of three. The build from before it cleared 69% in one run there.
+We believe that the copies crowded the path, since nothing bounded them. A budget for copies is the next thing to try, but a gain of 0.1 s did not justify it.

@@ -82,4 +82,4 @@ We first blamed the design for stores that cleared half as much as before. Those
 
 - **A rate in place of an amount** needs no floor, but nothing then bounds a queue in a socket.
 - **Credit from the leader** makes claims queue after their reads, which [starved a bank](windows-and-lateness.md#the-idle-bank-that-kept-reading) in 0.2.0.
-- **Timing each sync where it is made** would be cleaner than the leader's rounds, since no thread or link blurs it. It needs the followers to report, and is the next thing to try if syncs that vary make the floor swing.
+- **Timing each sync where it is made** would be cleaner than the leader's rounds, since no thread or link blurs it. It was [built later](timing-syncs.md).

@@ -87,6 +87,9 @@ None fits these links, so none was built. The last is the one worth building if 
 The [sharded rival](one-log.md) spreads its bytes over all its machines, and would reach the rate, but it never held 50 ms above 1.4 million. Several connections to
 each follower would gain up to 45% here, by the bare streams, and [were deleted](replication-window.md) for good reason.
 
+Offered 2,004,000 and 3,402,000 claims a second by six signers, it committed 1,570,000 and 1,390,000, with p99 of 289 and 584 ms. On better machines, release 0.2.0 committed 1,980,000 with p99 of 10 to 47 ms,
+over four connections to each follower. The two have not been run side by side.
+
 We did make followers cheaper. Two fifths of a follower's thread went on copying claims out of each entry, twice. It now reads them in place. With that and larger reads from sockets, one
 machine that was offered 3.4 million a second committed 3.31, 2.70 and 3.28, against 2.94, 2.66 and 2.89 by turns. It was busy, and no run had p99 within 50 ms.
 

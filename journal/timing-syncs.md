@@ -29,5 +29,8 @@ Separately, a signer takes nothing on trust for 10 s after its work has met a qu
 |---|---|---|
 | A stalled turn counted for 30 ms of a write, and each ping could add 1 ms to a distance. | On sequencers that were always busy the floor crept to 100 ms. The median pause went from 350 ms to 600. | A stalled turn counts for nothing, and a distance rises only while round trips are steady. |
 | A signer took its own distance from its quickest poll in ten minutes. | `tallow-sim 53 --load`, on the way to 72e92478, moved zones from 2 ms to 100, and gave 493 503s. | It still goes by its quickest commit at this leader. |
+| A distance rose whenever round trips were steady. | A full link's are steady. The floor crept to 85 ms, which allowed a longer queue, and so on. `365 --load` and `460 --load` recovered late, at about 9d4febaa, and were the only misses in 523 seeds. | It rises only while the log is idle. |
+| We blamed the gateways' links for those, and gave less room to a gateway with slow pings. | One seed of 18 missed just as before. We had not looked at the floor. | Dropped. |
+| A sync's time rose only by what a write's size could not explain. | By reading: a slow sync that begins with a much larger write is never noticed. | Any two writes of different sizes also give it. |
 
-A busy leader whose turns are regular still looks up to 35 ms away. That lengthens the horizon by 100 ms, and is too little for trust.
+So if a route grows longer under a load that never pauses, the floor stays too low by up to that much. Without it the horizon is still 250 ms, which covers 100 ms of distance.

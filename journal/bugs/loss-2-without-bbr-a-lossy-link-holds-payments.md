@@ -7,6 +7,6 @@ against a bound of 90. With BBR the longest wait was 0.8 s, and there was no 503
 
 **Cause,** by reading. A link's bytes are delivered in order, so it waits for the slowest of its strands, and among 64 some packet is often lost twice. Under overload gateways also send to far signers, over links that are as lossy.
 
-**To try.** Ask again for an overdue piece, on another strand. [The journal](../lossy-links.md) has the runs.
+**Tried.** Asking again for an overdue piece, on another strand, [gained little and could stop the bank](../lossy-links.md#asking-again). With measured floors and no such change, one run had a longest wait of 1.0 s and no 503.
 
 **Test.** No sure test: it needs real packet loss, and so root.

@@ -9,3 +9,6 @@ slow ones, which is 89%. The seconds still swing between 700 and 12,600.
 
 **Test.** `overloaded_signers_keep_busy_through_syncs_of_a_second` offers simulated signers twice their best, and they clear 96 or 97% of it in three seeds. Its first version cleared 80%, and a longer horizon did not help: its clients gave up after 2 to 10 s, and
 a payment there takes over 3. Real clients that impatient lose as much.
+
+**It is not only the measurement.** The benchmark now gives the bank six cores of its own. Offered 12,000 a second, about its ceiling, it was clearing only 2,000 to 6,000 after 40 s of slow syncs, in two runs. On shared cores it cleared 76%.
+Those builds had two faults that are gone: a [floor that could stay too low](../timing-syncs.md#what-went-wrong-on-the-way), and [repeated pieces](../lossy-links.md#asking-again). It has not been run on a quiet machine since.
