@@ -21,13 +21,15 @@ Two traces showed that guess flooding a bank that was already full.
 A voter knows the size of each write, so time that the size cannot explain, beside the write before, is the sync's. A write that is under way counts already, so the leader has heard of a slow sync when it commits.
 The floor also outlives an election. Rounds, overlong rounds, the quickest commit of a term and the exception for a crowded leader are gone.
 
-Separately, a signer takes nothing on trust for 10 s after its work has met a queue. Trust is for a signer that does not know what the bank can do, and that one knows.
+Separately, a signer takes nothing on trust for 10 s after it was nearly full. Trust is for a signer that does not know what the bank can do, and that one knows.
+The price is that a bank whose payments take 200 ms already needs a few seconds more to grow into slow syncs.
 
 ## What went wrong on the way
 
 | First try | What happened | Now |
 |---|---|---|
 | A stalled turn counted for 30 ms of a write, and each ping could add 1 ms to a distance. | On sequencers that were always busy the floor crept to 100 ms. The median pause went from 350 ms to 600. | A stalled turn counts for nothing, and a distance rises only while round trips are steady. |
+| Stalled turns counted for nothing. | On a machine with a load of 100 and syncs of 1 s, signers' rooms collapsed now and then, and 18,429 payments got a 503. The old floor gave none. | They count for up to twice the write's prompt turns. |
 | A signer took its own distance from its quickest poll in ten minutes. | `tallow-sim 53 --load`, on the way to 72e92478, moved zones from 2 ms to 100, and gave 493 503s. | It still goes by its quickest commit at this leader. |
 | A distance rose whenever round trips were steady. | A full link's are steady. The floor crept to 85 ms, which allowed a longer queue, and so on. `365 --load` and `460 --load` recovered late, at about 9d4febaa, and were the only misses in 523 seeds. | It rises only while the log is idle. |
 | We blamed the gateways' links for those, and gave less room to a gateway with slow pings. | One seed of 18 missed just as before. We had not looked at the floor. | Dropped. |

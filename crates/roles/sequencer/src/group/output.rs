@@ -60,11 +60,11 @@ impl Group {
     pub fn handle_written(&mut self, tail: Tail, now: Duration) {
         self.output.write_time = self.write_age(now);
         self.writer.handle_written(tail, self.node.log_mut());
-        let Writing { batch, committed, promises, prompt_since, bytes, .. } =
-            self.output.writing.take().expect("a write was under way");
+        let writing = self.output.writing.take().expect("a write was under way");
         self.advance_clock(now);
         self.pings.note_write(now);
-        self.output.syncs.note_write(bytes, self.clock.prompt() - prompt_since);
+        self.output.syncs.note_write(writing.bytes, self.clock.waited_since(writing.since, writing.prompt_since));
+        let Writing { batch, committed, promises, .. } = writing;
         (self.output.committed_synced, self.output.synced) = (committed.position, promises);
         self.release(batch);
         self.node.note_synced_through(committed);
@@ -98,7 +98,8 @@ impl Group {
 
     /// How long a write takes however little it holds.
     pub(super) fn sync_time(&self) -> Duration {
-        let under_way = self.output.writing.as_ref().map(|it| (it.bytes, self.clock.prompt() - it.prompt_since));
+        let under_way =
+            self.output.writing.as_ref().map(|it| (it.bytes, self.clock.waited_since(it.since, it.prompt_since)));
         let (bytes, age) = under_way.unwrap_or_default();
         self.output.syncs.time(bytes, age)
     }

@@ -30,6 +30,13 @@ impl Clock {
         self.prompt
     }
 
+    /// How long it has waited for a job that began at this time, when [`Clock::prompt`] was `prompt`.
+    ///
+    /// A job that is seen to end after one long turn may have been quick. One that has outlasted many short turns was not.
+    pub fn waited_since(&self, began_at: Duration, prompt: Duration) -> Duration {
+        (self.turn_at - began_at).min(3 * (self.prompt - prompt))
+    }
+
     /// How long this process has been able to run.
     pub fn awake(&self) -> Duration {
         self.awake
