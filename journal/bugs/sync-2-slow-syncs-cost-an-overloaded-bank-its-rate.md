@@ -12,3 +12,6 @@ a payment there takes over 3. Real clients that impatient lose as much.
 
 **It is not only the measurement.** The benchmark now gives the bank six cores of its own. Offered 12,000 a second, about its ceiling, it was clearing only 2,000 to 6,000 after 40 s of slow syncs, in two runs. On shared cores it cleared 76%.
 Those builds had two faults that are gone: a [floor that could stay too low](../timing-syncs.md#what-went-wrong-on-the-way), and [repeated pieces](../lossy-links.md#asking-again). It has not been run on a quiet machine since.
+
+**A lead.** At 4,000 a second on a busy machine, where all cleared, one signer repeated 33,000 to 53,000 reads for about 30,000 payments, and its gateway moved thousands to other signers. By reading, a moved payment
+is told to read at a position that has not committed, and then asks its store every 40 ms until it has.
