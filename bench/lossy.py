@@ -3,7 +3,7 @@
 
 It makes a network namespace of its own, so it needs root, `ip` and /dev/net/tun. Packets between zones pass a relay
 there. The bank has six cores, and the relay and the load need as many more. The fault begins after 5 s of load.
-It exits with 1 if, from 5 s after that, the bank clears under 90% of what it did before.
+It exits with 1 if, from 5 s after that, the bank clears under 90% of the load.
 """
 
 import argparse
@@ -139,6 +139,7 @@ def main() -> int:
     )
     parser.add_argument("--rate", type=int, default=10_000, help="wallet-shaped payments a second")
     parser.add_argument("--seconds", type=int, default=20, help="how long the fault lasts")
+    parser.add_argument("--overloaded", action="store_true", help="compare with what cleared before the fault")
     args = parser.parse_args()
     if "LOSSY_NAMESPACE" not in os.environ:
         return subprocess.call(
@@ -149,11 +150,12 @@ def main() -> int:
     # While the waits grow, more falls due than clears even if the bank keeps up.
     settled = seconds[CALM_SECONDS + SETTLING_SECONDS :]
     before, after = (statistics.mean(it["cleared"] for it in part) for part in (seconds[1:CALM_SECONDS], settled))
-    share = after / before
+    wanted = before if args.overloaded else statistics.mean(it["due"] for it in settled)
+    share = after / wanted
     print("cleared:", *(second["cleared"] for second in seconds))
     print("median, ms:", *(round(second["latency"]["p50_ms"]) for second in seconds))
     print("longest, ms:", *(round(second["latency"]["max_ms"]) for second in seconds))
-    print(f"{share:.0%} of {before:.0f} a second cleared, with {sum(second['failed'] for second in seconds)} errors")
+    print(f"{share:.0%} of {wanted:.0f} a second cleared, with {sum(second['failed'] for second in seconds)} errors")
     return int(share < SHARE_MIN)
 
 

@@ -68,8 +68,11 @@ Before that change, one run of `bench/starve.py --part store` on rooms cleared 1
 **CI's allowance.** All of `0..56 --load` passed at 6edf9152, and CI briefly allowed no miss. At df8bf16b, `22 --load` missed: with starved disks and a zone down, p99 was still 3 s from 2 s after a tenfold overload.
 It was not traced. CI now allows one miss, where 0.4.0 allowed four.
 
-**Seed 22 was a [false floor](../timing-syncs.md),** and CI now allows no miss. Starved sequencers also have [less to do](../asking-less.md). The marked trial misses in 7 seeds of 36, where it missed in 9 of 18, and its worst share is 78%, where it was 9.
+**Seed 22 was a [false floor](../timing-syncs.md).** Starved sequencers also have [less to do](../asking-less.md). The marked trial misses in 7 seeds of 36, where it missed in 9 of 18, and its worst share is 78%, where it was 9.
 In the worst that we traced, the leader was always busy and spent four fifths of its time on claims and appends, at 290 a second. The trial had taken its best to be 331, from three or four batches.
 
 **On real processes,** at f30bd4bc, one run of starved stores met every target. Stores' disks cleared 74% at ten times the load, and had not recovered after 4 s. By then they cleared 1,150 a second of a steady 1,290, so their limit seems to fall as their files grow.
 Starved sequencers cleared 39 a second while the benchmark looked for their limit. At about 72e92478 they cleared 4,700 there in two runs, which is too much for it to give a verdict.
+
+**CI still allows one miss,** for starved links with a zone down. With measured floors, `0..48 --load starved-links,starved-links,cold-gateway` had 14 such runs, and two missed: seed 3 recovered late, and seed 25 cleared 88%.
+The links between gateways and signers seem to be the limit there. A signer cannot see their queue, and the gateways have over half a second of work in flight. A gateway's pings could show that queue, but a starved gateway's are as slow, and it needs the room.
