@@ -8,6 +8,9 @@ use tallow_curve::SigningKey;
 use tallow_protocol::message::operation::{Catalogue, Keyset};
 use tallow_protocol::{Charter, Epoch, EpochNumber, EpochState, Lineage, Map, View};
 
+/// Every receipt has the whole chain of successors, so a revocation adds no more than this many beside its own.
+const PASSED_KEYS_MAX: usize = 3;
+
 /// Picks one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct KeyName {
@@ -28,16 +31,18 @@ pub(crate) struct Keyring {
     by_id: BTreeMap<KeysetId, EpochNumber>,
     /// The later keys for receipts, up to the first whose seed is missing.
     pub successors: Vec<Successor>,
+    /// How many of those the view lists.
+    revocations: usize,
 }
 
 impl Keyring {
     /// Derives the epochs that `view` has opened, up to the first whose seed is missing.
     pub fn extend(&mut self, view: &View, secrets: &Secrets) {
-        for key in view.later_receipt_keys.iter().skip(self.successors.len()) {
-            let Some(last) = secrets.receipt_secret(key).and(secrets.receipt_secret(&self.receipt_key(secrets))) else {
+        for key in view.later_receipt_keys.iter().skip(self.revocations) {
+            if secrets.receipt_secret(key).is_none() {
                 break;
-            };
-            self.successors.push(Successor { key: *key, signature: Hex(last.sign(&Successor::digest(key).0)) });
+            }
+            self.add_successor(key, secrets);
         }
         for epoch in &view.epochs[self.epochs.len()..] {
             let Some(keys) = EpochKeys::derive(epoch, &view.charter, secrets) else {
@@ -47,6 +52,19 @@ impl Keyring {
             self.by_id.insert(keys.public.id, epoch.number);
             self.epochs.insert(epoch.number, Arc::new(keys));
         }
+    }
+
+    /// The log may have lost a revocation, whose key wallets have met and now insist on. So the chain also passes through the
+    /// keys of the seeds between the last one and this. Never through a newer one, which would then vouch for a stolen key.
+    fn add_successor(&mut self, key: &Point, secrets: &Secrets) {
+        let ([older, _], present) = (secrets.receipt_keys_around(key), self.receipt_key(secrets));
+        // The first key is the charter's, and the second that of the first seed, which no revocation keeps.
+        let first = older.iter().position(|it| *it == present).map_or(older.len(), |place| (place + 1).max(2));
+        for key in older.iter().skip(first.max(older.len().saturating_sub(PASSED_KEYS_MAX))).chain([key]) {
+            let last = secrets.receipt_secret(&self.receipt_key(secrets)).expect("it has each successor's seed");
+            self.successors.push(Successor { key: *key, signature: Hex(last.sign(&Successor::digest(key).0)) });
+        }
+        self.revocations += 1;
     }
 
     /// The key with which it signs receipts.
@@ -95,5 +113,39 @@ impl EpochKeys {
         let by_amount = denominations().map(Denomination::amount).zip(keys.iter().copied());
         let id = keyset_id(by_amount, &charter.unit, epoch.fee_ppk, Some(epoch.expires_at));
         Some(Self { public: Keyset { epoch: epoch.number, id, keys }, secret })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::seed_fingerprint;
+
+    /// chain-1
+    #[test]
+    fn the_successors_pass_through_the_keys_of_revocations_that_the_log_may_have_lost() {
+        let secrets = Secrets::new([1; 32], [2; 32], (0..9).map(|seed| [seed; 32]).collect());
+        let key = |&seed: &u8| secrets.receipt_key_of(seed_fingerprint(&[seed; 32])).unwrap();
+        for (logged, chain) in [
+            (&[1][..], &[1][..]),
+            (&[2], &[1, 2]),
+            (&[1, 2], &[1, 2]),
+            (&[1, 7], &[1, 4, 5, 6, 7]),
+            (&[3, 2], &[1, 2, 3, 2]),
+        ] {
+            let (mut keyring, mut view) = (Keyring::default(), tallow_protocol::fixture::view(1));
+            for seed in logged {
+                view.later_receipt_keys.push(key(seed));
+                keyring.extend(&view, &secrets);
+            }
+            assert_eq!(
+                Vec::from_iter(keyring.successors.iter().map(|it| it.key)),
+                Vec::from_iter(chain.iter().map(key))
+            );
+            keyring.successors.iter().fold(secrets.receipt_key(), |last, next| {
+                assert!(tallow_curve::schnorr::verify(&last.0, &Successor::digest(&next.key).0, &next.signature.0));
+                next.key
+            });
+        }
     }
 }
