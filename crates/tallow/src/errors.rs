@@ -79,14 +79,25 @@ fn report_usage(error: &clap::Error, has_secret: bool, is_for_wallet: bool) -> E
         eprintln!("error: {what}{name} (values are not shown, since they may be secret){usage}");
         eprintln!("\nFor more information, try '--help'.");
     } else {
-        eprint!("{}", hide(&error.to_string()));
+        eprint!("{}", describe_usage(error));
     }
     EXIT_USAGE.into()
+}
+
+/// A list of missing arguments quotes nothing that was given, and its plain words could pass for a phrase.
+fn describe_usage(error: &clap::Error) -> String {
+    if error.kind() == ErrorKind::MissingRequiredArgument { error.to_string() } else { hide(&error.to_string()) }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn missing_arguments_are_named_in_full() {
+        let error = Cli::command().try_get_matches_from(["tallow", "verify-statement"]).unwrap_err();
+        assert_eq!(describe_usage(&error), error.to_string());
+    }
 
     /// mart-4
     #[test]
