@@ -1,6 +1,6 @@
 //! The words in which the log records an operator's change.
 
-use tallow_protocol::{Command, Member, Terms, View};
+use tallow_protocol::{Command, Member, Schedule, Terms, View};
 
 /// Longer words are cut, since the ledger keeps a thousand of them.
 const BYTES_MAX: usize = 300;
@@ -56,10 +56,13 @@ fn difference<T: PartialEq>(subject: &str, old: &[T], new: &[T], name: impl Fn(&
 
 /// Free text comes last, so that it cannot crowd out a figure.
 fn list_terms(Terms { name, contacts, notice, fee_ppk, schedule, limits }: &Terms) -> [String; 6] {
+    let [deposit, payout, issue, outstanding] = [limits.deposit, limits.payout, limits.issue, limits.outstanding]
+        .map(|limit| limit.map_or("none".into(), |amount| amount.to_string()));
+    let Schedule { active, spendable, retry_window } = schedule;
     [
         format!("fee_ppk {fee_ppk}"),
-        format!("{limits:?}"),
-        format!("{schedule:?}"),
+        format!("limits (deposit {deposit}, payout {payout}, issue {issue}, outstanding {outstanding})"),
+        format!("epochs (active {active}s, spendable {spendable}s, retry_window {retry_window}s)"),
         format!("name {name:?}"),
         format!("contacts {contacts:?}"),
         format!("notice {:?}", notice.as_deref().unwrap_or_default()),

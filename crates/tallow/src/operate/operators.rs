@@ -65,7 +65,14 @@ fn remove(operator: &Operator, name: &str) -> Result<()> {
 }
 
 pub fn print_changes(folder: BankFolder, json: bool) -> Result<()> {
-    for LoggedChange { number, position, time, attribution } in Operator::open(folder)?.run(ReadChanges)? {
+    let bank = Operator::open(folder)?;
+    if bank.run(ReadView)?.generation != Default::default() {
+        eprintln!(
+            "The bank has been recovered. Changes from history that it lost may still hold, and are not listed: \
+             see `tallow status` and `tallow operators list`."
+        );
+    }
+    for LoggedChange { number, position, time, attribution } in bank.run(ReadChanges)? {
         let Attribution { operator, change } = attribution;
         if json {
             print(
