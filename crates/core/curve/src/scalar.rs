@@ -1,10 +1,11 @@
 //! Secret scalars.
 
 use secp256k1::{Scalar, SecretKey};
+use tallow_engine::Engine;
 
 /// A scalar from 1 to n - 1 that is handled in constant time and wiped on drop.
 ///
-/// The library takes scalars by value, so it leaves copies on the stack. `Backend` wipes those.
+/// The library takes scalars by value, so it leaves copies on the stack. `Backend` and `with_stack_wiped` wipe those.
 #[derive(Clone)]
 pub(crate) struct Secret(SecretKey);
 
@@ -41,4 +42,12 @@ impl Drop for Secret {
         // Despite its name this is a volatile write and a fence. It promises nothing about earlier copies.
         self.0.non_secure_erase();
     }
+}
+
+/// Does `work`, and then overwrites the stack that it used: up to 16 KiB of its own, and a back end's below that.
+pub(crate) fn with_stack_wiped<R>(work: &dyn Fn() -> R) -> R {
+    // Hiding the callee keeps it out of this frame, where the wipe would not reach.
+    let result = std::hint::black_box(work)();
+    zeroize::zeroize_stack::<{ (16 << 10) + Engine::STACK_BYTES }>();
+    result
 }

@@ -9,7 +9,7 @@ use sha2::{Digest, Sha256};
 use subtle::{Choice, ConditionallySelectable};
 use zeroize::Zeroizing;
 
-use crate::scalar::Secret;
+use crate::scalar::{Secret, with_stack_wiped};
 use crate::{Backend, Point, PointBytes};
 
 const FAULTY: &str = "a fresh signature does not verify, so this machine cannot be trusted";
@@ -63,9 +63,11 @@ pub struct SecretKey {
 impl SecretKey {
     /// `None` if the big-endian number is zero or not below the order of the curve.
     pub fn new(bytes: &[u8; 32]) -> Option<Self> {
-        let secret = [Secret::new(bytes)?];
-        let public = Backend::fastest().multiply_generator(&secret).next()?;
-        Some(Self { secret: Box::new(for_even_y(&secret[0], &public)), public: public.to_bytes() })
+        with_stack_wiped(&|| {
+            let secret = [Secret::new(bytes)?];
+            let public = Backend::fastest().multiply_generator(&secret).next()?;
+            Some(Self { secret: Box::new(for_even_y(&secret[0], &public)), public: public.to_bytes() })
+        })
     }
 
     /// The compressed public key.
@@ -101,6 +103,11 @@ impl SecretKey {
 
 /// Like [`SecretKey::sign_all`], with a key for each digest.
 pub fn sign_all(items: &[(&SecretKey, [u8; 32])], backend: Backend) -> Vec<[u8; 64]> {
+    with_stack_wiped(&|| sign_and_check(items, backend))
+}
+
+/// It may leave keys and nonces on the stack.
+fn sign_and_check(items: &[(&SecretKey, [u8; 32])], backend: Backend) -> Vec<[u8; 64]> {
     let nonces = Vec::from_iter(items.iter().map(|(key, digest)| key.nonce(digest)));
     let claim = |((&(key, digest), nonce), r): ((&(&SecretKey, _), _), Point)| {
         let mut claim = Claim { public: key.public, digest, signature: r.xy };

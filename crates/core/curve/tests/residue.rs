@@ -1,4 +1,4 @@
-//! After a call, the stack that it used must hold no piece of a key or of a coin's right signature.
+//! After a call, the stack that it used must hold no piece of a key, of a nonce or of a coin's right signature.
 
 #![allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it runs on the real machine")]
 #![cfg(target_os = "linux")]
@@ -7,7 +7,9 @@ use std::fs::File;
 use std::hint::black_box;
 use std::os::unix::fs::FileExt;
 
-use tallow_curve::{Backend, Blinded, Coin, SigningKey};
+use secp256k1::{Scalar, SecretKey};
+use sha2::{Digest, Sha256};
+use tallow_curve::{Backend, Blinded, Coin, SigningKey, schnorr};
 
 /// Room between the caller and the work, so that reading the stack does not itself overwrite it.
 const GAP: usize = 16 << 10;
@@ -41,6 +43,13 @@ fn holds(stack: &[u8], secret: &[u8]) -> bool {
     words.into_iter().any(|word| stack.windows(8).any(|window| window == word))
 }
 
+/// Digits and projective points are secrets too, in forms that cannot be searched for. So apart from the frames next to the
+/// caller, and a few return addresses of the wipe itself, nothing at all may be left.
+fn assert_blank(stack: &[u8], backend: Backend, count: usize) {
+    let left = stack[..SEARCHED - GAP - (4 << 10)].iter().filter(|&&byte| byte != 0).count();
+    assert!(left < 64, "{backend:?} left {left} bytes after {count} items");
+}
+
 #[test]
 fn the_stack_is_wiped_to_its_full_depth() {
     let secret: [u8; 32] = std::array::from_fn(|i| (i as u8).wrapping_mul(151) ^ 0x3c);
@@ -54,12 +63,37 @@ fn the_stack_is_wiped_to_its_full_depth() {
         assert!(!holds(&verified, &secret) && !holds(&verified, &right[1..]), "{backend:?} {count}");
         let signed = stack_after(|| assert!(backend.sign(&vec![Blinded { key, b: y }; count]).is_ok()));
         assert!(!holds(&signed, &secret), "{backend:?} {count}");
-
-        // Digits and projective points are secrets too, in forms that cannot be searched for. So apart from the frames
-        // next to the caller, and a few return addresses of the wipe itself, nothing at all may be left.
-        for stack in [verified, signed] {
-            let left = stack[..SEARCHED - GAP - (4 << 10)].iter().filter(|&&byte| byte != 0).count();
-            assert!(left < 64, "{backend:?} left {left} bytes after {count} items");
-        }
+        [verified, signed].iter().for_each(|stack| assert_blank(stack, backend, count));
     }
+}
+
+#[test]
+fn a_schnorr_signature_leaves_neither_its_key_nor_its_nonce() {
+    let hash = |tag: &str, parts: &[&[u8]]| -> [u8; 32] {
+        let tag = Sha256::digest(format!("BIP0340/{tag}"));
+        Sha256::digest([&tag[..], &tag, &parts.concat()].concat()).into()
+    };
+    let scalar = |bytes| SecretKey::from_secret_bytes(bytes).unwrap();
+    let reveals = |stack: &[u8], it: SecretKey| [it, it.negate()].iter().any(|it| holds(stack, it.as_secret_bytes()));
+
+    let (secret, digest, mask) = (hash("any key", &[]), [7; 32], hash("aux", &[&[0; 32]]));
+    let key = schnorr::SecretKey::new(&secret).unwrap();
+    let (x, signature) = (&key.public()[1..], key.sign(&digest));
+    let even = if key.public()[0] == 2 { scalar(secret) } else { scalar(secret).negate() };
+    let masked: [u8; 32] = std::array::from_fn(|i| even.as_secret_bytes()[i] ^ mask[i]);
+    let nonce = scalar(hash("nonce", &[&masked, x, &digest]));
+    let product = even.mul_tweak(&scalar(hash("challenge", &[&signature[..32], x, &digest])).into()).unwrap();
+    // This nonce's multiple has an odd y.
+    let response = product.add_tweak(&Scalar::from(nonce.negate())).unwrap();
+    assert_eq!(response.as_secret_bytes(), &signature[32..], "the search is for the right numbers");
+
+    for (backend, count) in Backend::all().flat_map(|backend| [1, 9, 140].map(|count| (backend, count))) {
+        let stack = stack_after(|| _ = black_box(key.sign_all(std::iter::repeat_n(digest, count), backend)));
+        let found = [even, scalar(masked), nonce, product].map(|it| reveals(&stack, it));
+        assert_eq!(found, [false; 4], "{backend:?} {count}");
+        assert_blank(&stack, backend, count);
+    }
+    let made = stack_after(|| _ = black_box(schnorr::SecretKey::new(&secret)));
+    assert!(!reveals(&made, even));
+    assert_blank(&made, Backend::fastest(), 1);
 }
