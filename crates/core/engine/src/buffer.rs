@@ -80,13 +80,23 @@ pub struct Space<F> {
     pub tables: Buffer<Affine<F>>,
     pub terms: Buffer<Affine<F>>,
     pub sums: Buffer<Jacobian<F>>,
+    /// How many exact products have been made in it.
+    #[cfg(test)]
+    pub products: usize,
 }
 
 impl<F: Field> Space<F> {
     pub fn new(cpu: Cpu<F>) -> Self {
         let (x, y, z) = (F::zero(cpu), F::zero(cpu), F::zero(cpu));
         let (tables, terms) = (Buffer::new(Affine { x, y }), Buffer::new(Affine { x, y }));
-        Self { scratch: Buffer::new(x), tables, terms, sums: Buffer::new(Jacobian { x, y, z }) }
+        Self {
+            scratch: Buffer::new(x),
+            tables,
+            terms,
+            sums: Buffer::new(Jacobian { x, y, z }),
+            #[cfg(test)]
+            products: 0,
+        }
     }
 
     pub fn cpu(&self) -> Cpu<F> {

@@ -160,6 +160,10 @@ pub fn fill_combs<F: Field>(space: &mut Space<F>, points: &[Affine<F>]) -> Optio
 
 /// Each comb's point times its scalar. The two entries of each column are first added in affine form.
 pub fn comb_times<F: Field>(space: &mut Space<F>, scalars: &[Words], sums: &mut Vec<Jacobian<F>>) -> Option<()> {
+    #[cfg(test)]
+    {
+        space.products += scalars.len();
+    }
     let (cpu, count) = (space.cpu(), scalars.len() / F::LANES);
     let (plain, twisted) = space.terms.take(2 * COLUMNS * count).split_at_mut(COLUMNS * count);
     for (g, (table, scalars)) in

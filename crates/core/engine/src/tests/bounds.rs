@@ -134,5 +134,30 @@ fn holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
         assert!(a > b || is_zero(value(&square, product_bound(a * a) - 1.5) - value(&x, a).pow(2)));
         assert!(is_zero(value(&carried, CARRIED) - value(&large, LIMB_MAX)));
         assert!(is_zero(value(&carried, CARRIED) - BigInt::from(big(&crate::lanes::scatter(&carried)[0]))));
+
+        // The linear operations, with results as large as a limb may be.
+        let (bits, half) = (1 + n % 4, LIMB_MAX / 2.0);
+        let (u, v, small) =
+            (element(3 * n, half), element(3 * n + 1, half), element(3 * n, LIMB_MAX / f64::from(1 << bits)));
+        let results = kernel!(cpu, {
+            let (all, none) = (F::V::splat(cpu, !0), F::V::splat(cpu, 0));
+            [
+                u.add(v),
+                u.sub(v),
+                small.shl(bits),
+                small.shl(bits).neg_if(all),
+                large.neg_if(none),
+                carried.neg_carried_if(all),
+            ]
+        });
+        let [u, v, small, large, carried] = [u, v, small, large, carried].map(|it| value(&it, LIMB_MAX));
+        for (result, expected) in
+            results.iter().zip([&u + &v, &u - &v, &small << bits, -small << bits, large, -carried])
+        {
+            assert_eq!(value(result, LIMB_MAX), expected);
+            let carried = kernel!(cpu, result.carry());
+            assert!(is_zero(value(&carried, CARRIED) - &expected));
+            assert!(is_zero(BigInt::from(big(&crate::lanes::scatter(&carried)[0])) - expected));
+        }
     }
 }

@@ -113,8 +113,16 @@ fn audits_both_sides_of_every_boundary<F: Field>(cpu: Cpu<F>) {
     }
 }
 
-/// A combination that always failed would give right verdicts, slowly.
+/// A combination that always failed, or was never asked, would give right verdicts, slowly.
 fn passes_true_claims_without_the_exact_test<F: Field>(cpu: Cpu<F>) {
+    let (mut engine, keys) = (workspace::<F>(cpu), keys(3));
+    let mut items = items(&keys, 128, 0);
+    assert_eq!((engine.verify(&claims(&items)), engine.space.products), (Some(vec![true; 128]), 0));
+    items.iter_mut().for_each(|item| item.encoding[0] ^= 1);
+    assert_eq!((engine.verify(&claims(&items)), engine.space.products), (Some(vec![false; 128]), 128));
+}
+
+fn confirms_every_lane_that_has_no_forgery<F: Field>(cpu: Cpu<F>) {
     let (Workspace { mut combiner, mut space, .. }, keys) = (workspace::<F>(cpu), keys(61));
     for (count, distinct) in [(1, 1), (41, 1), (128, 3), (131, 61), (500, 7)] {
         let mut items = items(&keys[..distinct], count, 0);
@@ -194,5 +202,5 @@ on_every_field! {
     audits_each_point_under_its_own_weight audits_both_sides_of_every_boundary
     passes_true_claims_without_the_exact_test refuses_a_forgery_at_every_place_of_uneven_lanes
     takes_claims_that_cannot_be_added_in_affine_form combines_with_every_kind_of_scalar
-    adds_products_with_every_kind_of_scalar
+    adds_products_with_every_kind_of_scalar confirms_every_lane_that_has_no_forgery
 }
