@@ -10,6 +10,7 @@
 mod flight;
 mod flood;
 mod lane;
+mod link;
 mod queue;
 mod signer;
 mod signers;

@@ -1,6 +1,7 @@
 //! What the gateway knows of one signer, and what it has given it.
 
 use super::flight::Flight;
+use super::link::Link;
 use super::window::Window;
 use std::time::Duration;
 use tallow_protocol::flow::{Backlog, Charge, Lane, Rooms};
@@ -71,6 +72,7 @@ pub(super) struct Signer {
     round_trip_least: Option<Duration>,
     /// The latest. The signer gives more room for a longer one, so pings that a cut held back must not count for long.
     pub(super) round_trip: Duration,
+    link: Link,
     pub(super) outbox: Requests,
     outbox_bytes: usize,
     pub(super) pinged_at: Option<Duration>,
@@ -104,6 +106,7 @@ impl Signer {
             backlog: Backlog::default(),
             round_trip_least: None,
             round_trip: Duration::ZERO,
+            link: Link::default(),
             outbox: Requests::default(),
             outbox_bytes: 0,
             pinged_at: None,
@@ -131,6 +134,8 @@ impl Signer {
     }
 
     pub(super) fn note_ping(&mut self, now: Duration) {
+        self.windows.iter_mut().for_each(|window| window.follow_link(self.link.is_full()));
+        self.link.note_ping(now);
         self.pinged_at = Some(now);
         self.silence.get_or_insert_default();
     }
@@ -155,6 +160,7 @@ impl Signer {
         }
         (self.round_trip, self.round_wait) = (round_trip, self.round_wait.max(round_trip));
         self.waits.note(round_trip, now);
+        self.link.note_pong(round_trip, now);
         self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
         self.handle_rooms(&pong.rooms);
     }
