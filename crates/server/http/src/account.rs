@@ -1,7 +1,6 @@
 //! What a thread knows of one connection or HTTP/2 stream: whose it is, what it holds and what it is doing.
 
 use crate::eviction::Use;
-use crate::front_line;
 use crate::http2::STREAM_BYTES;
 use crate::lines::{Line, Waiter};
 use crate::meter::Meter;
@@ -101,17 +100,7 @@ impl Account {
     }
 
     pub(crate) fn waiter<T>(&self, item: T, now: Instant) -> Waiter<T> {
-        Waiter { item, caller: self.caller, joined: now }
-    }
-
-    /// Describes it for a front line that is too long, from which young connections with much to read go first. They also
-    /// come back last, and the time says how much later: a minute at most, so that none waits for ever.
-    pub(crate) fn claim_to_front<T>(&self, item: T, now: Instant) -> Option<Holding<(T, Instant)>> {
-        let age_millis = 1000 + now.saturating_duration_since(self.opened).as_millis() as u64;
-        let amount = front_line::work(self.meter.unread_bytes());
-        let weight = 1_000_000 * amount / age_millis;
-        let item = (item, now + Duration::from_micros(3 * weight));
-        (self.kind != Kind::Proxy).then_some(Holding { network: self.caller.network, amount, weight, item })
+        Waiter { item, caller: self.caller, opened: self.opened, joined: now }
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {

@@ -16,7 +16,6 @@ mod eviction;
 mod exchange;
 mod frames;
 mod front;
-mod front_line;
 mod handover;
 mod health;
 mod http1;

@@ -3,14 +3,17 @@
 //! The thread works in rounds, and in each round every line gets its time. So no line starves, work that has been begun
 //! is finished faster than new work is let in, and the links to the signers are served every few milliseconds.
 
-use crate::front_line::FrontLine;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 use tallow_gateway::{Caller, FairQueue, Place};
 
 /// With this many networks at the door, newcomers wait in the kernel, which costs us nothing. Counting connections
 /// instead would let one address keep all others out.
 const DOOR_NETWORKS_MAX: usize = 128;
+/// A thread is behind while a client has waited this long in the front line.
+const BEHIND_AFTER: Duration = Duration::from_millis(250);
+/// It then still takes one in so many in order of arrival, so that nobody waits for ever.
+const BY_ARRIVAL_EVERY: u64 = 16;
 /// The last line rests so many times as long as it was served. A client that sends again at each 503 would otherwise keep a
 /// core busy, which the bank's other roles may need.
 const LAST_REST_TIMES: u32 = 19;
@@ -46,13 +49,15 @@ pub(crate) enum Spot {
 pub(crate) struct Waiter<T> {
     pub(crate) item: T,
     pub(crate) caller: Caller,
+    /// When its connection was opened.
+    pub(crate) opened: Instant,
     pub(crate) joined: Instant,
 }
 
 /// What waits for one thread.
 pub(crate) struct Lines<T> {
     begun: VecDeque<T>,
-    pub(crate) front: FrontLine<T>,
+    front: FrontLine<T>,
     door: FairQueue<T>,
     back: FairQueue<T>,
     last: FairQueue<T>,
@@ -62,13 +67,12 @@ pub(crate) struct Lines<T> {
 impl<T> Lines<T> {
     pub(crate) fn new() -> Self {
         let (begun, door, back, last) = Default::default();
-        Self { begun, front: FrontLine::new(Instant::now()), door, back, last, last_rests_until: None }
+        Self { begun, front: FrontLine::new(), door, back, last, last_rests_until: None }
     }
 
-    /// Returns what [`FrontLine::begin_round`] does.
-    pub(crate) fn begin_round(&mut self, now: Instant) -> Option<u64> {
+    pub(crate) fn begin_round(&mut self, now: Instant) {
         self.last_rests_until.take_if(|until| now >= *until);
-        self.front.begin_round(now)
+        self.front.begin_round(now);
     }
 
     /// Gives the last line its rest, after it has been served between these times.
@@ -111,7 +115,7 @@ impl<T> Lines<T> {
                 Spot::Fixed
             }
             Line::Front => {
-                self.front.push(waiter.item, waiter.joined);
+                self.front.recent.push_back(waiter);
                 Spot::Fixed
             }
             Line::Door => {
@@ -138,7 +142,7 @@ impl<T> Lines<T> {
 
     /// The one that is likely to be served next.
     pub(crate) fn peek(&self) -> Option<&T> {
-        self.begun.front().or_else(|| self.front.waiting().next())
+        self.begun.front().or_else(|| self.front.recent.front().map(|waiter| &waiter.item))
     }
 
     /// Whether nothing can be served now.
@@ -161,13 +165,86 @@ impl<T> Lines<T> {
     }
 }
 
+/// It is in order of arrival until the thread is behind.
+///
+/// A thread can be offered more than it can even read and refuse, and then everybody would wait for all of that. So networks
+/// take turns, and each is served from its oldest connections. Those that were there before a crowd keep their service, and
+/// the crowd's connections bring no more work while they wait.
+struct FrontLine<T> {
+    /// Those that have joined since it was last behind.
+    recent: VecDeque<Waiter<T>>,
+    /// The others, by the number of their arrival.
+    earlier: BTreeMap<u64, Waiter<T>>,
+    ranks: BTreeSet<Rank>,
+    arrivals: u64,
+    next_network: u64,
+    is_behind: bool,
+    served: u64,
+    began: Instant,
+}
+
+/// Orders those that wait while the thread is behind.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Rank {
+    network: u64,
+    /// A pool's connections are opened together, and must rank alike. The first would otherwise be served for each single
+    /// request, which costs twice as much, and the last not at all.
+    second_opened: u64,
+    arrival: u64,
+}
+
+impl<T> FrontLine<T> {
+    fn new() -> Self {
+        let (recent, earlier, ranks, arrivals, next_network, is_behind, served) = Default::default();
+        Self { recent, earlier, ranks, arrivals, next_network, is_behind, served, began: Instant::now() }
+    }
+
+    fn is_empty(&self) -> bool {
+        self.recent.is_empty() && self.earlier.is_empty()
+    }
+
+    fn begin_round(&mut self, now: Instant) {
+        let first = self.earlier.values().chain(&self.recent).next();
+        self.is_behind = first.is_some_and(|first| now - first.joined >= BEHIND_AFTER);
+    }
+
+    fn pop(&mut self) -> Option<T> {
+        self.served += 1;
+        let arrival = if self.is_behind && !self.served.is_multiple_of(BY_ARRIVAL_EVERY) {
+            self.next_by_rank()?
+        } else if let Some(&first) = self.earlier.keys().next() {
+            first
+        } else {
+            return Some(self.recent.pop_front()?.item);
+        };
+        let waiter = self.earlier.remove(&arrival)?;
+        self.ranks.remove(&self.rank(&waiter, arrival));
+        Some(waiter.item)
+    }
+
+    fn next_by_rank(&mut self) -> Option<u64> {
+        while let Some(waiter) = self.recent.pop_front() {
+            self.arrivals += 1;
+            self.ranks.insert(self.rank(&waiter, self.arrivals));
+            self.earlier.insert(self.arrivals, waiter);
+        }
+        let from = Rank { network: self.next_network, ..Rank::default() };
+        let next = self.ranks.range(from..).chain(&self.ranks).next()?;
+        self.next_network = next.network.wrapping_add(1);
+        Some(next.arrival)
+    }
+
+    fn rank(&self, waiter: &Waiter<T>, arrival: u64) -> Rank {
+        Rank { network: waiter.caller.network, second_opened: (waiter.opened - self.began).as_secs(), arrival }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::front_line::BEHIND_AFTER;
 
     fn waiter(network: u64, connection: u64, now: Instant) -> Waiter<u64> {
-        Waiter { item: connection, caller: Caller { network, connection }, joined: now }
+        Waiter { item: connection, caller: Caller { network, connection }, opened: now, joined: now }
     }
 
     fn empty(lines: &mut Lines<u64>, line: Line) -> Vec<u64> {
@@ -197,6 +274,34 @@ mod tests {
         assert_eq!(empty(&mut lines, Line::Front), [1, 2, 3, 4]);
         lines.begin_round(now + BEHIND_AFTER);
         assert_eq!(lines.time(Line::Door), usual);
+    }
+
+    /// load-1. Connections 1 and 2 are a pool that was there before the others.
+    #[test]
+    fn a_thread_that_is_behind_serves_networks_in_turn_and_their_oldest_connections_first() {
+        let order = |wait| {
+            let (mut lines, early) = (Lines::new(), Instant::now());
+            let now = early + Duration::from_secs(2);
+            for (network, connection) in [(0, 9), (0, 8), (0, 2), (0, 1), (1, 11), (1, 10)] {
+                let opened = if connection <= 2 { early } else { now };
+                lines.join(Line::Front, None, Waiter { opened, ..waiter(network, connection, now) });
+            }
+            lines.begin_round(now + wait);
+            empty(&mut lines, Line::Front)
+        };
+        assert_eq!([BEHIND_AFTER / 2, BEHIND_AFTER].map(order), [[9, 8, 2, 1, 11, 10], [2, 11, 1, 10, 9, 8]]);
+    }
+
+    #[test]
+    fn an_old_connection_that_is_always_ready_keeps_no_younger_one_waiting_for_ever() {
+        let (mut lines, opened) = (Lines::new(), Instant::now());
+        let now = opened + Duration::from_secs(2);
+        lines.join(Line::Front, None, waiter(0, 2, now));
+        lines.begin_round(now + BEHIND_AFTER);
+        assert!((0..BY_ARRIVAL_EVERY).any(|_| {
+            lines.join(Line::Front, None, Waiter { opened, ..waiter(0, 1, now) });
+            lines.pop(Line::Front) == Some((Line::Front, 2))
+        }));
     }
 
     /// load-4.

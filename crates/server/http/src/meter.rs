@@ -40,12 +40,6 @@ pub(crate) struct Meter {
 }
 
 impl Meter {
-    /// What waits in the kernel, as far as the next step would read it.
-    pub(crate) fn unread_bytes(&self) -> u64 {
-        let bytes = self.socket.as_ref().and_then(|socket| rustix::io::ioctl_fionread(&socket.stream).ok());
-        bytes.unwrap_or(0).min(STEP_BYTES_MAX as u64)
-    }
-
     pub(crate) fn socket(&mut self) -> &mut Socket {
         self.socket.as_mut().expect("a connection has its socket from its first step")
     }

@@ -100,7 +100,7 @@ impl Side {
 }
 
 impl Socket {
-    pub(crate) fn new(stream: TcpStream) -> Self {
+    fn new(stream: TcpStream) -> Self {
         Self { stream, reading: Side::Unready, writing: Side::Ready, has_left: false }
     }
 

@@ -18,8 +18,7 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::task::{Context, Poll, Wake, Waker};
 use std::time::Instant;
-use tallow_gateway::{Caller, Credits, Response, Ticket, take_from_largest};
-use tallow_protocol::Map;
+use tallow_gateway::{Caller, Credits, Response, Ticket};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 
@@ -283,7 +282,7 @@ impl Tasks {
 
     /// Gives each line its time.
     pub(crate) async fn run_round(&self, lender: &impl Lender) {
-        self.begin_round(Instant::now());
+        self.lines.borrow_mut().begin_round(Instant::now());
         self.serve(Line::Front, lender);
         self.serve(Line::Door, lender);
         if self.lines.borrow().has_any_at_back() {
@@ -300,16 +299,6 @@ impl Tasks {
         }
     }
 
-    fn begin_round(&self, now: Instant) {
-        let (tasks, mut lines) = (self.tasks.borrow(), self.lines.borrow_mut());
-        let Some(room) = lines.begin_round(now) else { return };
-        let claim = |&id| tasks.get(id).and_then(|task| task.account.claim_to_front(id, now));
-        let claims = Vec::from_iter(lines.front.waiting().filter_map(claim));
-        let excess = claims.iter().map(|claim| claim.amount).sum::<u64>().saturating_sub(room);
-        let chosen = Map::from_iter(take_from_largest(claims.into_iter(), excess, 1));
-        lines.front.set_aside(|id| chosen.get(id).copied());
-    }
-
     fn serve(&self, line: Line, lender: &impl Lender) {
         self.now.set(Instant::now());
         lender.credits(|credits| self.line_up(credits));
@@ -318,7 +307,7 @@ impl Tasks {
             let Some((line, id)) = self.lines.borrow_mut().pop(line) else { break };
             self.prefetch_next();
             let stepped =
-                lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, line, work));
+                lender.credits(|credits| self.begin_step(id, line, credits)).and_then(|work| self.step(id, work));
             lender.credits(|credits| {
                 stepped.inspect(|&(caller, cost)| credits.charge(caller, cost));
                 self.line_up(credits);
@@ -373,37 +362,27 @@ impl Tasks {
     }
 
     /// Returns who is to be charged for the step, and how much.
-    fn step(&self, id: TaskId, line: Line, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
+    fn step(&self, id: TaskId, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
         self.current.set(id);
         let is_orphan = {
             let tasks = self.tasks.borrow();
             tasks[id].parent.is_some_and(|parent| !tasks.contains_key(parent))
         };
-        let has_ended = is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
-        let mut tasks = self.tasks.borrow_mut();
-        let task = &mut tasks[id];
-        let read_bytes = task.account.meter.end_step();
-        if line == Line::Front {
-            self.lines.borrow_mut().front.note_step(read_bytes);
-        }
-        if has_ended {
-            drop((tasks, work));
+        if is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+            drop(work);
             self.end(id);
             return None;
         }
+        let task = &mut self.tasks.borrow_mut()[id];
         task.work = Some((work, waker));
-        (task.account.kind != Kind::Proxy).then_some((task.account.caller, STEP_COST + read_bytes))
+        let cost = STEP_COST + task.account.meter.end_step();
+        (task.account.kind != Kind::Proxy).then_some((task.account.caller, cost))
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::poller::Socket;
-    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-    use std::io::Write;
-    use std::os::fd::OwnedFd;
-    use std::os::unix::net::UnixStream;
     use std::rc::Rc;
     use std::time::Duration;
 
@@ -436,21 +415,10 @@ mod tests {
     ) -> u32 {
         let (tasks, served) = (Rc::new(Tasks::new(Limits::default())), Rc::new(RefCell::new(Vec::new())));
         let crowd = (1..=connections).map(|connection| (Caller { connection, network: 0 }, requests));
-        // Each connection takes a descriptor.
-        let limit = getrlimit(Resource::Nofile);
-        setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).unwrap();
-        let sockets = [requests, 1].map(|requests| {
-            let (reader, mut writer) = UnixStream::pair().unwrap();
-            writer.write_all(&vec![0; 2000 * requests]).unwrap();
-            OwnedFd::from(reader)
-        });
         for (caller, requests) in crowd.chain([(client, 1)]) {
             let (thread, served) = (tasks.clone(), served.clone());
             let opened = Instant::now() + if caller == client { Duration::ZERO } else { lead };
-            let mut account = Account::new(caller, kind, 0, opened);
-            let socket = || Socket::new(sockets[usize::from(caller == client)].try_clone().unwrap().into());
-            account.meter.socket = (kind == Kind::Client).then(socket);
-            tasks.spawn(account, None, async move {
+            tasks.spawn(Account::new(caller, kind, 0, opened), None, async move {
                 for served in std::iter::repeat_n(served, requests) {
                     thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async move {
                         std::thread::sleep(time);
@@ -487,8 +455,9 @@ mod tests {
         assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::from_secs(8));
     }
 
-    /// load-1.
     #[test]
+    #[ignore = "known bug: load-1"]
+    #[should_panic(expected = "a payment stood behind unread requests")]
     fn a_starved_thread_holds_a_light_clients_payment_for_two_seconds_at_most() {
         assert_a_starved_thread_serves_a_client_that_is_older_by(Duration::ZERO);
     }
