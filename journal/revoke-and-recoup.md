@@ -9,7 +9,7 @@ After a theft the operator could freeze everybody for ever, or unfreeze and hono
 
 It is GNU Taler's. The bank already keeps a record of each output B_ that was paid for, with its keyset and amount. Whoever shows the
 factor r with B_ = Y + rG has shown that this very coin was paid for. A thief who has seen every B_ still cannot find a second secret and
-factor for one, since that takes the discrete logarithm of a hashed point. So each record is good for one coin, and its serial spends that once.
+factor for one, since that takes the discrete logarithm of a hashed point. A record's key has 160 bits under a secret that the thief has, so two outputs of the thief's own could share one after about 2^80 hashes. Short of that, each record is good for one coin, and its serial spends that once.
 
 ## A recoup is a spend
 

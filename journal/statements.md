@@ -34,3 +34,8 @@ a false one. Now only an operator's `confirm-time` opens days again, and at most
 
 A signer, with the key of the receipts, over figures that it fetches from the leader itself. Like the core system's answers, they wait for the archive. The signature covers a line of CSV, so any
 language can check it without Borsh, and any range of days is only a list of lines.
+
+## Found later
+
+- A bank that was off for days booked an expiry on the day that it came back. Each skipped day now gets its own.
+- Seed 1063 at commit 14e0dc2a read one page before midnight and the next after it, and printed two open days. An open day is now read again if another follows.

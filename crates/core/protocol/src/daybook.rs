@@ -3,8 +3,9 @@
 //! They are part of the ledger, so whatever recovers or restores the books has the days that belong with them. Ledgers are
 //! sent and stored often, so a day takes only about 40 bytes, and one on which nothing moved takes none.
 
-use crate::{Figure, Figures, Ledger, Timestamp, format_time};
+use crate::{EpochState, Figure, Figures, Ledger, Timestamp, format_time};
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use tallow_cashu::Hex;
 use tallow_cashu::treasury::Statement;
@@ -66,13 +67,13 @@ impl Daybook {
         }
     }
 
-    /// Opens `today` again, once an operator has confirmed that the clocks were days ahead. Otherwise no true day would
+    /// Opens `today` again, once an operator has confirmed that the clocks were past its end. Otherwise no true day would
     /// close until those were reached. All that was booked in them moves to this one.
     ///
     /// Log time itself follows any clocks that go back, however wrong, so that alone opens no day.
     pub(crate) fn reopen(&mut self, today: Day) {
         let (kept, merged): (Vec<_>, Vec<_>) = self.closings().into_iter().partition(|(day, _)| *day < today);
-        if today + 1 < self.open && merged.len() <= MERGED_MAX {
+        if today < self.open && merged.len() <= MERGED_MAX {
             // An upgraded bank's first closing is the opening of its first statement.
             let base = merged.first().filter(|(day, _)| *day < self.first).map(|(_, figures)| (today, *figures));
             self.open = today + Day::from(base.is_some());
@@ -119,7 +120,20 @@ impl Ledger {
     /// Closes the days that are over at `time`, before anything else happens then.
     pub(crate) fn close_days(&mut self, time: Timestamp) {
         if let Some(mut book) = self.daybook.take_if(|book| day_of(time) > book.open) {
-            book.push(book.closings().pop().unwrap_or_default(), (book.open, self.figures()));
+            // A bank that was off passes expiries in the same step, and each belongs to its own day.
+            let mut expiries = BTreeMap::from([(book.open, 0)]);
+            for epoch in self.view.epochs.iter().filter(|epoch| epoch.state < EpochState::Expired) {
+                *expiries.entry(day_of(epoch.expires_at).max(book.open)).or_default() +=
+                    self.spendable(epoch.number).cast_signed();
+            }
+            let (mut last, mut figures) = (book.closings().pop().unwrap_or_default(), self.figures());
+            for (&day, expired) in expiries.range(..day_of(time)) {
+                figures.0[Figure::Liabilities as usize] -= expired;
+                figures.0[Figure::Expiries as usize] += expired;
+                if figures != last.1 {
+                    book.push(std::mem::replace(&mut last, (day, figures)), (day, figures));
+                }
+            }
             self.daybook = Some(Daybook { open: day_of(time), ..book });
         }
     }
@@ -227,13 +241,13 @@ mod tests {
         ] {
             ledger.apply_claim(&claim);
         }
-        (2..=22).for_each(|day| go_to(&mut ledger, day));
+        go_to(&mut ledger, 22);
         let days = all(&ledger);
         let row = |day: usize| days[day].to_csv().split(',').skip(2).take(16).collect::<Vec<_>>().join(",");
         assert_eq!(days[0], Statement { closed: true, ..so_far });
         assert_eq!(row(1), "2027-01-16,true,0,64,0,32,4,0,2,12,1,0,85,34,8,0");
-        assert_eq!(row(20), "2027-02-04,true,0,85,0,0,0,0,0,0,0,0,85,34,8,0");
-        assert_eq!(row(21), "2027-02-05,true,0,85,0,0,0,0,0,0,0,50,35,34,8,0");
+        assert_eq!(row(19), "2027-02-03,true,0,85,0,0,0,0,0,0,0,0,85,34,8,0");
+        assert_eq!(row(20), "2027-02-04,true,0,85,0,0,0,0,0,0,0,50,35,34,8,0");
         assert!(ledger.daybook.unwrap().bytes() < 3 * 25, "only three days had a movement");
     }
 
@@ -265,6 +279,9 @@ mod tests {
         }
         confirm_earlier(&mut ledger, 3);
         assert_eq!(issues(&ledger), [1, 6, 120, 1, 1, 1, 1, 1, 1, 1, 1, 1]);
+        go_to(&mut ledger, 11);
+        confirm_earlier(&mut ledger, 10);
+        assert_eq!(issues(&ledger)[9..], [1, 2]);
     }
 
     proptest! {

@@ -181,7 +181,7 @@ impl Ledger {
     }
 
     /// The most that can still be spent from an epoch without overdrawing it.
-    fn spendable(&self, epoch: EpochNumber) -> u128 {
+    pub(crate) fn spendable(&self, epoch: EpochNumber) -> u128 {
         self.balance(epoch).max(0).cast_unsigned()
     }
 

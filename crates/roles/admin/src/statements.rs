@@ -53,6 +53,9 @@ impl Procedure for ReadStatements {
         {
             (self.read, self.asking) = Default::default();
         }
+        // Midnight may have come since the last page, whose last day was not over.
+        let has_more = (self.read.len() as u64) < days.end - days.start;
+        self.read.pop_if(|day| has_more && !day.closed);
         let (done, total) = (self.read.len() as u64, days.end - days.start);
         if done >= total {
             return Ok(Step::Done(std::mem::take(&mut self.read)));

@@ -45,7 +45,10 @@ impl Secrets {
             book_hasher: derive("tallow v1 book keys", &index),
             payment_hasher: derive("tallow v2 payment keys", &index),
             sale_hasher: derive("tallow v4 sale keys", &index),
-            nonces: derive("tallow v1 quote nonces", &index),
+            // Nothing stored depends on this one. It covers every seed, so that a thief of older keys cannot guess new quotes.
+            nonces: seeds.iter().fold(derive("tallow v1 quote nonces", &index), |key, seed| {
+                Zeroizing::new(blake3::keyed_hash(&key, seed).into())
+            }),
             refunds: derive("tallow v5 refund nonces", &index),
             receipt_keys: [first].into_iter().chain(later).map(|key| (Hex(key.public()), key)).collect(),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),

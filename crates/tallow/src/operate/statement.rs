@@ -104,7 +104,10 @@ fn check(days: &[Statement], keys: &[Point]) -> Result<String> {
     let (Some(first), Some(last)) = (days.first(), days.last()) else { bail!("it holds no statement") };
     for day @ Statement { date, bank, signature, .. } in days {
         parse_day(date)?;
-        ensure!(keys.contains(bank), "{date} names another key, {bank}");
+        ensure!(
+            keys.contains(bank),
+            "{date} names another key, {bank}. If that is among the `successors` in the bank's /v1/info, give it as --key"
+        );
         ensure!(schnorr::verify(&bank.0, &day.digest().0, &signature.0), "{date} is not what the bank signed");
         ensure!(day.adds_up(), "{date} does not add up");
     }

@@ -23,6 +23,11 @@ pub fn check(plan: &Plan, path: &Path, view: Option<&View>) -> Result<()> {
         return check_keysets(plan);
     };
     plan.refuse_other_charter(&view.charter, path)?;
+    let keeps_promise = |terms: &Terms| terms.schedule.retry_window >= Schedule::RETRY_WINDOW_PROMISED;
+    ensure!(
+        keeps_promise(&plan.terms) || !keeps_promise(&view.terms),
+        "this bank has promised retries for 30 days, even with `dev = true`"
+    );
     // Earlier releases allowed any number, and the commands of such a bank must go on working.
     if plan.terms.schedule == view.terms.schedule { Ok(()) } else { check_keysets(plan) }
 }

@@ -139,6 +139,7 @@ fn check_and_bundles_refuse_what_apply_refuses() {
         (sound.replace("dev = true", "dev = true\nunit = \"usd\""), "unit cannot change"),
         (sound.replace("dev = true", "").replace("[epochs]", "[epochs]\nactive = \"1min\""), "keysets live"),
         (sound.replace("dev = true", "dev = true\nnotice = \"two\\nlines\""), "on one line"),
+        (sound.replace("[epochs]", "[epochs]\nretry_window = \"1s\""), "promised retries"),
         (sound.clone() + "\n[limits]\ndeposit = 12.50\n", "12.5"),
     ] {
         bank.edit_plan(|_| plan);

@@ -124,3 +124,25 @@ fn after_a_revocation_no_forgery_clears_and_every_honest_coin_comes_back_once() 
     wallet("asleep", "withdraw 9 DE01");
     assert!(run(&bank, "treasury payouts --after 0").contains("DE01"));
 }
+
+/// theft-1
+#[test]
+fn a_coin_whose_output_was_lost_holds_up_no_other() {
+    let mut bank = Bank::start(&[]);
+    open_wallet(&bank, "alice", 1000);
+    let token = run(&bank, "issue 7");
+    bank.stop();
+    let backup = copy_of(&bank, &["data", "admin", "treasury"]);
+    let follow = |bank: &Bank| run(bank, &format!("wallet -w alice gateways --url {}", bank.gateways()[0]));
+    bank.restart(&[]);
+    follow(&bank);
+    run(&bank, &format!("wallet -w alice receive {token}"));
+    bank.stop();
+    ["data", "admin", "treasury"].iter().for_each(|part| std::fs::remove_dir_all(bank.dir().join(part)).unwrap());
+    crate::bank::copy_folder(backup.path(), bank.dir());
+    bank.restart(&[]);
+    follow(&bank);
+    ["rotate seed", "revoke"].iter().for_each(|command| _ = run(&bank, command));
+    run(&bank, "wallet -w alice withdraw 3 DE01");
+    assert_eq!(balance(&bank, "alice"), 997);
+}

@@ -341,7 +341,13 @@ impl Operator {
                 return;
             }
             // The history that moved to that seed has been lost.
-            (Err(Error::Refused(_)), Task::Revoke(_)) if world.observer.tree.branches.len() > 1 => {}
+            (Err(Error::Refused(_)), &Task::Revoke(index))
+                if world
+                    .observer
+                    .tree
+                    .branches
+                    .iter()
+                    .any(|log| log.view().active_epoch().seed != seed_fingerprint(&world.setup.coin_seed(index))) => {}
             // The history that opened the epoch has been lost.
             (Err(Error::Refused(_)), &Task::Freeze(number, _))
                 if world

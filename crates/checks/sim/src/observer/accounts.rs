@@ -107,10 +107,12 @@ impl Log {
                     if format_day(day_of(time)) > day.date {
                         return if format_day(today) == day.date { fits } else { stated == Tally::default() };
                     }
-                    (today, furthest, tally, is_adjusted) = (day_of(time), time, Tally::default(), false);
+                    (today, furthest, tally, is_adjusted) = (day_of(time), furthest.max(time), Tally::default(), false);
                 }
                 // An operator has had days opened again.
-                Some(Entry::Command(Command::FurthestTime(time))) if day_of(time) + 1 < today => return true,
+                Some(Entry::Command(Command::FurthestTime(time))) if time < furthest && day_of(time) < today => {
+                    return true;
+                }
                 Some(Entry::Command(Command::FurthestTime(time))) => furthest = furthest.max(time),
                 Some(Entry::Command(Command::Rewind(time))) => today = today.min(day_of(time.max(furthest))),
                 Some(Entry::Command(Command::RaiseBooks(_) | Command::CorrectDeposits(_))) => is_adjusted = true,

@@ -148,13 +148,14 @@ impl Tree {
         steps
     }
 
-    /// Whether some history has a revocation that another lacks.
-    pub fn has_lost_revocation(&self) -> bool {
-        let mut entries = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
-        entries.any(|it| {
+    /// When a revocation first committed that some other history lacks.
+    pub fn lost_revocation(&self) -> Option<Duration> {
+        let entries = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        let lost = entries.filter(|it| {
             matches!(it.entry, Some(tallow_protocol::Entry::Command(tallow_protocol::Command::Revoke { .. })))
                 && self.branches.iter().any(|other| !other.holds(it.mark))
-        })
+        });
+        lost.map(|it| it.at).min()
     }
 
     /// Whether, at some time in `during`, the bank ran on another branch, which lacked this entry of its log.

@@ -162,7 +162,13 @@ impl Keysets {
     pub fn worth(&self, coin: &Coin) -> u128 {
         let info = &self[coin.id].info;
         let worth = (1000 * u128::from(coin.amount)).saturating_sub(info.input_fee_ppk.into());
-        if info.expired || info.frozen { 0 } else { worth }
+        if self.is_dead(coin) || info.frozen { 0 } else { worth }
+    }
+
+    /// Whether a coin has expired, or is revoked and cannot be recouped.
+    pub fn is_dead(&self, coin: &Coin) -> bool {
+        let info = &self[coin.id].info;
+        info.expired || info.revoked && coin.dleq.is_none()
     }
 
     /// Whether a coin has less than half the life of new ones.

@@ -101,16 +101,25 @@ impl Purse {
 
     /// A coin that is there already counts once.
     pub fn add(&mut self, coin: Coin, belief: Belief, is_misplaced: bool) {
-        let key = key_of(&coin);
+        let (key, dleq) = (key_of(&coin), coin.dleq);
         let new = Kept { coin, belief, is_misplaced, holder: None, is_asked_about: false, row: self.next_row };
         self.next_row += 1;
         let kept = self.coins.entry(key.clone()).or_insert(new.into());
         kept.is_misplaced |= is_misplaced;
+        kept.coin.dleq = kept.coin.dleq.or(dleq);
         if kept.belief != belief {
             kept.belief = Belief::Doubted;
         }
         self.may_have_odd_coins |= kept.belief != Belief::Sure || is_misplaced;
         self.changed.insert(kept.row, Some(key));
+    }
+
+    /// Drops a coin's blinding factor, which leads to no output. A scan gives it back if a recovery finds that output.
+    pub fn drop_factor(&mut self, key: &CoinKey) {
+        if let Some(kept) = self.coins.get_mut(key) {
+            kept.coin.dleq = None;
+            self.changed.insert(kept.row, Some(key.clone()));
+        }
     }
 
     pub fn remove(&mut self, key: &CoinKey) {

@@ -3,7 +3,9 @@
 //! A blinding factor ties a coin to the swap that made it, so it is shown only for a keyset that is listed as revoked.
 
 use super::purse::key_of;
+use super::question::{Heard, Pause, Question, Step};
 use super::{Payment, Shop, Task};
+use crate::Output;
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Backing, Point, Proof, Spent};
 
@@ -30,12 +32,33 @@ impl Shop<'_> {
     /// Takes the bank's word that one of these inputs is revoked and lacked its factor. Returns whether that can be mended.
     pub(super) fn learn_of_revocation(&mut self, inputs: &[Proof], task: &Task) -> bool {
         let bare = || inputs.iter().filter(|input| input.backing.factor().is_none());
-        let has_factor = |input: &Proof| self.recoup_of(input, task).is_some();
-        let can_mend = bare().any(has_factor) && bare().all(|it| has_factor(it) || !self.keysets()[it.id].info.revoked);
+        // A coin of the purse that has no factor is not chosen again.
+        let is_mendable = |input: &Proof| self.recoup_of(input, task).is_some() || self.is_in_purse(input);
+        let can_mend =
+            bare().any(is_mendable) && bare().all(|it| is_mendable(it) || !self.keysets()[it.id].info.revoked);
         if !std::mem::replace(&mut self.memory.facts.awaits_revocation, true) {
             self.relist();
         }
         can_mend
+    }
+
+    fn is_in_purse(&self, input: &Proof) -> bool {
+        self.memory.purse.get(&(input.id, input.secret.clone())).is_some()
+    }
+
+    /// After a recoup was called invalid, sets aside the purse's coins whose outputs an accepted loss has taken, so that they
+    /// hold up no others. Returns whether there were any.
+    pub(super) fn set_aside_untraceable(&mut self, inputs: &[Proof], heard: &Heard) -> Step<bool> {
+        let origin = |it: &Proof| Some(Output::new(it.id, it.amount, it.secret.clone(), it.backing.factor()?.0));
+        let origins = Vec::from_iter(inputs.iter().filter(|input| self.is_in_purse(input)).filter_map(origin));
+        let mut lost = Vec::new();
+        for Output { message, secret, .. } in &origins {
+            let of_keyset = || origins.iter().filter(|it| it.message.id == message.id).cloned().collect();
+            let found = heard.restored.get(&message.id).ok_or_else(|| Pause::ask(Question::Restore(of_keyset())))?;
+            lost.extend(found.iter().all(|(_, coin)| coin.secret != *secret).then(|| (message.id, secret.clone())));
+        }
+        lost.iter().for_each(|key| self.memory.purse.drop_factor(key));
+        Ok(!lost.is_empty())
     }
 
     /// The latest of the bank's keys for receipts that it has met. Any earlier one is a thief's.

@@ -38,7 +38,9 @@ impl Shop<'_> {
         let is_due = |coin: &Coin| {
             let entry = &self.keysets()[coin.id];
             let is_held_up = entry.info.frozen || self.keysets().active().is_ok_and(|active| active.info.frozen);
-            !entry.info.expired && self.is_stale(coin) && (is_held_up || self.memory.facts.now() < entry.rests_until)
+            !self.keysets().is_dead(coin)
+                && self.is_stale(coin)
+                && (is_held_up || self.memory.facts.now() < entry.rests_until)
         };
         let can_wait = |key: &Key, job: &Job| {
             let coins = match &job.order.task {
@@ -59,7 +61,7 @@ impl Shop<'_> {
 
     /// Whether it has coins that a past payee may know or the words would miss, and that are worth the swap that mends that.
     pub fn has_coins_to_move(&self) -> bool {
-        let is_alive = |kept: &&Kept| kept.is_misplaced && !self.keysets()[kept.coin.id].info.expired;
+        let is_alive = |kept: &&Kept| kept.is_misplaced && !self.keysets().is_dead(&kept.coin);
         let worth = |kept: &Kept| {
             (1000 * u128::from(kept.coin.amount)).saturating_sub(self.keysets()[kept.coin.id].info.input_fee_ppk.into())
         };

@@ -26,8 +26,8 @@ pub(super) struct Lost {
     steps: Vec<(KeysetId, EpochState, Duration)>,
     /// Whether a change of the treasury's keys is lost, so that a key may have been refused for a while.
     pub has_key_change: bool,
-    /// Whether a revocation is lost, so that a coin may have needed its factor only for a while.
-    has_revocation: bool,
+    /// When a revocation committed that is lost, so that a coin may have needed its factor only for a while.
+    pub revoked_at: Option<Duration>,
     /// Whether the feeds may pass over numbers, as they do after an accepted loss.
     pub has_gaps: bool,
     /// Whether the feeds may give out a number again, because the bank did not know what it had lost.
@@ -51,7 +51,7 @@ impl Lost {
         }
         lost.payouts = world.observer.tree.lost_payouts();
         lost.has_key_change = world.observer.tree.has_lost_key_change();
-        lost.has_revocation = world.observer.tree.has_lost_revocation();
+        lost.revoked_at = world.observer.tree.lost_revocation();
         lost.has_gaps = !world.log().ledger().losses.is_empty();
         lost.reuses_numbers = !lost.quotes.is_empty() && world.observer.has_unnoticed_loss();
         lost
@@ -59,13 +59,12 @@ impl Lost {
 
     /// Whether the refusal was true of one of the keysets before a step was undone, or has become true by that.
     pub fn explains(&self, refused: &Refused, inputs: &[KeysetId], outputs: &[KeysetId], at: Duration) -> bool {
-        self.has_revocation && refused.is(Code::KeysetRevoked)
-            || self.steps.iter().filter(|(.., committed_at)| *committed_at <= at).any(|(id, state, _)| {
-                let (is_input, is_output) = (inputs.contains(id), outputs.contains(id));
-                refused.is(Code::KeysetUnknown) && *state == EpochState::Issuing && (is_input || is_output)
-                    || refused.is(Code::KeysetInactive) && *state >= EpochState::Retired && is_output
-                    || refused.is(Code::KeysetExpired) && *state >= EpochState::Expired && is_input
-            })
+        self.steps.iter().filter(|(.., committed_at)| *committed_at <= at).any(|(id, state, _)| {
+            let (is_input, is_output) = (inputs.contains(id), outputs.contains(id));
+            refused.is(Code::KeysetUnknown) && *state == EpochState::Issuing && (is_input || is_output)
+                || refused.is(Code::KeysetInactive) && *state >= EpochState::Retired && is_output
+                || refused.is(Code::KeysetExpired) && *state >= EpochState::Expired && is_input
+        })
     }
 
     /// The same for a query, which is refused only for a keyset that is not known.

@@ -308,8 +308,10 @@ impl Judge<'_> {
         let outputs: Vec<_> = spend.outputs.iter().map(|output| output.message.id).collect();
         let is_about_treasury_key = matches!(spend.standing, Standing::Note(_))
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
+        let has_bare_coin = spend.inputs.iter().any(|it| matches!(it.proof.backing, tallow_cashu::Backing::Coin(_)));
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
             || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(|input| self.lost.has_origin_of(input))
+            || refused.is(Code::KeysetRevoked) && self.lost.revoked_at.is_some_and(|at| at <= exchange.answered_at) && has_bare_coin
             || self.lost.has_key_change && is_about_treasury_key
             // Its output was found on one side of a fork, and its input was absent on the other.
             || (refused.is(Code::AlreadySigned) || refused.is(Code::SaleCollected)) && self.is_on_other_side(index, exchange)
