@@ -164,3 +164,5 @@ Two of 5,000 seeds failed shortly before `394a177`. All 5,000 then passed at `e0
 | Seed, at f30bd4bc | Whose | Cause |
 |---|---|---|
 | 243 | The market's | A wallet called a token too late, and was then restored from its words, which hold no offer. The token came again, and its swap had no expiry. Only the merchant's server makes offers, and it takes no token for a lost one. The market's shops now give the terms again first, as its shops must, and the judge's excuse for late tokens is gone. |
+
+At d4b64d27, seeds `2000..2500` all passed.
