@@ -16,5 +16,6 @@ mod restores;
 mod rig;
 mod slow_commits;
 mod slow_gateway;
+mod slow_link;
 mod subscriptions;
 mod suspects;

@@ -129,6 +129,9 @@ pub struct Rig {
     pub socket_messages: Vec<Value>,
     /// How many more steps each message to the gateway takes.
     pub distance: u64,
+    /// How many steps each operation takes on the one link to all signers, and what is on that link.
+    pub link_steps: u64,
+    link: VecDeque<(u64, NodeId, Message)>,
     on_the_way: VecDeque<(u64, NodeId, Message)>,
     inbox: Vec<(NodeId, Message)>,
     due: Duration,
@@ -172,6 +175,8 @@ impl Rig {
             responses: BTreeMap::new(),
             socket_messages: Vec::new(),
             distance: 0,
+            link_steps: 0,
+            link: VecDeque::new(),
             on_the_way: VecDeque::new(),
             inbox: Vec::new(),
             due: Duration::ZERO,
@@ -287,7 +292,12 @@ impl Rig {
             for (to, message) in std::mem::take(&mut self.cx.messages) {
                 let bytes = borsh::object_length(&message).expect("counting bytes does not fail");
                 self.message_bytes_max = self.message_bytes_max.max(bytes);
-                self.deliver(to.node, message);
+                let operations = if let Message::Requests(it) = &message { it.start.len() as u64 } else { 0 };
+                let free_at = self.link.back().map_or(now, |(due, ..)| *due);
+                self.link.push_back((free_at + operations * self.link_steps, to.node, message));
+            }
+            while let Some((_, to, message)) = self.link.pop_front_if(|(due, ..)| *due <= now) {
+                self.deliver(to, message);
             }
             (0..3).for_each(|index| self.work(index));
             self.cx.now += Duration::from_millis(1);
