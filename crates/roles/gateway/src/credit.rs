@@ -143,7 +143,7 @@ mod tests {
             (Credits::default(), [1, 2].map(|connection| Caller { connection, network: 0 }));
         credits.record_payment(known, &Response::new(200, ""));
         for caller in [new, known] {
-            credits.charge(caller, GRANT as usize + 1000);
+            credits.charge(caller, credits.balance(caller) as usize - 1000);
             credits.record_forgery(caller);
         }
         assert!(credits.is_suspect(new) && !credits.is_suspect(known));

@@ -394,7 +394,7 @@ impl Dispatcher {
             let excess = self.queues[lane as usize].measure(period, stalled, now);
             self.make_room(lane, excess, now);
         }
-        if self.flood.has_rested(now) && self.queues[Lane::Payment as usize].is_empty() {
+        if self.flood.has_rested(now) && !self.has_waited(Lane::Payment, now) {
             let allowance = &mut self.queues[Lane::Suspect as usize].allowance;
             *allowance = allowance.max(0.0);
         }

@@ -52,7 +52,7 @@ fn forgeries_keep_to_their_share_while_payments_wait_at_a_signer() {
     assert!(bank.settle(0, 4) >= 2500, "with no payments, they may have it all");
 }
 
-/// load-4, queue-1. Each of the flood's swaps overdraws the lane's share by half a minute.
+/// load-4, queue-1. Each of the flood's swaps overdraws the lane's share by six seconds.
 #[test]
 fn a_flood_of_large_forgeries_holds_an_honest_suspect_for_about_a_second() {
     let (mut bank, till) = (Bank::new(1), Caller { connection: 2, network: 2 });
@@ -60,20 +60,20 @@ fn a_flood_of_large_forgeries_holds_an_honest_suspect_for_about_a_second() {
         let answer = bank.0.post_as(caller, "/v1/swap", swap(n, 1, FORGED));
         assert_eq!(bank.0.wait(answer).status, 400);
     }
-    (0..30).for_each(|n| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(n, 100, FORGED)));
-    bank.offer(1, 0);
-    for n in 0..5 {
-        (0..3).for_each(|more| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(100 + 3 * n + more, 1000, FORGED)));
-        bank.offer(1, 0);
+    let (Bank(rig, _), mut tills) = (&mut bank, Vec::new());
+    for step in 10..9000 {
+        rig.start("/v1/swap", payment(step));
+        if step % 10 == 0 {
+            rig.post_as(FLOOD, "/v1/swap", swap(step, 200, FORGED));
+        }
+        if step == 7000 {
+            tills.push((rig.now(), rig.post_as(till, "/v1/swap", payment(1 << 40))));
+        }
+        rig.run(1);
     }
-    let (sent, answer) = (bank.0.now(), bank.0.post_as(till, "/v1/swap", payment(1 << 40)));
-    let Answer::Later(ticket) = answer else { panic!("the till was shed") };
-    while !bank.0.responses.contains_key(&ticket) {
-        assert!(bank.0.now() - sent <= 1200, "the till is still waiting");
-        bank.0.start("/v1/swap", payment((1 << 41) + bank.0.now()));
-        bank.0.run(1);
-    }
-    assert_eq!(bank.0.responses[&ticket].1.status, 200);
+    let Some((sent, Answer::Later(ticket))) = tills.pop() else { panic!("the till was shed") };
+    let (answered, response) = rig.responses.get(&ticket).expect("the till is still waiting");
+    assert!(response.status == 200 && answered - sent <= 1200, "{} after {} ms", response.status, answered - sent);
 }
 
 /// load-4.
