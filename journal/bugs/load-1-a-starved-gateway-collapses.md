@@ -81,3 +81,25 @@ its own youngest connections got nothing. So we doubt that any order gives both 
 
 **Still open.** The rate, and a p99 that stays near 1 s, against 0.3 before, while the crowd's backlog lasts. A client that connects with or after a crowd from its own network waits for all of it, and now longer, since older ones go first. The marked test shows that
 wait, and `a_starved_thread_keeps_serving_a_client_that_was_there_before_a_crowd` the part that is mended.
+
+## A room for the front line
+
+We tried the rule that serves behind the gateway: the line stays in order of arrival, has room for 1.2 s of what it has lately served, and sets the rest aside. The kernel says how much each connection has unread, and young
+ones with much go first. We hoped that waiting would gather the steady load's requests into cheap visits, and that a light client would keep its place. It passed the marked test, and **lost**. It is in [experiments/front-room](../../experiments/front-room/README.md).
+
+| Each row is one run | Machine | % of the best at 3 times | At 10 times | The steady load's p99 |
+|---|---|--:|--:|---|
+| The room counts visits, and the excess goes to the back line | Busy | 74 | 84 | 10 s, and it fails to the end |
+| The room counts bytes, and those aside get a ninth | Busy | 54 | 57 | The same |
+| Those aside also come back oldest and lightest first | Busy | 58 | 70 | The same |
+| | Busy | 52 | 30 | Fails to the end |
+| | Quiet | 78 | 76 | Up to 3.6 s, with no failure |
+| | Quiet | 74 | 69 | Not recorded |
+| That, with room for 0.8 s | Busy | 89 | 81 | Up to 3.9 s, with failures in 5 seconds |
+| **Ranked by age, as before** | Busy | 64 | 72 | Up to 8.9 s, with failures in 2 seconds |
+| | Busy | 83 | 78 | Up to 2.0 s, with failures in 6 seconds |
+
+Printing the line showed why. Nearly all of the steady load's 128 connections stood in it at all times, so they alone filled the room, and there was no time to give to the crowd. Any rule that may set one of them aside then
+makes it time out, reconnect, and count as young. The first version also shared by wall time, and its test failed once on a busy machine for that.
+
+By our estimate, merely refusing the 8,000 requests that wait in a gateway's sockets takes a second of its processor time. So it cannot both clear them every 2 s and keep 90% of its rate.

@@ -25,3 +25,23 @@ there, so the loss may be the price of [letting a backlog go to any signer](load
 
 The simulator cannot show that miss. In 30 trials of starved links with each of two builds, the lowest share was 92%.
 Its links are one for each pair of nodes, so we also tried one that all gateways and signers share, as in the benchmark. Four seeds, three of them with a zone down, cleared 97 to 99%, and we did not keep that trial.
+
+## A queue that no signer sees
+
+At 50 Mbit/s the link was not the limit on a machine without IFMA, so the trial now has 30. **The bank then collapsed:** 70, 84 and 58% of its best at three times, 12, 39 and 1% at ten, and pauses of 7 s.
+
+**Cause.** A signer offers room for what it could finish, and it is mostly idle. All of that room stood on the link, which held 2 MB. Pongs were then late, so gateways moved about 3,000 operations a second and repeated as many,
+and the transport went from 9 connections to over 100. Each of those put the same work on the link again. Commit f30bd4bc does it too.
+
+**Fix.** While a pong takes 75 ms more than twice the usual time, the gateway lowers its own limit for that signer by a tenth in each round of pings, and otherwise raises it as fast. That brings back a little of the steering by latency
+that [rooms](../rooms.md) replaced, but on pings, which wait for no commit. Lateness is counted in pings sent since, so a starved gateway does not blame the link. If sending less does not help, the path has become longer, and the limit is lifted.
+
+| Five runs, on a busy machine | % of the best | Recovery, s |
+|---|---|---|
+| 3 times | 96, 97, 100, 100, 100 | 1, 1, 1, 1, 2 |
+| 10 times | 100, 96, **89**, 98, **77** | 1, 1, 2, 1, 1 |
+
+**It is open** for those two runs. The worse lost its first two seconds. We guess that the burst put a whole room on the link before any pong was late, but did not trace it. A limit that also holds
+while the link is calm would prevent that, and would slow a cold gateway.
+
+**Test.** `a_full_link_clears_nine_tenths_of_its_rate` clears 738 of 2,000 without the fix. On its link of 100 payments a second, a payment that came 2 s after the overload was still shed, so the test says nothing of recovery.

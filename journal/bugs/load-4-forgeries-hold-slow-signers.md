@@ -67,3 +67,26 @@ tune the two. It would also hold the tills behind a flood's address to the flood
 kernel's scheduler, which the simulator does not model.
 
 **On rooms** it is the same. In one run each, payments' p99 was 4.3 s beside forgeries, 1.6 beside replays and 1.9 beside status queries, and 76 ms alone.
+
+## A share for waste alone
+
+Three rules now hold a flood, and the tests of honest suspects pass.
+
+- **The lane yields only while it is flooded:** its queue has stood for 250 ms, and three quarters of its latest spends were refused or replayed. Honest tills succeed, so they never make it so, and an unpaid mint is no refusal.
+  An overdraft is forgiven after a second, so a till behind a flood of large swaps waits about that long. A newcomer is judged by its own size if that is below the mean, or such a flood would have it shed.
+- **A client without credit whose bulk work was shed goes last,** until it has an answer, and that line gets a twentieth of the thread. This covers status too.
+- **One forgery makes a suspect of a client that has never paid.** With the first two rules alone, 26,000 forgeries were still checked, which is two for each of the 12,000 connections.
+
+| Payments' p99 in ms, one run each on two cores | Before | The first two rules | All three |
+|---|--:|--:|--:|
+| none | 66 | 71 | 90 |
+| forgeries | 3,047 | 1,810 | 145 |
+| many-addresses | 1,966 | 1,221 | **680** |
+| replays | 618 | 94 | 78 |
+| large-replays | 1,958 | 165 | 170 |
+| resets | 1,245 | 157 | 95 |
+| status | 1,901 | 508 | 177 |
+
+The last column is of a later commit, with a cheaper gateway too. Our first test of the forgiveness did not keep the lane flooded, and hid that it never happened on a busy gateway.
+
+**What is open.** A connection's first spend cannot be told from a payment, and each address has a turn of its own. Honest large swaps share the threads of low priority with the flood, and took up to 1.8 s.

@@ -52,3 +52,7 @@ they are read, so whichever is served last waits 2 s, and may be the honest one.
 
 **With [our own connections](../own-http.md)** a long head is parsed once, and each pipelined request takes a step of its own. In one run of each flood, on six cores without IFMA, large swaps' p99 was 138 ms beside `unfinished-messages`, against 893 before,
 and 78 beside `pipelining`, against 38. Every flood of connections met its targets with both builds. We did not measure the 230 µs again, so the marked test stands.
+
+**Measured again,** without IFMA, a gateway took 50 µs in all for each connection of `reconnections`, 93 for `slow-headers`, and 157 to 205 for `unfinished-messages`. Beside the last, payments' p99 was 205, 230 and 171 ms, and large swaps' 983, 692 and 465.
+Commit f30bd4bc gave 26 and 39 in its one run, and we have not found whether that is chance, as the earlier spread suggests. The other floods of connections stayed under 100 ms. At the dearest price 9,000 connections still take
+over a second, so the marked test stands.
