@@ -74,5 +74,6 @@ In the worst that we traced, the leader was always busy and spent four fifths of
 **On real processes,** at f30bd4bc, one run of starved stores met every target. Stores' disks cleared 74% at ten times the load, and had not recovered after 4 s. By then they cleared 1,150 a second of a steady 1,290, so their limit seems to fall as their files grow.
 Starved sequencers cleared 39 a second while the benchmark looked for their limit. At about 72e92478 they cleared 4,700 there in two runs, which is too much for it to give a verdict.
 
-**CI still allows one miss,** for starved links with a zone down. With measured floors, `0..48 --load starved-links,starved-links,cold-gateway` had 14 such runs, and two missed: seed 3 recovered late, and seed 25 cleared 88%.
-The links between gateways and signers seem to be the limit there. A signer cannot see their queue, and the gateways have over half a second of work in flight. A gateway's pings could show that queue, but a starved gateway's are as slow, and it needs the room.
+**The last ordinary misses** were starved links with a zone down. Just before 0bf62b8a, `0..48 --load starved-links,starved-links,cold-gateway` had 14 such runs, and two missed: seed 3 recovered late, and seed 25 cleared 88%.
+The links between gateways and signers seem to be the limit there. A signer cannot see their queue, and the gateways have over half a second of work in flight. Since b7585ab9 a gateway sends less over such a link.
+At d763a854, `0..40 --load starved-links` and `0..110 --load` all passed, and CI now allows no miss.

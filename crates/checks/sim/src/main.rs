@@ -9,7 +9,7 @@ use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
-use tallow_sim::{Breach, Crowd, Disaster, Market, Report, Setup, Trial, run_with};
+use tallow_sim::{Crowd, Disaster, Market, Report, Setup, Trial, run_with};
 use tracing::Level;
 
 /// Runs the bank's real logic under simulated faults. Exits with 0 only if every seed passes.
@@ -36,9 +36,6 @@ struct Options {
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
-    /// Still exits with 0 if so many trials only miss a bound on time. A collapse or a wrong answer never passes.
-    #[arg(long, value_name = "COUNT", default_value_t = 0, requires = "load")]
-    slow_max: u64,
     /// How many seeds to run at once [default: one for each core].
     #[arg(long)]
     threads: Option<NonZeroUsize>,
@@ -66,8 +63,6 @@ fn parse_seeds(text: &str) -> Result<Range<u64>, String> {
 struct Tally {
     seeds: u64,
     failed: u64,
-    /// How many of those only missed a bound on time.
-    slow: u64,
     spends: usize,
     faults: usize,
     elapsed: Duration,
@@ -84,7 +79,6 @@ impl Tally {
         report.figures.iter().try_for_each(|figures| writeln!(io::stdout(), "seed {seed}: {figures}"))?;
         if let Some(violation) = report.violation {
             self.failed += 1;
-            self.slow += u64::from(violation.breach == Breach::Slow);
             writeln!(io::stdout(), "seed {seed} failed at {:.3?}: {violation}", report.elapsed)?;
         }
         for (name, count) in report.coverage.0 {
@@ -151,7 +145,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         io::Result::Ok(())
     })?;
 
-    let Tally { seeds, failed, slow, spends, faults, elapsed, paths } = tally;
+    let Tally { seeds, failed, spends, faults, elapsed, paths } = tally;
     let mut out = io::stdout();
     if options.coverage {
         writeln!(out, "{:>8} {:>12}  path", "seeds", "times")?;
@@ -168,7 +162,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         writeln!(out, "{cut_short} seeds ended early, as coins expired in a stop of the bank: that is too many")?;
         return Ok(ExitCode::FAILURE);
     }
-    if failed == slow && slow <= options.slow_max {
+    if failed == 0 {
         return Ok(ExitCode::SUCCESS);
     }
     writeln!(out, "To replay one: tallow-sim SEED --trace")?;
