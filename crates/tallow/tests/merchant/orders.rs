@@ -178,19 +178,22 @@ fn an_order_expires_by_itself_and_a_token_that_was_held_up_stays_its_payers() {
     let is_sent_in_time = |seconds: &u64| {
         till.ok("PUT", &format!("orders/{seconds}"), json!({ "amount": 5, "expires_at": after(*seconds) }));
         let swaps_before = swaps.load(Relaxed);
-        let mut response = Value::Null;
+        let mut last = None;
         until("the swap or the expiry", || {
-            response = till.call("POST", &format!("orders/{seconds}/token"), with(&token)).body;
-            swaps.load(Relaxed) > swaps_before || response["code"] == "order_expired"
+            let response = last.insert(till.call("POST", &format!("orders/{seconds}/token"), with(&token)));
+            swaps.load(Relaxed) > swaps_before || response.body["code"] == "order_expired"
         });
         let is_sent = swaps.load(Relaxed) > swaps_before;
-        assert_eq!(response["code"].is_null(), is_sent, "a token in doubt was refused: {response}");
+        assert_eq!(last.as_ref().unwrap().status == 202, is_sent, "a token in doubt got a verdict: {last:?}");
         is_sent
     };
-    let doubtful = [5, 15, 45].into_iter().find(is_sent_in_time).unwrap();
+    let lives = [5, 15, 45];
+    let doubtful = lives.into_iter().find(is_sent_in_time).unwrap();
     until("its expiry", || till.get(&format!("orders/{doubtful}?wait=60"))["state"] == "expired");
     let order = till.ok("PUT", "orders/unpaid", json!({ "amount": 5, "expires_at": after(1) }));
-    until("the expiry", || summary(&till).ends_with(&[format!("expired {doubtful}"), "expired unpaid".into()]));
+    let tried = lives.into_iter().filter(|life| *life <= doubtful).map(|life| format!("expired {life}"));
+    let events = Vec::from_iter(tried.chain(["expired unpaid".into()]));
+    until("the expiry", || summary(&till) == events);
     assert_eq!(till.get("orders/unpaid")["state"], "expired");
 
     is_away.store(false, Relaxed);
