@@ -132,3 +132,34 @@ A model that had written neither change read d2f16e6e and 9a244459, and ran noth
 - **Its new excuse is wider than that reason.** It also holds if only the payer's wallet was lost, or if the payee was given the order's terms again. In such a run it would miss a payee that leaves the expiry out of its swap. Runs without a loss still catch that.
 - **The tests of revive-1 and revive-2 are stricter.** The first demands the refusal itself on both ports, and that the token can be taken back. The second demands `paid`, where it took anything but a 404.
 - **The merchant's trial is as strict.** Its payers now take `order_lost` as they took a 404, and also demand the same link afterwards.
+
+## A fifth reading
+
+A model that had written none of it read every change to an existing test, judge, checker or benchmark's verdict in `f30bd4bc..51a14a5c`. It ran only the tests that it restored itself,
+and the engine's. It did not review new files of tests.
+
+| Was looser | Restored |
+|---|---|
+| `passes_true_claims_without_the_exact_test` passed if `verify` never asked the combination. | It counts exact products: none for 128 true claims, and 128 for forged ones. It fails without that call. |
+| The field of doubles had no check of `shl`, `neg_if` and `sub` at their bounds. | It has, and a wrong shift fails it. |
+| The test of a held-up token (`40d846f3`) took any answer without a code for a 202, and any feed that ended rightly. | It demands the 202 and the whole feed. It may still try longer orders, if one expires before its swap is sent. |
+| The crowd's judge excused 90004 throughout a run that lost a revocation, and the operator any refusal to revoke after a fork. | The first needs a bare coin and an earlier revocation, and the second a history on another seed. |
+| `lossy.py` compared with what had cleared before the fault, so a bank that already lagged could pass. | It compares with the load again, unless `--overloaded` is given. |
+| `lead.py --peak` leaves 9 s between faults, not 5, so none meets the last one's backlog. | Partly. A test runs `ReturnNearPeak`, which judges that backlog. Nothing strikes a second time during it. |
+
+| Still looser | What would restore it |
+|---|---|
+| An archived epoch's files have no bound in all (`5fd61250`), after a larger ledger broke it by 13 bytes. Runs, growth and names are judged, but a manifest that is large from the start passes. | The old bound, plus the measured growth of the ledger since 0.4.0. |
+| load-6 is open, but its marked test is deleted, since only 4 seeds of 300 now miss. The trial is unchanged, and the bug's entry lists them. | A marked test that searches further. |
+| `catch_up.py` also excuses an audit's "which should have none". | Excuse it only in runs that make up such records. |
+| The merchant's `insist` also repeats a 408 or 429, for 120 s and not 15 tries. The manual says to, but a needless 429 now passes most tests. | Repeat those only where tokens compete. |
+| No test reaches `Ending::Unproven` for a sale, since the old case now rightly ends as expired. The code still has that ending. | Another case for it. |
+| Trials under load share their coins across seeds. Each seed still has its own index key, timing and faults. | Nothing short of twice the time. |
+
+- **Stricter:** the market's judge, which loses the excuse for late tokens; the merchant's trial, with partitions and refunds; the wallet's database, which may no longer panic and loses power inside commits;
+  the tests of revive-1, revive-2, bit-2 and load-4, which must now pass; the example shops; the deployment's upgrade; old data's statements; `starve.py`'s slower link.
+- **As strict:** the engine's moved boundaries, and `takes_claims_that_cannot_be_added_in_affine_form`, which was seen to reach the fallback on all four fields; a new leader's `ReadAgain`; the restored treasury with its vault;
+  tombstones without spare memory; fresh keysets by the order of epochs; fees by keyset; the refitted mutants of the market, by reading; the setup's tests; chaos, in which batches take 2% of the turns.
+- **Changed with the design:** six names for a swap; a shop that gives an offer's terms again before it takes a token; a new leader that answers the last poll, with a test on each side; the tests of
+  the floor, now of each voter's syncs; marks under any of the bank's receipt keys; the HTTP fuzzer's floor of one 4 KiB buffer; sizes of 68.9 bytes and 231.4 TB; a load that begins no request after GOAWAY.
+- **Not shown:** new moves and a start before midnight have redrawn every seed, so the fixed seeds and the mutants' counts are of other runs than before. Their ranges, and the checks that they do enough, are the same.

@@ -75,6 +75,9 @@ about 2.3 operations a cycle on the Zen 5, which would give 23 µs. With IFMA a 
 **A wrong guess.** We expected fewer products to gain as much with IFMA. A coin gained 2% to 5% in large batches and nothing in small ones, and sixteen locks together take 12% to 15% longer. Products are only half of
 its time there. SHA-256 is 11%, reading tables 9%, copying and wiping 5%, and inversions 4%.
 
+No threshold wins those locks back. We alternated the settings within one process, on a busy Zen 5, in three runs. Sixteen locks of different keys took 8.0, 6.6 and 7.8 µs each in a combination,
+and 11.8, 9.4 and 11.7 as exact products. Ending the buckets' affine rounds at 8 or 16 pairs in place of 32 gained nothing, and ending them at 64 or 128 cost 4% to 9%.
+
 **Timing.** The `taint` example, on AVX2 and the portable field, showed no address that depends on a secret, and only the [known branches](batch-signer-review.md#the-experiments). It first showed
 stack bytes in the padding of a freed list, which is now two lists. The `leakage` example gave |t| of at most 2.0 on all five back ends with 20,000 samples, and 693 for its control.
 
