@@ -67,6 +67,8 @@ def disk_speed(folder: Path) -> float:
 
 
 class AgedBank(Bank):
+    made_up_failure = "the books have|which should have none"
+
     def __init__(self, args: argparse.Namespace, folder: Path, port: int, stack: contextlib.ExitStack) -> None:
         """It is created under a clock that is set back, so all its keysets open when it starts."""
         clock = folder.with_suffix(".clock")

@@ -22,8 +22,6 @@ from pathlib import Path
 ROLES = ("gateway", "signer", "sequencer", "store")
 NODES = [f"{zone}-{role}" for zone in "abc" for role in ROLES]
 ABSENT, PEERS = "c-store", ["a-store", "b-store"]
-MADE_UP = re.compile("the books have|which should have none")
-"""What an audit says of records that are made up."""
 RECORD_BYTES = 37
 """The mean of a serial and an output."""
 
@@ -72,6 +70,9 @@ class Link:
 
 
 class Bank:
+    made_up_failure = "the books have"
+    """What an audit says of records that are made up, as a pattern."""
+
     def __init__(
         self,
         args: argparse.Namespace,
@@ -152,7 +153,8 @@ class Bank:
 
     def check_replicas(self, *flags: str) -> None:
         report = json.loads(self.run("audit", "--json", *flags, check=False))
-        if wrong := report["doubts"] + [failure for failure in report["failures"] if not MADE_UP.search(failure)]:
+        failures = [failure for failure in report["failures"] if not re.search(self.made_up_failure, failure)]
+        if wrong := report["doubts"] + failures:
             raise RuntimeError(wrong)
 
 

@@ -100,7 +100,9 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
         rig.start(10);
         rig.run_until_whole(10);
     }
-    // Release 0.4.0 left 7,576 bytes in runs. The other files hold the ledger, whose size says nothing of archiving.
+    // Release 0.4.0 began with 64,960 bytes, and left 7,576 in runs. An epoch has gained 17 since, in each half of the manifest.
+    let (used, gained) = (rig.disk(10).used(), 2 * 17 * rig.log.ledger().view.epochs.len() as u64);
+    assert!(used - gained < 64_960 / 3, "{used} bytes are left, of which {gained} are new fields");
     assert!(in_runs(&rig) <= 7576, "{} bytes are left in runs", in_runs(&rig));
     let names = rig.disk(10).mount().list().unwrap();
     assert_eq!(Vec::from_iter(names.iter().filter(|name| !name.ends_with(".run"))), ["manifest", "seen"]);
