@@ -162,6 +162,11 @@ class AgedBank(Bank):
             seconds, moved = time.monotonic() - started, self.metric(store, "store_copy_received_bytes")
         print(f"Replacing a store: {seconds:.1f} s, at {moved / seconds / 1e6:.0f} MB/s", flush=True)
 
+    def has_all_bases(self) -> bool:
+        """The records that were made up are in no log."""
+        ranges = {tuple(map(int, path.name.split("-")[2:4])) for path in self.folder.glob("bucket/**/bases/[0-9]*")}
+        return sum(last + 1 - first for first, last in ranges) == 1 << 16
+
     def restore(self) -> None:
         self.pay("Before the loss", self.args.rates[0], 2)
         (self.folder / "bucket").mkdir()
@@ -169,7 +174,7 @@ class AgedBank(Bank):
             print(f"[archive]\nurl = 'file://{self.folder}/bucket'\nbase_every = '1min'", file=plan)
         self.run("apply")
         with timed("Writing a base"):
-            wait_for("the base", lambda: any(self.folder.glob("bucket/**/bases/*")), self.args.patience)
+            wait_for("the bases", self.has_all_bases, self.args.patience)
         for process in self.processes.values():
             process.kill()
             process.wait()

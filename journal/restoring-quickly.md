@@ -31,6 +31,5 @@ So a base gained nothing here, where the command is as near as the store. The ch
 
 - No restore of 500 million records was timed, and none over a limited link.
 - Each range reads the whole log, and decodes it on one thread. A base is written by one thread.
-  We left that. The log is read only back to the range's last base, and a new bank has two ranges for each store, which a restore gives to different zones. So one pass for each store would save nothing there.
-  Only a log that is cut by slots would, and the leader would have to sort it, and make a call to the bucket for each range.
+  The log is read only back to the range's last base, and a new bank has two ranges for each store, so one pass for each store would at best halve that reading. It was not built.
 - Lots from a sequencer's log or a folder still compare each batch with all before it.
