@@ -43,8 +43,6 @@ PORTS_PER_BANK = 200
 FAULTS = [f"{blow}-{victim}" for victim in ("leader", "zone") for blow in ("kill", "pause", "cut")]
 FAULTS += ["cut-signer", "cut-store", "cut-sequencer"]
 CALM_SECONDS, TRY_SECONDS, FAULT_SECONDS = 4, 5, 3
-# Near the ceiling, a zone that returns needs this long to clear its backlog.
-PEAK_TRY_SECONDS = 9
 LIGHT_RATE, PEAK_SHARE, PEAK_WAIT_MS = 450, 0.8, 500
 PROCESSES = multiprocessing.get_context("fork")
 
@@ -236,15 +234,14 @@ def ceiling(bank: Bank, offered: float) -> float:
 
 def measure(args: argparse.Namespace, index: int) -> tuple[list[str], bool]:
     """The report on one distance, and whether it kept its bounds."""
-    length = PEAK_TRY_SECONDS if args.peak else TRY_SECONDS
     with contextlib.ExitStack() as stack:
         bank = Bank(args, index, stack)
         rate = PEAK_SHARE * ceiling(bank, args.first_rate) if args.peak else LIGHT_RATE
         steps = args.faults * args.tries + [*ZONES]
-        loads = Loads(bank, rate, CALM_SECONDS + length * len(steps))
+        loads = Loads(bank, rate, CALM_SECONDS + TRY_SECONDS * len(steps))
         first_leader = bank.leader()[0]
         tries: dict[str, list[tuple[int, str]]] = {}
-        for second, step in zip(itertools.count(CALM_SECONDS, length), steps):
+        for second, step in zip(itertools.count(CALM_SECONDS, TRY_SECONDS), steps):
             sleep_until(loads.start_at + second + 0.5 + random.random() / 5)
             leader = bank.leader()
             name, others = "restart" if step in ZONES else step, ZONES.replace(leader[0], "")
@@ -268,15 +265,15 @@ def measure(args: argparse.Namespace, index: int) -> tuple[list[str], bool]:
     calm = f"median {medians}, p99 {worst('p99_ms', ZONES, 2, CALM_SECONDS - 2)}, status {polls}"
     lines, holds = [f"{bank.round_trip} ms apart, {rate:.0f}/s: {calm}, bound {bound}"], True
     for name, each in tries.items():
-        waits = [worst("max_ms", zones, second, length) for second, zones in each]
-        errors = sum(it["failed"] for second, zones in each for it in figures(zones, second, length))
+        waits = [worst("max_ms", zones, second, TRY_SECONDS) for second, zones in each]
+        errors = sum(it["failed"] for second, zones in each for it in figures(zones, second, TRY_SECONDS))
         line = f" {name} {' '.join(map(str, waits))}" + (f", {errors} errors" if errors else "")
         if args.peak:
             line += f"; then p99 {max(worst('p99_ms', zones, second + 2, 1) for second, zones in each)}"
         lines.append(line)
         for second, zones in each if args.verbose else []:
-            cleared = [sum(it["cleared"] for it in figures(ZONES, second + at, 1)) for at in range(length)]
-            longest = [worst("max_ms", zones, second + at, 1) for at in range(length)]
+            cleared = [sum(it["cleared"] for it in figures(ZONES, second + at, 1)) for at in range(TRY_SECONDS)]
+            longest = [worst("max_ms", zones, second + at, 1) for at in range(TRY_SECONDS)]
             lines.append(f"  cleared {cleared}, longest {longest}")
         holds &= errors == 0 if name == "restart" else max(waits) <= bound
     return lines, holds

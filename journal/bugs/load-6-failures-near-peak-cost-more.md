@@ -65,12 +65,12 @@ At about 9c25d59f that trial failed seeds 1, 8, 9, 14, 15, 20, 23, 27 and 44 of 
 It gave the longest recent ping, and those that the cut had held back took seconds. So it got 240 times the room, and every zone's payments waited behind its backlog. It now gives the latest.
 Six returns then cost 185 to 213 ms. The new trial `return-near-peak` went from 284 to 522 ms in six seeds, to 238 to 341 in twelve. Its test passed before the fix too, as most seeds did.
 
-In that run the cuts were 5 s apart, and the later ones cost 453, 457, 664, 301 and 177 ms. We believe that the bank was still full of the last backlog, and did not trace it. The benchmark now waits 9 s, and has not been run so.
+In that run the cuts were 5 s apart, and the later ones cost 453, 457, 664, 301 and 177 ms. We believe that the bank was still full of the last backlog, and did not trace it.
 
 **In the simulator** it was [work that carries no payment](../asking-less.md). The lost zone's store, which the table above calls mended, was still being fed. That fix had no test, and now has `a_silent_store_is_not_fed_along_with_one_that_speaks`.
 
 **What is left.** At about 52a734a8, `tallow-sim 0..300 --load failed-zone-near-peak` missed in seeds 130, 220, 249 and 254, with 508 to 699 ms. In the worst, payments waited 347 ms before the fault.
-That is too seldom for the marked test to fail every time, so it is deleted, and the trial is unchanged.
+The marked test now tries up to 800 seeds.
 
 **For several machines.** Does a lost zone cost under 500 ms at 50,000 a second, and is p99 within 150 ms with regions 30 ms apart and one down? `bench/faults.py` asks the first. On one machine,
 `bench/lead.py --peak --round-trip 30 --faults kill-zone` asks the second, and our one run of it was cut short.
