@@ -28,3 +28,19 @@ The host withheld about a third of the processor time that was asked for.
 **It missed the rate and the p99.** Each unspent status read a block of tombstones, which had no filter "since it would never fit", while most of the memory was free.
 That is true only of the oldest banks. Storing such a filter would take a tombstone past 10 bytes, so a store now builds it from the blocks while it has memory to spare, and drops it first.
 With 50 million records that took the reads for a key from 0.40 to 0.01. In the scale model, with ample memory, an unspent status went from 1.02 reads to 0.03.
+**The large bank has not been run again since,** so whether it now meets the rate and the p99 is not known.
+
+## Audits and restores
+
+These ran only on 63 million records, once each, at a load average of 120 to 280, so they are upper bounds.
+
+| | Seconds | |
+|---|--:|---|
+| An audit that recounts, twice | 46, 22 | Its threads have low priority. Summaries begin at 250 million records, and were not timed. |
+| Writing the bases | 18 | |
+| Restoring them, until payments clear | 24 | About 100 MB/s, or an eighth of the disk's speed, against an aim of half. One store writes one range at a time, on one thread. |
+| From then until every zone is whole | 58 | |
+
+Our first restores brought back half of the records. The script had destroyed the bank once one of its two ranges had a base, and made-up records are in no log.
+
+`bench/aged_bank.py --records 500000000 --steps audit restore` times these at full size. Nothing times a round of the scrub. The memory that `check` names was not compared, since a store uses whatever it is given.
