@@ -3,7 +3,7 @@
 ## The problem
 
 With [our own connections](own-http.md), a one-coin swap over HTTP/1.1 still took the gateway 23 µs, against 8.5 for a bare request and reply. We wanted single swaps at 1.5 times the rate of 0.4.0, and a status query in 40 µs.
-**The gateway did not get near that: it gained 5 to 17%.**
+**The gateway did not get near that: it gained 5 to 17%, and over HTTP/2 nothing that we can tell from noise.**
 
 ## The roofline
 
@@ -28,13 +28,13 @@ Only the two in one cell compare. The changes within a row were not timed apart.
 |---|---|---|---|
 | Our own poller, so that an event names the record that holds the socket; rings in place of three hash maps, and no turns in a short queue; short HTTP/2 responses go out at once, without a length | 30.5 to 28.2 | 38.3 to 38.2 | 9.0 to 8.2 |
 | The next task is prefetched during this one's system call; one spare buffer; swaps of a batch count towards naps | 25.1 to 23.1 | 19.8 to 18.4 | 6.1 to 5.3 |
-| No task for an HTTP/2 request that comes whole, in five runs | | 18.1 to 17.0, 17.2 to 17.4, 19.6 to 17.9, 18.9 to 17.2, 22.6 to 22.3 | |
+| No task for an HTTP/2 request that comes whole, in five runs, which we [took back](bugs/tester-6-a-long-response-aborts-a-gateway.md) | | 18.1 to 17.0, 17.2 to 17.4, 19.6 to 17.9, 18.9 to 17.2, 22.6 to 22.3 | |
 | Naps of 3 ms, which we dropped | 23.1 to 24.1 | 18.4 to 18.0 | 5.3 to 5.7 |
 
 | All that were kept, in three runs | Before | After |
 |---|---|---|
 | HTTP/1.1 | 25.7, 29.6, 36.8 | 21.3, 28.1, 34.7 |
-| HTTP/2 | 19.0, 24.3, 23.0 | 17.9, 17.2, 22.3 |
+| HTTP/2 | 19.0, 24.3, 23.0 | 19.6, 18.9, 22.6 |
 | Binary batches | 7.9, 8.6, 8.3 | 7.0, 7.9, 7.8 |
 | Status of five coins | 31.4, 33.5, 31.0 | 27.8, 31.3, 29.4 |
 
@@ -50,9 +50,12 @@ We have no such comparison at the ceiling of a quiet machine. h2spec passes 145 
 ## The worst gap among the public paths
 
 The example `operations` now times batches, receipts, sales and pages too. On a busy machine a thousand receipts took 79 ms, against 34 for a swap of a thousand coins and 6 for their status. Each fresh signature was checked
-by itself, which costs more than making it. They are now checked together, and [made on the engine](shared-doublings.md).
+by itself, which costs more than making it. They are now checked together, and [made on the engine](shared-doublings.md). A later run gave 21 ms, against 40 for the swap.
 
 ## The storm
 
 The first run of `bench/storm.py local` took 28 s to clear its backlog, with 562,000 503s, on a host that held back some of its processors. The [later runs](../docs/storms.md#the-retry-storms) took 17 to 18. The curve's arithmetic had
 become a third cheaper meanwhile, and we take that for the main cause: of the 16 cores it had 9.6, gateways 2.9, stores 1.2, the signers' own threads 1.0 and sequencers 0.5. In each run about 200 requests timed out and were sent again.
+
+Those runs came before the [limit for full links](bugs/load-3-connections-outgrow-the-room.md), and had the front line that we later gave up. So did the manual's crowds and floods. We ran the later code only on a machine with several times more work than cores,
+where it **missed**: 46 s at an eighth of the scale. Side by side there, in a shorter storm, the build that had passed took 34 s and the later one 29.

@@ -7,7 +7,7 @@ plain ones. We also believed that [a starved gateway](bugs/load-1-a-starved-gate
 
 ## The design
 
-HTTP/1.1 is a parser with no IO on `httparse`, and one loop around it. A connection has no buffer between requests. HTTP/2 uses `h2` directly, and each stream was [at first](cold-memory.md) a task. Both share one path to the gateway and one list of headers.
+HTTP/1.1 is a parser with no IO on `httparse`, and one loop around it. A connection has no buffer between requests. HTTP/2 uses `h2` directly, and each stream is still a task. Both share one path to the gateway and one list of headers.
 A response now gets a step in which its connection only writes, before anybody is read.
 
 **We kept `h2`,** and so the 470 lines that estimate its memory and WebSockets'. Our own framing and HPACK would save at most its quarter of the gateway's time, which is 7% of a payment, for a second large parser on a public port.

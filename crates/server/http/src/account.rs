@@ -17,8 +17,6 @@ const HEAD_BYTES_LONG: usize = 8 << 10;
 pub(crate) struct Account {
     pub(crate) caller: Caller,
     pub(crate) kind: Kind,
-    /// Whether it is a connection whose requests are streams.
-    pub(crate) is_http2: bool,
     pub(crate) opened: Instant,
     /// When it was opened, or last began or ended a request.
     pub(crate) since: Instant,
@@ -59,7 +57,6 @@ impl Account {
         Self {
             caller,
             kind,
-            is_http2: false,
             opened: since,
             since,
             requests: 0,
@@ -140,7 +137,7 @@ impl Account {
             _ => Use::Slow,
         };
         // A connection may carry many clients' streams, so those go before it does.
-        let has_streams = self.requests > 0 && self.is_http2;
+        let has_streams = self.requests > 0 && self.request_bytes == 0 && self.kind != Kind::WebSocket;
         let own_bytes = match self.kind {
             _ if !has_streams => bytes,
             Kind::Proxy => 0,
@@ -206,7 +203,7 @@ mod tests {
     fn a_proxys_streams_go_before_its_connection_whatever_is_unsent() {
         let weights = [Kind::Client, Kind::Proxy].map(|kind| {
             let mut account = Account::new(Caller::default(), kind, 48 << 10, Instant::now());
-            (account.is_http2, account.requests, account.unsent_bytes) = (true, 14, 500_000);
+            (account.requests, account.unsent_bytes) = (14, 500_000);
             let rules = Judging { now: account.since, grace: GRACE, credits: &Credits::default() };
             account.holding((), account.bytes(0), false, &rules).1.weight
         });
@@ -221,7 +218,7 @@ mod tests {
         let holding = |network, kind, bytes| {
             let mut account = Account::new(Caller { network, connection: 0 }, kind, bytes, since);
             account.requests = 1;
-            account.is_http2 = kind != Kind::Stream;
+            account.request_bytes = usize::from(kind == Kind::Stream);
             account.holding(kind, bytes, false, &rules)
         };
         let ends_connection = |networks: u64| {

@@ -8,7 +8,7 @@ use crate::tasks::{TaskId, Tasks};
 use crate::worker::Worker;
 use http::Method;
 use std::rc::Rc;
-use tallow_gateway::{Caller, Request, Response};
+use tallow_gateway::{Request, Response};
 
 pub(crate) const CLIENT_VERSION: &str = "client-version";
 pub(crate) const FORWARDED_FOR: &str = "x-forwarded-for";
@@ -95,16 +95,11 @@ impl InProgress {
     }
 
     /// Hands the request to the gateway, which may respond at once. That frees its path.
-    pub(crate) fn submit(
-        &mut self,
-        worker: &Rc<Worker>,
-        caller: Caller,
-        head: &mut Head,
-        body: &[u8],
-    ) -> Result<Held, Response> {
+    pub(crate) fn submit(&mut self, worker: &Rc<Worker>, head: &mut Head, body: &[u8]) -> Result<Held, Response> {
         // The parsed request is at most about twice as large as its body.
         self.advance(true, body.len());
         let (method, path) = (head.method.as_str(), &std::mem::take(&mut head.path));
+        let caller = self.tasks.peek(|account| account.caller);
         Held::start(worker, &Request { method, path, has_client_version: head.has_client_version, body, caller })
     }
 

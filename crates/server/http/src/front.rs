@@ -84,15 +84,6 @@ impl Held {
         })
     }
 
-    pub(crate) fn number(&self) -> u64 {
-        self.ticket.map_or(0, Ticket::number)
-    }
-
-    /// Ends a request whose response has been taken.
-    pub(crate) fn finish(mut self) {
-        self.ticket = None;
-    }
-
     /// The response, if it has come. Its task is woken when it does.
     pub(crate) fn take_response(&mut self) -> Option<Response> {
         self.worker.tasks.take_response(self.ticket?).inspect(|_| self.ticket = None)

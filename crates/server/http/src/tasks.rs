@@ -12,7 +12,6 @@ use crate::lines::{Line, Lines, Spot};
 use crate::poller::Poller;
 use crate::prefetch::prefetch;
 use slotmap::{Key, KeyData, SlotMap};
-use smallvec::SmallVec;
 use std::cell::{Cell, RefCell};
 use std::pin::Pin;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -41,8 +40,8 @@ struct Task {
     spot: Option<Spot>,
     /// Whether it waits for a step in which only to write. It keeps its spot besides.
     will_write: bool,
-    /// The bank's responses to its requests, until it takes them.
-    responses: SmallVec<[(Ticket, Response); 1]>,
+    /// The bank's response to its request, until it takes it.
+    response: Option<(Ticket, Response)>,
 }
 
 /// All the tasks of one thread.
@@ -147,14 +146,7 @@ impl Tasks {
         let work: Work = Box::pin(tokio::task::unconstrained(work));
         let id = self.tasks.borrow_mut().insert_with_key(|id| {
             let waker = Arc::new(TaskWaker(id, self.woken.clone())).into();
-            Task {
-                account,
-                parent,
-                work: Some((work, waker)),
-                spot: None,
-                will_write: false,
-                responses: SmallVec::new(),
-            }
+            Task { account, parent, work: Some((work, waker)), spot: None, will_write: false, response: None }
         });
         self.woken.push(id);
     }
@@ -198,9 +190,8 @@ impl Tasks {
 
     /// Wakes a task for the response to its request. That is charged now, since the task may have to wait in line.
     pub(crate) fn deliver(&self, id: TaskId, ticket: Ticket, response: Response) {
-        let bytes = held_bytes(response.body.len());
-        if self.update(id, |it| it.request_bytes = bytes + if it.is_http2 { it.request_bytes } else { 0 }).is_some() {
-            self.tasks.borrow_mut()[id].responses.push((ticket, response));
+        if self.update(id, |account| account.request_bytes = held_bytes(response.body.len())).is_some() {
+            self.tasks.borrow_mut()[id].response = Some((ticket, response));
             self.wake_to_write(id);
         }
     }
@@ -223,12 +214,8 @@ impl Tasks {
 
     /// Takes the response that has come for the task that is taking a step.
     pub(crate) fn take_response(&self, ticket: Ticket) -> Option<Response> {
-        self.take_any_response().filter(|(answered, _)| *answered == ticket).map(|(_, response)| response)
-    }
-
-    /// Takes one of the responses that have come for the task that is taking a step.
-    pub(crate) fn take_any_response(&self) -> Option<(Ticket, Response)> {
-        self.tasks.borrow_mut()[self.current()].responses.pop()
+        let response = self.tasks.borrow_mut()[self.current()].response.take();
+        response.filter(|(answered, _)| *answered == ticket).map(|(_, response)| response)
     }
 
     /// Has a task finish the requests that it has begun, and take no more.

@@ -152,8 +152,8 @@ impl Client<'_> {
         request: &mut Http1Head,
         progress: &mut InProgress,
     ) -> Result<Result<Held, Response>, Response> {
-        let (worker, caller) = (self.worker, self.worker.tasks.peek(|account| account.caller));
-        let mut submit = |body: &[u8]| progress.submit(worker, caller, &mut request.head, body);
+        let worker = self.worker;
+        let mut submit = |body: &[u8]| progress.submit(worker, &mut request.head, body);
         // Most bodies have come with their heads.
         if let Some(submitted) = self.parser.body(&mut submit)? {
             return Ok(submitted);

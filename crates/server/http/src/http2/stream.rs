@@ -1,7 +1,6 @@
 //! One HTTP/2 request and its response.
 
 use crate::exchange::{self, BodyError, CLIENT_VERSION, Head, InProgress, REQUEST_BYTES, held_bytes};
-use crate::front::Held;
 use crate::reply::{CHUNK_BYTES_MAX, Reply};
 use crate::socket;
 use crate::tasks::{TaskId, Tasks};
@@ -13,96 +12,29 @@ use http::header::CONTENT_LENGTH;
 use http::{HeaderName, Method};
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::{Context, Poll, Waker};
+use std::task::Poll;
 use tallow_cashu::limits::BODY_BYTES_MAX;
-use tallow_gateway::{Caller, Response};
 
-/// A request that has yet to be answered. To drop it resets its stream.
-pub(super) struct Exchange {
-    respond: SendResponse<Chunk>,
-    progress: InProgress,
-    connection: TaskId,
-    wants_body: bool,
-}
-
-/// A request that the gateway has yet to be given.
-pub(super) struct Incoming {
-    head: Head,
-    /// The length that its head states.
-    length: Option<usize>,
-    /// What has been taken of its body, and the rest.
-    start: Bytes,
-    body: RecvStream,
-}
-
-impl Incoming {
-    /// Whether it is for the gateway, and its body has come in one piece.
-    pub(super) fn is_whole(&mut self) -> bool {
-        if let Poll::Ready(Some(Ok(data))) = self.body.poll_data(&mut Context::from_waker(Waker::noop())) {
-            _ = self.body.flow_control().release_capacity(data.len());
-            self.start = data;
-        }
-        !self.start.is_empty() && self.body.is_end_stream() && self.head.is_for_gateway()
-    }
-
-    async fn read_rest(&mut self, tasks: &Tasks) -> Result<(), BodyError> {
-        if self.length > Some(BODY_BYTES_MAX) {
-            return Err(BodyError::TooLarge);
-        }
-        let mut whole = std::mem::take(&mut self.start).to_vec();
-        loop {
-            exchange::note_body_bytes(tasks, whole.capacity());
-            let Some(data) = self.body.data().await else { break };
-            let data = data.map_err(|_| BodyError::Broken)?;
-            self.body.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
-            if whole.len() + data.len() > BODY_BYTES_MAX {
-                return Err(BodyError::TooLarge);
-            }
-            whole.extend_from_slice(&data);
-        }
-        self.start = whole.into();
-        Ok(())
-    }
-}
-
-impl Exchange {
-    /// Begins a request of the connection that is taking a step.
-    pub(super) fn begin(
-        tasks: &Rc<Tasks>,
-        request: http::Request<RecvStream>,
-        respond: SendResponse<Chunk>,
-    ) -> (Self, Incoming) {
-        let (connection, (parts, body)) = (tasks.current(), request.into_parts());
-        let (progress, wants_body) = (InProgress::begin(tasks, connection), parts.method != Method::HEAD);
-        // The rest of the head is dropped now. Compressed headers can take far more memory than they took on the wire.
-        let has_client_version = parts.headers.contains_key(const { HeaderName::from_static(CLIENT_VERSION) });
-        let head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version };
-        let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
-        (Self { respond, progress, connection, wants_body }, Incoming { head, length, start: Bytes::new(), body })
-    }
-
-    /// Hands a whole request to the gateway, which may respond at once.
-    pub(super) fn submit(
-        &mut self,
-        worker: &Rc<Worker>,
-        mut request: Incoming,
-        caller: Caller,
-    ) -> Result<Held, Response> {
-        self.progress.submit(worker, caller, &mut request.head, &request.start)
-    }
-
-    pub(super) fn poll_reset(&mut self, cx: &mut Context) -> Poll<()> {
-        self.respond.poll_reset(cx).map(drop)
-    }
-
-    /// Does everything, in a task of its own.
-    pub(super) async fn serve(mut self, worker: Rc<Worker>, mut request: Incoming, caller: Caller) {
-        let reply = if request.head.is_for_gateway() {
-            let read = exchange::in_body_time(&worker, request.read_rest(&worker.tasks)).await;
-            Reply::Json(match read.and_then(|()| self.submit(&worker, request, caller)) {
+/// Answers a request of the connection that is taking a step. To drop the future resets the stream.
+pub(super) fn serve(
+    worker: Rc<Worker>,
+    request: http::Request<RecvStream>,
+    mut respond: SendResponse<Chunk>,
+) -> impl Future<Output = ()> {
+    let (connection, (parts, body)) = (worker.tasks.current(), request.into_parts());
+    let mut progress = InProgress::begin(&worker.tasks, connection);
+    // The rest of the head is dropped now. Compressed headers can take far more memory than they took on the wire.
+    let has_client_version = parts.headers.contains_key(const { HeaderName::from_static(CLIENT_VERSION) });
+    let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version };
+    let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+    async move {
+        let (tasks, mut body) = (&worker.tasks, body);
+        let reply = if head.is_for_gateway() {
+            let read = exchange::in_body_time(&worker, read_body(tasks, &mut body, length)).await;
+            Reply::Json(match read.and_then(|body| progress.submit(&worker, &mut head, &body)) {
                 Ok(mut held) => {
                     let answered = poll_fn(|cx| match held.take_response() {
-                        None => self.poll_reset(cx).map(|()| None),
+                        None => respond.poll_reset(cx).map(|_| None),
                         response => Poll::Ready(response),
                     });
                     let Some(response) = answered.await else { return };
@@ -110,21 +42,37 @@ impl Exchange {
                 }
                 Err(response) => response,
             })
-        } else if request.head.method == Method::OPTIONS {
+        } else if head.method == Method::OPTIONS {
             Reply::Preflight
         } else {
             // A 426 must name the protocol in `Upgrade`, and HTTP/2 forbids that header (RFC 9113, 8.2.2).
             Reply::Json(socket::refusal(505))
         };
-        worker.tasks.wake_to_write(self.connection);
-        self.reply(worker, reply).await;
+        progress.note_reply(&reply);
+        tasks.wake_to_write(connection);
+        write(&worker, connection, &mut respond, &reply, head.method != Method::HEAD).await;
     }
+}
 
-    /// It waits only with a body of over [`REQUEST_BYTES`].
-    pub(super) async fn reply(mut self, worker: Rc<Worker>, reply: Reply) {
-        self.progress.note_reply(&reply);
-        write(&worker, self.connection, &mut self.respond, &reply, self.wants_body).await;
+/// Reads a body whose head may have stated its `length`.
+async fn read_body(tasks: &Tasks, body: &mut RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
+    if length > Some(BODY_BYTES_MAX) {
+        return Err(BodyError::TooLarge);
     }
+    let mut whole = Vec::new();
+    while let Some(data) = body.data().await {
+        let data = data.map_err(|_| BodyError::Broken)?;
+        body.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
+        if whole.len() + data.len() > BODY_BYTES_MAX {
+            return Err(BodyError::TooLarge);
+        }
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(data);
+        }
+        whole.extend_from_slice(&data);
+        exchange::note_body_bytes(tasks, whole.capacity());
+    }
+    Ok(whole.into())
 }
 
 /// Hands a response to the library, as fast as the client takes it. It gives `None` if the stream has been reset.

@@ -220,6 +220,18 @@ fn one_plain_port_speaks_both_versions() {
     });
 }
 
+/// tester-6. A request can fit in one frame while its response takes several.
+#[test]
+fn responses_of_every_size_arrive_whole() {
+    with_bank(None, async |bank| {
+        for coins in (0..50).chain((50..=1000).step_by(50)) {
+            for is_http2 in [false, true] {
+                assert_eq!(states(&exchange(bank.connect().await, is_http2, status_of(coins)).await), coins);
+            }
+        }
+    });
+}
+
 #[test]
 fn tls_speaks_both_versions_and_takes_a_new_certificate() {
     let [old, new] = [(); 2].map(|()| rcgen::generate_simple_self_signed(["localhost".into()]).unwrap());
