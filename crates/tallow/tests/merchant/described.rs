@@ -83,6 +83,7 @@ fn every_operation_that_is_described_succeeds() {
     let waiting = call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "amount": 5 }));
     market.run(&["treasury", "--dir=bank", "deposit", text(&waiting["reference"]), "1"]);
     let ready = call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "amount": 5 }));
+    assert!(ready["qr"].is_string());
     let payout = call("POST", "/teller/cafe/payout", json!({ "token": ready["token"], "destination": "an account" }));
     call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "refund": payout["refund"] }));
     let private = [

@@ -82,6 +82,20 @@ fn a_withdrawal_that_only_a_freeze_stops_says_so() {
     assert_eq!(till.ok("PUT", "withdrawals/1", terms(70))["state"], "sent");
 }
 
+#[test]
+fn a_wallet_does_not_call_a_paid_deposit_unpaid_while_the_bank_mints_none() {
+    let market = Market::start(&[]);
+    market.run(&["wallet", "-wa", "init", "--url", market.url()]);
+    let request = market.run(&["wallet", "-wa", "deposit", "200"]);
+    market.run(&["treasury", "--dir=bank", "deposit", &request, "1"]);
+    market.run(&["pause", "deposits", "--dir=bank"]);
+    until("the wallet to hear of the payment", || {
+        let output = market.tallow(&["wallet", "-wa", "balance", "--patience=5s"]);
+        assert!(!String::from_utf8_lossy(&output.stderr).contains("no payment"), "{output:?}");
+        String::from_utf8_lossy(&output.stdout).contains("200 sat in deposit")
+    });
+}
+
 /// feed-1
 #[test]
 fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {

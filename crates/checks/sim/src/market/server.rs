@@ -36,10 +36,12 @@ impl Market {
 
     pub(super) fn answer_batch(
         &mut self,
-        SentBatch { user, life, batch, .. }: SentBatch,
+        SentBatch { user, life, batch, call }: SentBatch,
         outcome: Outcome<Answer>,
         world: &mut World,
     ) -> Result<(), Violation> {
+        let subjects = || Vec::from_iter(batch.requests().iter().map(|request| request.ticket.subject));
+        tracing::debug!("user {user} asked {} for {:?}: {:?}", call.path(), subjects(), outcome.clone().map(drop));
         batch
             .split(outcome)
             .into_iter()

@@ -159,11 +159,10 @@ impl Teller {
             }
             _ => return Ok(Progress::Waiting { reference: quote.request().to_string() }),
         };
-        let mut token = Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins };
-        let whole = token.to_string();
-        // The proofs would double the size of the picture.
-        token.coins.iter_mut().for_each(|coin| coin.dleq = None);
-        Ok(Progress::Ready { token: whole, qr: pages::qr(&token.to_string()) })
+        let token =
+            Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins }.to_string();
+        // The picture keeps the proofs too: without their blinding factors, the coins would not survive a revocation.
+        Ok(Progress::Ready { qr: pages::qr(&token), token })
     }
 
     /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
