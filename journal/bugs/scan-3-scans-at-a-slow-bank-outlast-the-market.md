@@ -21,4 +21,6 @@
 
 From the start of the run, either change alone passes seed 138, and both together do not. It passes since the fix of scan-4, which made those searches cheaper. That may have ended this bug, or only moved the seed.
 
+**Seen again** in `tallow-sim 83 --market` at 14e0dc2a, one of `0..100`, with the same slowness and schedule. A user restored its words at 102 s, and was still walking at 130 s. It was not traced, and later commits moved the seed.
+
 **Test.** No sure test: any change moves the seed.
