@@ -78,5 +78,6 @@ Starved sequencers cleared 39 a second while the benchmark looked for their limi
 The links between gateways and signers seem to be the limit there. A signer cannot see their queue, and the gateways have over half a second of work in flight. Since b7585ab9 a gateway sends less over such a link.
 At d763a854, `0..40 --load starved-links` and `0..110 --load` all passed, and CI now allows no miss.
 
-The search went on, and `167 --load` missed at d763a854: a cold gateway whose signers had moved 100 ms away gave 24,518 503s. By reading, it took the longer path for a queue on its links.
+The search went on, and `167 --load` missed at d763a854: a cold gateway whose signers had moved 100 ms away gave 24,518 503s. It took the longer path for a queue on its links.
+An idle gateway's pings now set the usual round trip. That seed then passed, and so did `0..36 --load cold-gateway,cold-gateway,starved-links`.
 `21 --load overload-in-batches` missed its bound on p99 at about d4b64d27: see [signers](../signer-speed.md).

@@ -36,7 +36,9 @@ impl Link {
     pub(super) fn note_pong(&mut self, round_trip: Duration, now: Duration) {
         self.pings.retain(|&sent| sent > now - round_trip + Duration::from_micros(1));
         let is_futile = self.full_since.is_some_and(|since| now - since >= FUTILE_AFTER + 2 * round_trip);
-        let usual = self.usual.filter(|_| !is_futile).map_or(round_trip, |usual| usual.min(round_trip));
+        // An idle gateway pings seldom, and what it then sees is the path.
+        let is_idle = self.pings.is_empty() && round_trip > 2 * ROUND_BUSY;
+        let usual = self.usual.filter(|_| !is_futile && !is_idle).map_or(round_trip, |usual| usual.min(round_trip));
         // A gateway that is short of processor time reads its pongs late, but it has sent no pings meanwhile.
         let wait = round_trip.min(ROUND_BUSY * self.pings.len() as u32);
         self.full_since = self.full_since.or(Some(now)).filter(|_| wait > 2 * usual + QUEUE_MAX);
