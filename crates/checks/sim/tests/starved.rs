@@ -2,9 +2,9 @@
 
 use tallow_sim::{Breach, Trial, Violation};
 
-/// The first miss of a bound. There must be so many seeds that the bug cannot hide.
-fn first_miss(trial: Trial, mut seeds: impl Iterator<Item = u64>) -> Option<(u64, Violation)> {
-    let (seed, violation) = seeds.find_map(|seed| Some((seed, trial.run(seed).violation?)))?;
+/// The first miss of a bound in so many seeds that a bug which shows in one of eight cannot hide.
+fn first_miss(trial: Trial) -> Option<(u64, Violation)> {
+    let (seed, violation) = (0..80).find_map(|seed| Some((seed, trial.run(seed).violation?)))?;
     assert!(matches!(violation.breach, Breach::Slow | Breach::Collapsed), "seed {seed}: {violation:?}");
     Some((seed, violation))
 }
@@ -13,17 +13,8 @@ fn first_miss(trial: Trial, mut seeds: impl Iterator<Item = u64>) -> Option<(u64
 #[ignore = "known bug: load-2"]
 #[should_panic(expected = "starved sequencers missed a bound")]
 fn starved_sequencers_clear_nine_tenths_of_their_best() {
-    let miss = first_miss(Trial::CrawlingSequencers, 0..80);
+    let miss = first_miss(Trial::CrawlingSequencers);
     assert!(miss.is_none(), "starved sequencers missed a bound: {miss:?}");
-}
-
-/// About one seed in 75 misses. Those that last did go first, to save time.
-#[test]
-#[ignore = "known bug: load-6"]
-#[should_panic(expected = "the loss of the leader's zone held a payment")]
-fn near_peak_the_loss_of_the_leaders_zone_costs_half_a_second_at_most() {
-    let miss = first_miss(Trial::FailedZoneNearPeak, [130, 220, 249, 254].into_iter().chain(0..800));
-    assert!(miss.is_none(), "the loss of the leader's zone held a payment: {miss:?}");
 }
 
 /// load-6

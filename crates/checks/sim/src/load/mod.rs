@@ -64,7 +64,7 @@ pub enum Trial {
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
     #[value(hide = true)]
     CrawlingSequencers,
-    /// The leader's zone fails while the sequencers have little time to spare. About one seed in 75 misses (load-6).
+    /// The leader's zone fails while the sequencers have little time to spare. Under one seed in 100 misses (load-6).
     #[value(hide = true)]
     FailedZoneNearPeak,
     /// At 80% of what the signers can do, the leader's zone is cut off, and returns with all that its clients sent meanwhile.
