@@ -217,7 +217,12 @@ impl Survey {
     /// A deposed leader would make a procedure take a stale view for its goal. So a majority must be in the
     /// leader's term, and the leader must have committed all that its log held when it first answered.
     pub(crate) fn leader(&self) -> Option<(NodeId, &Status)> {
-        let (term, end) = self.log_end;
+        self.elected().filter(|(_, leader)| leader.committed >= self.log_end.1)
+    }
+
+    /// The leader that a majority follows. Its commits may lag, so only [`Self::leader`] has a view to act on.
+    pub(crate) fn elected(&self) -> Option<(NodeId, &Status)> {
+        let (term, _) = self.log_end;
         let votes = |status: &Status| {
             (status.ledger.view.generation, status.term) == term
                 && matches!(status.standing, Standing::Leader | Standing::Follower)
@@ -226,7 +231,7 @@ impl Survey {
             self.sequencers.iter().find(|(_, (_, status))| status.standing == Standing::Leader && votes(status))?;
         let voters = || leader.replicas.iter().filter(|replica| replica.voter);
         let agreeing = voters().filter(|voter| self.sequencer(voter.node).is_some_and(votes)).count();
-        (2 * agreeing > voters().count() && leader.committed >= end).then_some((id, leader))
+        (2 * agreeing > voters().count()).then_some((id, leader))
     }
 
     /// Has it believe a leader of an earlier term than one that it has seen, as it must if the disks have gone back since.

@@ -1,29 +1,40 @@
 //! Works out whether a payment could clear, now or after the loss of a zone.
 
-use super::{Health, Look, ZoneStatus};
+use super::{Health, Look, Pace, STALL, ZoneStatus};
 use crate::EpochStatus;
 use tallow_protocol::{Ledger, Member, NodeId, Role, Stoppage};
 
 impl Look<'_> {
     /// Every reason why no payment could clear now.
     pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
-        let no_leader = self.bank.leader().is_none().then(|| "no leader that a majority of sequencers follow".into());
-        let reasons = no_leader
-            .into_iter()
-            .flat_map(|no_leader| [no_leader].into_iter().chain(self.remedy().or_else(|| self.missing_voter())));
+        let sequencers = match self.bank.elected() {
+            None => self.why_no_leader(ledger),
+            Some((leader, _)) if self.pace == Some(Pace::Stalled) => vec![format!(
+                "{} leads, but has committed nothing for {} s (check the archive, and the sequencers' disks and links)",
+                self.bank.name(leader),
+                STALL.as_secs()
+            )],
+            Some(_) => Vec::new(),
+        };
+        sequencers.into_iter().chain(self.lacking(None)).chain(freeze(ledger)).collect()
+    }
+
+    fn why_no_leader(&self, ledger: &Ledger) -> Vec<String> {
+        let no_leader = "no leader that a majority of sequencers follow".into();
         let hold = (!crate::outage::held(self.bank).is_empty()).then(|| {
             let newest = ledger.describe_written_at();
             format!(
                 "no voter has run or kept its marker since {newest}, so the disks may be backups (run `tallow recover`)"
             )
         });
-        reasons.chain(hold).chain(self.lacking(None)).chain(freeze(ledger)).collect()
+        [no_leader].into_iter().chain(self.remedy().or_else(|| self.missing_voter())).chain(hold).collect()
     }
 
     /// Why the sequencers elect nobody, if one of them says, and what to do about it.
     fn remedy(&self) -> Option<String> {
         let statuses = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
-        let is_lost = statuses.filter_map(|it| it.stoppage.as_ref()).map(|it| it.starts_with("history lost")).max()?;
+        let stopped = statuses.filter(|status| self.holder_of_lost(status).is_none());
+        let is_lost = stopped.filter_map(|it| it.stoppage.as_ref()).map(|it| it.starts_with("history lost")).max()?;
         let reason = if is_lost { "history lost" } else { "sequencers are staying out" };
         Some(format!("{reason} (start any node that is down, or run `tallow recover`)"))
     }
@@ -42,7 +53,7 @@ impl Look<'_> {
     }
 
     pub(super) fn zone(&self, lost: &str) -> ZoneStatus {
-        let voters: Vec<NodeId> = match self.bank.leader() {
+        let voters: Vec<NodeId> = match self.bank.elected() {
             Some((_, leader)) => leader.replicas.iter().filter(|it| it.voter).map(|it| it.node).collect(),
             None => self.view.members_with(Role::Sequencer).map(|member| member.id).collect(),
         };

@@ -1,23 +1,31 @@
 //! A look at the whole bank.
 
+mod alarms;
 mod clearing;
 mod report;
 mod restarts;
+#[cfg(test)]
+mod tests;
 
 pub use report::{ArchiveReport, Health, NodeStatus, StatusReport, ZoneStatus};
 
 use crate::survey::FRESH;
-use crate::{EpochStatus, Error, Money, Procedure, Step, Survey};
+use crate::{EpochStatus, Error, Money, Procedure, Progress, Step, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::Standing;
 use tallow_protocol::{Context, EpochState, Ledger, Member, NoJob, NodeId, Position, Role, Stoppage, View};
+
+/// How long a leader may have entries waiting and commit none, before that counts as a stoppage.
+const STALL: Duration = Duration::from_secs(5);
 
 /// Asks every node how it is. It changes nothing, and works without a leader.
 #[derive(Debug, Default)]
 pub struct Status {
     /// When the first sequencer answered, and the position that it had committed.
     first_answer: Option<(Duration, Position)>,
+    /// When a majority first followed a leader, and the position that it had committed.
+    first_leader: Option<(Duration, Position)>,
     /// The position in each store's first answer.
     first_positions: BTreeMap<NodeId, Position>,
     gateways: BTreeMap<String, Health>,
@@ -39,6 +47,30 @@ impl Status {
     pub fn with_routes(self, routes: BTreeMap<String, String>) -> Self {
         Self { routes, ..self }
     }
+
+    fn pace(&mut self, bank: &Survey, now: Duration) -> Option<Pace> {
+        let (_, leader) = bank.elected()?;
+        let (since, committed) = *self.first_leader.get_or_insert((now, leader.committed));
+        Some(match now - since {
+            _ if bank.leader().is_some() => Pace::Prompt,
+            waited if waited >= FRESH && leader.committed > committed => Pace::Slow,
+            waited if waited >= STALL => Pace::Stalled,
+            waited => Pace::Unknown(waited),
+        })
+    }
+}
+
+/// How the leader commits the entries that its log held when it first answered.
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    /// It has committed them all.
+    Prompt,
+    /// It has committed only some.
+    Slow,
+    /// It has committed none in [`STALL`].
+    Stalled,
+    /// It has been watched for this long, which is too short to tell.
+    Unknown(Duration),
 }
 
 impl Procedure for Status {
@@ -55,8 +87,14 @@ impl Procedure for Status {
                 self.first_positions.entry(store.id).or_insert(status.position);
             }
         }
+        let pace = self.pace(bank, cx.now);
+        if let Some(Pace::Unknown(waited)) = pace {
+            let text = "waiting for the leader to commit".into();
+            return Ok(Step::Working(Progress { text, done: waited.as_secs(), total: STALL.as_secs() }));
+        }
         let Self { gateways, routes, first_positions, .. } = self;
-        let report = Look { bank, gateways, routes, first_positions, view, position, position_min }.report(ledger);
+        let report =
+            Look { bank, gateways, routes, first_positions, view, position, position_min, pace }.report(ledger);
         let settled = report.leader.is_some()
             && report.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked));
         Ok(if settled || cx.now >= began + FRESH { Step::Done(report) } else { Step::waiting("asking every node") })
@@ -72,22 +110,19 @@ struct Look<'a> {
     position: Position,
     /// Answers are not taken at one instant, so a node counts as current if it has got this far.
     position_min: Position,
+    /// Absent without a leader.
+    pace: Option<Pace>,
 }
 
 impl Look<'_> {
     fn report(&self, ledger: &Ledger) -> StatusReport {
         let Self { bank, view, .. } = *self;
         let zones: BTreeSet<&str> = view.members.iter().map(|member| member.zone.as_str()).collect();
-        let alarms = view.members.iter().flat_map(|member| {
-            let sequencer = bank.sequencer(member.id).map(|status| &status.alarms);
-            let alarms = sequencer.or(bank.store(member.id).map(|status| &status.alarms));
-            alarms.into_iter().flatten().map(|alarm| format!("{}: {alarm}", member.name))
-        });
         let members = view.members.iter().filter(|member| self.unlisted_address(member).is_none()).cloned().collect();
         let reachable = Look { view: &View { members, ..view.clone() }, ..*self };
         StatusReport {
             name: view.terms.name.clone(),
-            leader: bank.leader().map(|(id, _)| bank.name(id)),
+            leader: bank.elected().map(|(id, _)| bank.name(id)),
             position: self.position,
             time: view.time,
             money: Money::new(ledger),
@@ -99,7 +134,7 @@ impl Look<'_> {
             epochs: EpochStatus::all(ledger).filter(|epoch| !epoch.archived).collect(),
             stoppages: self.stoppages(ledger),
             restart_risk: self.restart_risk(),
-            alarms: alarms.collect(),
+            alarms: self.alarms(),
         }
     }
 
@@ -107,7 +142,7 @@ impl Look<'_> {
     fn archive(&self) -> Option<ArchiveReport> {
         let others = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
         let furthest = others.max_by_key(|status| status.archive.as_ref().map(|archive| archive.position));
-        let status = self.bank.leader().map(|(_, leader)| leader).or(furthest)?;
+        let status = self.bank.elected().map(|(_, leader)| leader).or(furthest)?;
         status.archive.as_ref().map(|archive| ArchiveReport {
             url: archive.url.clone(),
             position: archive.position,

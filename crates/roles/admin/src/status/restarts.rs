@@ -10,7 +10,7 @@ use tallow_protocol::{NodeId, Range, Role};
 impl Look<'_> {
     /// What an operator should know before restarting a sequencer or rebooting its machine.
     pub(super) fn restart_risk(&self) -> Option<String> {
-        let (_, leader) = self.bank.leader()?;
+        let (_, leader) = self.bank.elected()?;
         let names = |nodes: &[NodeId], between| {
             nodes.iter().map(|&node| self.bank.name(node)).collect::<Vec<_>>().join(between)
         };

@@ -42,3 +42,22 @@ fn a_follower_whose_disk_hangs_holds_back_no_trimming_and_returns_with_its_disk(
     rig.kill(sound);
     rig.commit(400..401);
 }
+
+/// Its peers report their logs only once they have synced its new incarnation.
+#[test]
+#[ignore = "known bug: blink-3"]
+#[should_panic(expected = "history lost: position ")]
+fn a_follower_that_restarts_beside_slow_disks_calls_no_history_lost() {
+    let mut rig = Rig::new(1);
+    let [leader, holder, follower] = rig.roles();
+    rig.kill(follower);
+    rig.commit(0..1);
+    rig.observers.insert(10, rig.status(leader).mark.unwrap().into());
+    [leader, holder].into_iter().for_each(|id| rig.node(id).sync_time = ms(6000));
+    rig.start(follower);
+    for _ in 0..50 {
+        rig.run(ms(100));
+        let stoppage = rig.status(follower).stoppage.unwrap_or_default();
+        assert!(!stoppage.contains("lost"), "{stoppage}");
+    }
+}

@@ -1,0 +1,10 @@
+# blink-3: nodes and commands misreport a bank whose syncs take seconds
+
+**Open.** This is what [blink-1](blink-1-history-lost-in-a-stall.md) and [blink-2](blink-2-no-leader-while-commits-lag.md) left. Nothing is lost, and each ends by itself.
+
+- **A restarting sequencer says "history lost"** until its peers have synced its incarnation and reported their logs. `status` corrects that only if one of those peers answers it and has no stoppage.
+  The sequencer should say that it waits for the voters that have not reported. That changes the rules for rejoining, which blink-1 left alone.
+  Test: `a_follower_that_restarts_beside_slow_disks_calls_no_history_lost`.
+- **`/ready` gave 200 for about 10 s** while no payment cleared within 5 s. A signer is ready while it hears from a leader, whether or not that commits.
+- **Other commands say "waiting for a leader"** while they wait for one to commit what its log held.
+- **With syncs of 6 s, `status` says "no working signer" or "no working gateway"** in most looks, since their readiness comes and goes, though `tallow issue` clears in 18 s.
