@@ -28,7 +28,7 @@ Only the two in one cell compare. The changes within a row were not timed apart.
 |---|---|---|---|
 | Our own poller, so that an event names the record that holds the socket; rings in place of three hash maps, and no turns in a short queue; short HTTP/2 responses go out at once, without a length | 30.5 to 28.2 | 38.3 to 38.2 | 9.0 to 8.2 |
 | The next task is prefetched during this one's system call; one spare buffer; swaps of a batch count towards naps | 25.1 to 23.1 | 19.8 to 18.4 | 6.1 to 5.3 |
-| No task for an HTTP/2 request that comes whole, in five runs, which we [took back](bugs/tester-6-a-long-response-aborts-a-gateway.md) | | 18.1 to 17.0, 17.2 to 17.4, 19.6 to 17.9, 18.9 to 17.2, 22.6 to 22.3 | |
+| No task for an HTTP/2 request that comes whole, in five runs, which we [took back](bugs/reply-1-a-long-response-aborts-a-gateway.md) | | 18.1 to 17.0, 17.2 to 17.4, 19.6 to 17.9, 18.9 to 17.2, 22.6 to 22.3 | |
 | Naps of 3 ms, which we dropped | 23.1 to 24.1 | 18.4 to 18.0 | 5.3 to 5.7 |
 
 | All that were kept, in three runs | Before | After |

@@ -220,7 +220,7 @@ fn one_plain_port_speaks_both_versions() {
     });
 }
 
-/// tester-6. A request can fit in one frame while its response takes several.
+/// reply-1. A request can fit in one frame while its response takes several.
 #[test]
 fn responses_of_every_size_arrive_whole() {
     with_bank(None, async |bank| {

@@ -1,4 +1,4 @@
-# tester-6: a long response over HTTP/2 aborts a gateway
+# reply-1: a long response over HTTP/2 aborts a gateway
 
 **Found by** a tester (a model). Commit d86825b5 made it, and no release has it.
 
