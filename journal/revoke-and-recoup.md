@@ -44,4 +44,4 @@ excess is the bank's loss. `audit` shows it as `forged`, and it is a lower bound
 | What names the bank? | Still its first key. The treasury's signatures, and so the ids of deposits, cover it. |
 | How does a wallet learn it? | Each receipt carries the later keys, each signed by the one before. So evidence verifies offline against the pinned key, old or new. A wallet remembers the longest such chain, and takes no fresh receipt with less. |
 | The thief can sign a successor too | Only to a wallet that has had no true receipt since, and whose gateway the thief holds. No older secret exists that could prevent it. The core system moves real money, so it takes the key from the operator alone. |
-| Marks | One that the bank has signed can stop it, so a thief could have. A mark under a revoked key now counts as none. |
+| Marks | One that the bank has signed can stop it, so a thief could have. A mark under a revoked key now stops no bank, though [a rival's is still refused](bugs/theft-3-a-revocation-buried-a-rivals-mark.md). |

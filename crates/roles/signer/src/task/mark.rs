@@ -38,9 +38,10 @@ impl MarkExchange {
     pub fn advance(&mut self, progress: Progress, query: &MarkQuery, known: &Known) -> Result<Need, Stop> {
         let need;
         (*self, need) = match (&*self, progress) {
-            // A revoked key is a thief's, who must not be able to stop the bank.
+            // A revoked key is a thief's, who must not be able to stop the bank. Refusing a rival stops only its caller.
             (Self::CheckingMark, Progress::Checked(results)) if results[0] == Checked::Holds => {
-                (Self::Showing(Generation::default()), Need::Refresh)
+                let seen = query.seen.as_ref().and_then(SignedMark::decode::<LastSeen>).unwrap_or_default();
+                (Self::Showing(seen.mark.generation()), Need::Refresh)
             }
             (Self::CheckingMark, Progress::Checked(results)) => {
                 let seen = query.seen.as_ref().filter(|_| results[1] == Checked::Holds).and_then(SignedMark::decode);

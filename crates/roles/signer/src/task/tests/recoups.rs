@@ -71,6 +71,22 @@ fn a_mark_under_a_revoked_key_is_no_evidence_and_one_under_a_later_key_is() {
 }
 
 #[test]
+fn a_rivals_mark_is_not_replaced_even_if_its_key_is_revoked() {
+    let mut rig = Rig::new();
+    let (secrets, mut rival) = (rig.tools.secrets.clone(), LastSeen::default());
+    rival.mark.term.generation.number = 1;
+    let mark = SignedMark::encode(&rival);
+    let signature = Hex(secrets.receipt_secret(&secrets.receipt_key()).unwrap().sign(&SignedMark::digest(&mark).0));
+    rig.reseed();
+    rig.revoke();
+    let query = MarkQuery { seen: Some(SignedMark { mark, signature }), signature };
+    let (mut task, _) = rig.start(Operation::Treasury(Call::Mark(query).into()));
+    rig.give(&mut task, Progress::Refreshed(NOW));
+    let need = rig.give(&mut task, Progress::Mark(LastSeen::default()));
+    assert!(matches!(&need, Need::Reply(Outcome::Refused(it)) if it.detail.contains("rival history")), "{need:?}");
+}
+
+#[test]
 fn a_thief_of_the_first_keys_cannot_guess_a_new_deposits_quote() {
     let stolen = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
     assert_ne!(stolen.nonce([1, 2]), Rig::new().tools.secrets.nonce([1, 2]));
