@@ -163,3 +163,12 @@ and the engine's. It did not review new files of tests.
 - **Changed with the design:** six names for a swap; a shop that gives an offer's terms again before it takes a token; a new leader that answers the last poll, with a test on each side; the tests of
   the floor, now of each voter's syncs; marks under any of the bank's receipt keys; the HTTP fuzzer's floor of one 4 KiB buffer; sizes of 68.9 bytes and 231.4 TB; a load that begins no request after GOAWAY.
 - **Not shown:** new moves and a start before midnight have redrawn every seed, so the fixed seeds and the mutants' counts are of other runs than before. Their ranges, and the checks that they do enough, are the same.
+
+## A sixth reading, through 17f8f5bb
+
+The archived store's bound, `catch_up.py`'s excuse and `lead.py`'s 5 s are restored. These are still looser, or only different:
+
+- load-6 has no marked test, since too few seeds fail.
+- The merchant's `insist` repeats a 408 or 429. No test reaches `Unproven` for a sale. Load trials share coins across seeds.
+- In `suspects.rs` the flood is longer, but a forgery has 200 coins where it had 1,000. The old test now runs beside it.
+- `bench/starve.py` starves a link at 30 Mbit/s where it did at 50, and its loads scale with that.

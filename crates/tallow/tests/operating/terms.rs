@@ -103,7 +103,12 @@ fn a_new_fee_and_schedule_come_with_a_new_keyset_and_wallets_pay_across_both() {
     let mut bank = Bank::start(&["--epoch=5s", "--spendable=1h", "--retry-window=1s"]);
     open_wallet(&bank, "alice", 1000);
     open_wallet(&bank, "shop", 1);
-    let (old, spare) = (Paid::new(&bank.client(), bank.issue(7)), bank.issue(7));
+    let (first, spare) = (bank.issue(7), bank.issue(7));
+    // A swap that spans the end of a keyset is rightly refused, so this one starts with a new keyset.
+    let active = || bank.client().active_keyset().into_result().unwrap().info.id;
+    let ending = active();
+    until("a new keyset", || active() != ending);
+    let old = Paid::new(&bank.client(), first);
     let terms =
         "name = \"New\"\nnotice = \"<b>Fees</b> rise\"\ncontacts = { email = \"a@bank.example\" }\nfee_ppk = 1000";
     bank.edit_plan(|plan| {

@@ -107,3 +107,27 @@ fn a_payment_is_served_at_once_on_a_connection_whose_replays_were_shed() {
     assert_eq!(rig.wait(answer).status, 200);
     assert!(rig.now() - sent <= 100 && rig.gateway.credits().has_credit(FLOOD));
 }
+
+/// load-4, queue-1. Each of the flood's swaps overdraws the lane's share by half a minute.
+#[test]
+fn a_flood_of_the_largest_forgeries_holds_an_honest_suspect_for_about_a_second() {
+    let (mut bank, till) = (Bank::new(1), Caller { connection: 2, network: 2 });
+    for (n, caller) in (0..).zip([till, till, FLOOD, FLOOD]) {
+        let answer = bank.0.post_as(caller, "/v1/swap", swap(n, 1, FORGED));
+        assert_eq!(bank.0.wait(answer).status, 400);
+    }
+    (0..30).for_each(|n| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(n, 100, FORGED)));
+    bank.offer(1, 0);
+    for n in 0..5 {
+        (0..3).for_each(|more| _ = bank.0.post_as(FLOOD, "/v1/swap", swap(100 + 3 * n + more, 1000, FORGED)));
+        bank.offer(1, 0);
+    }
+    let (sent, answer) = (bank.0.now(), bank.0.post_as(till, "/v1/swap", payment(1 << 40)));
+    let Answer::Later(ticket) = answer else { panic!("the till was shed") };
+    while !bank.0.responses.contains_key(&ticket) {
+        assert!(bank.0.now() - sent <= 1200, "the till is still waiting");
+        bank.0.start("/v1/swap", payment((1 << 41) + bank.0.now()));
+        bank.0.run(1);
+    }
+    assert_eq!(bank.0.responses[&ticket].1.status, 200);
+}
