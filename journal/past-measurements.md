@@ -409,3 +409,19 @@ On kept TLS connections, the median payment waited about 2 ms at 100 a second an
 | WebSocket with one subscription | 17 KiB | 22 |
 
 An HTTP/1.1 connection is charged for the 30 KiB that it holds during a request. Those threads need not each have a core, but the process needs 20,000 open files for each. Leave room for phones, and for the loss of a zone.
+
+## Commit f7c95966 against 0.4.0, incomplete
+
+Release builds took turns on 8 cores of an EPYC without AVX-512, in runs of 4 s. The host was contended in one old run and two new ones, and the third new run did only the first row.
+So these do not replace the manual's table. Rates are ceilings, in thousands a second.
+
+| | 0.4.0: median (worst) | f7c95966, contended | f7c95966, quiet |
+|---|--:|--:|--:|
+| One-coin | 71.9 (66.5) | 61.7, the worse of two | 82.4 |
+| Over HTTP/2 | 77.8 (66.2) | 83.9 | 98.4 |
+| In binary batches of 64 | | 120 | 146 |
+| Wallet-shaped | 17.6 (15.8) | 20.9 | 23.1 |
+| In binary batches of 32 | | 20.4 | 30.5 |
+| Invoices | 9.0 (7.7) | 14.9 | 20.9 |
+| Stock wallets' locks | 12.1 (12.0) | 14.3 | 19.9 |
+| Status of 5 coins | 81 (81) | 79 | 109 |
