@@ -10,7 +10,7 @@ use super::survey::Survey;
 use super::{Known, Need, Progress, Stop, terms, within_limit};
 use crate::keyring::KeyName;
 use crate::work::Decoded;
-use tallow_cashu::{BlindedMessage, Code, Denomination, SpendId};
+use tallow_cashu::{BlindedMessage, Code, Denomination, Refusal, SpendId};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::{CHANGE, EpochNumber, Kind, Position, Write};
@@ -31,6 +31,10 @@ impl Change {
         let blanks = deal.blanks();
         if blanks.is_empty() {
             return Ok(None);
+        }
+        // The spend id does not cover an input's kind, but the fee, and so the change, depends on it.
+        if deal.inputs().iter().any(|input| input.backing.coin().is_none()) {
+            return Err(Refusal::new(Code::ProofInvalid, "a melt with blank outputs takes only coins").into());
         }
         let is_payable = |amount: &u64| (1..=blanks.len()).contains(&(amount.count_ones() as usize));
         let inputs = deal.inputs().iter().map(|input| known.epoch_of(&input.id)).collect::<Result<Vec<_>, _>>()?;

@@ -103,3 +103,16 @@ fn the_fee_is_no_change_and_without_change_the_blanks_are_no_part_of_the_spend()
     rig.records.clear();
     assert_eq!(change(rig.run(melt(&rig, 10, &["b"])))[0].amount, 4);
 }
+
+/// coffer-1
+#[test]
+fn a_retry_that_calls_its_coin_a_note_gets_no_other_change() {
+    let mut rig = Rig::new();
+    rig.view.epochs[0].fee_ppk = 1000;
+    let first = rig.run(melt(&rig, 8, &["b", "c", "d"]));
+    let Operation::Treasury(mut call) = melt(&rig, 8, &["b", "c", "d"]) else { unreachable!() };
+    let Call::Melt(request) = &mut *call else { unreachable!() };
+    request.inputs[0].backing = Backing::Note(Hex([0; 64]));
+    let again = rig.run(Operation::Treasury(call));
+    assert!(again == first || matches!(again, Outcome::Refused(_)), "the change was signed anew: {again:?}");
+}
