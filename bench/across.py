@@ -8,7 +8,12 @@ Hosts are listed as for `plan.py`, and a generator's has the role `load`. A run 
 
   new,15,one-coin,1000000,60           a bank that uses 15 of the signing machines, a third of them in each zone
   new,15,one-coin,500000,60,lose-zone  the leader's zone is killed after a quarter of the time, and is back at half
+  new,15,peak,50000,60,zone-down       the last zone is killed before the clock starts, and is back for the audit
+  new,6,one-coin,900000,60,--batch=64  further flags for `tallow load`
   ledger,6,ledger,3400000,20           the program is `ledger-bench`, with a stand-in for each signer and store
+
+To inject faults from outside, such as a loss of power, prepare one run, start its machines with `tallow start`, and
+run `host --generators-only` on the generators' hosts.
 
 Use a private network: the hosts wait for each other on a port that asks for no password.
 """
@@ -30,7 +35,7 @@ import across_report
 from across_hosts import Host, Meter, Rendezvous, Run, choose, parse_hosts, parse_run
 from faults import Node, metrics, read_nodes, sleep_until
 
-MIX = "--retries=0.02 --rivals=0.005 --hot=0.002 --polls=0.05 --audit=0.01"
+MIX = "--retries=0.02 --rivals=0.005 --hot=0.002 --audit=0.01"
 CERTIFICATE = (
     "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -keyout key.pem -out cert.pem "
     "-subj /CN=bench -addext basicConstraints=critical,CA:FALSE -addext"
@@ -40,6 +45,8 @@ LEDGER_PORT = 7100
 LEDGER_WARM_UP_S = 2
 # From when the last generator is ready until the timed phase, in which they connect.
 CONNECT_S = 3
+PEAK_KEYSETS = 6
+CATCH_UP_S_MAX = 120
 
 
 def prepare(args: argparse.Namespace) -> None:
@@ -65,6 +72,13 @@ def prepare(args: argparse.Namespace) -> None:
     (folder / "runs.json").write_text(json.dumps({"hosts": hosts, "runs": args.runs, **settings}))
 
 
+def become_ready(nodes: list[Node], seconds: float) -> bool:
+    deadline = time.time() + seconds
+    while not (is_up := all(metrics(node).get("tallow_ready") for node in nodes)) and time.time() < deadline:
+        time.sleep(0.1)
+    return is_up
+
+
 class Part:
     """One host's part in one run."""
 
@@ -74,6 +88,9 @@ class Part:
         self.hosts = choose([Host(*it) for it in self.settings["hosts"]], self.run.machines)
         self.host = next((host for host in self.hosts if host.name == args.host), Host("", args.host, []))
         self.program = self.settings["programs"][self.run.program]
+        self.is_generators_only = args.generators_only
+        # A new seed reaches the signers through their hosts.
+        self.keysets = PEAK_KEYSETS if self.run.shape == "peak" and not args.generators_only else 1
         self.log = stack.enter_context((args.out / f"{number}-{args.host}.log").open("w"))
         # Nodes write in their bundles, so each host has a copy.
         self.work = Path(stack.enter_context(tempfile.TemporaryDirectory()))
@@ -100,13 +117,33 @@ class Part:
         self.start(node.name, self.program, "node", self.bank / "machines" / node.machine / node.name, *memory)
 
     def start_generator(self, nodes: list[Node]) -> Popen[str]:
-        """It uses its own zone's gateways, unless a zone is to be lost."""
+        """It uses its own zone's gateways, unless a zone may be lost."""
         run, count = self.run, sum(host.has("load") for host in self.hosts)
-        near = [node for node in nodes if node.role == "gateway" and (run.loses_zone or node.zone == self.host.zone)]
+        uses_all = run.loses_zone or self.is_generators_only
+        near = [node for node in nodes if node.role == "gateway" and (uses_all or node.zone == self.host.zone)]
         urls = ",".join(f"https://{node.host}:{node.port}" for node in near)
         flags = f"--shape={run.shape} --rate={run.rate // count} --duration={run.seconds}s {self.settings['load']}"
         command = ["load", "run", "--wait", f"--dir={self.bank}", f"--url={urls}", f"--json={self.work}/load.json"]
-        return self.start("load", self.generator(), *command, *shlex.split(flags), piped=True)
+        command += [*shlex.split(flags), *run.flags, f"--keysets={self.keysets}"]
+        return self.start("load", self.generator(), *command, piped=True)
+
+    def rotate_keysets(self, load: Popen[str] | None) -> None:
+        """Opens the next keyset whenever every generator has bought its coins of the last."""
+        for number in range(1, self.keysets):
+            while load and load.poll() is None and Path(self.log.name).read_text().count("for a new keyset") < number:
+                time.sleep(0.1)
+            self.meet("funded")
+            files = sorted(self.bank.glob("machines/*/*-signer*/keys.json"))
+            if self.meet.is_first:
+                rotation = self.start("rotate", self.program, "rotate", "seed", f"--dir={self.bank}", piped=True)
+                assert rotation.stdout is not None
+                # By its first line it has written the new seed, which it now waits for the signers to get.
+                rotation.stdout.readline()
+                self.meet([file.read_text() for file in files])
+                rotation.communicate()
+            else:
+                for file, keys in zip(files, self.meet(None)[0], strict=True):
+                    file.write_text(keys)
 
     def generator(self) -> str:
         return str(self.settings["programs"][self.settings["generator"]])
@@ -121,13 +158,15 @@ class Part:
         self.meet("formatted")
         for node in own:
             self.start_node(node)
-        deadline = time.time() + START_S_MAX
-        while not (is_up := all(metrics(node).get("tallow_ready") for node in own)) and time.time() < deadline:
-            time.sleep(0.1)
-        if not all(self.meet(is_up)):
+        if not all(self.meet(become_ready(nodes if self.is_generators_only else own, START_S_MAX))):
             return {"failure": "the bank did not start"}
         load = self.start_generator(nodes) if self.host.has("load") else None
+        self.rotate_keysets(load)
         is_ready = not load or bool(load.stdout and load.stdout.readline())
+        self.meet("prepared")
+        down = [node for node in own if self.run.fault == "zone-down" and node.zone == nodes[-1].zone]
+        for node in down:
+            self.processes[node.name].kill()
         leads = any(metrics(node).get("tallow_sequencer_leads") for node in own)
         answers = self.meet({"at": time.time(), "is_ready": is_ready, "leads": leads and self.host.zone})
         if not all(answer["is_ready"] for answer in answers):
@@ -143,12 +182,19 @@ class Part:
         if self.run.loses_zone and any(answer["leads"] == self.host.zone for answer in answers):
             self.lose(own, start)
         sleep_until(start + self.run.seconds)
-        result = {**meter.read(), "leads": leads}
+        result = {**meter.read(), "leads": any(metrics(node).get("tallow_sequencer_leads") for node in own)}
         if load and load.wait() != 0:
             result["failure"] = "a generator's checks failed"
         if (report := self.work / "load.json").exists():
             result["load"] = report.read_text()
+            waits = json.loads(result["load"])["tally"]["latency"]["payment"]
+            result["waits"] = {key: waits[key] for key in ("p50_ms", "p99_ms")}
         self.meet("checked")
+        for node in down:
+            self.start_node(node)
+        if not become_ready(down, CATCH_UP_S_MAX):
+            result["failure"] = "the zone did not catch up"
+        self.meet("whole")
         if self.meet.is_first:
             result["trace"] = json.loads(self.processes["trace"].communicate()[0] or "null")
             if self.start("audit", self.program, "audit", f"--dir={self.bank}").wait() != 0:
@@ -205,6 +251,7 @@ class Part:
 def run_host(args: argparse.Namespace) -> None:
     settings = json.loads((args.folder / "runs.json").read_text())
     hosts = [Host(*it) for it in settings["hosts"]]
+    hosts = [host for host in hosts if host.has("load") or not args.generators_only]
     first = next((host for host in hosts if host.has("load")), hosts[0])
     meet = Rendezvous(first.name, args.port, args.host == first.name, len(hosts))
     args.out.mkdir(parents=True, exist_ok=True)
@@ -251,6 +298,7 @@ def main() -> None:
     host.add_argument("--host", required=True, help="this host, as the file of hosts names it")
     host.add_argument("--out", type=Path, required=True, help="the folder for logs and results")
     host.add_argument("--port", type=int, default=7099, help="where the hosts wait for each other")
+    host.add_argument("--generators-only", action="store_true", help="the bank is already running")
     report = commands.add_parser("report", help="print the results")
     report.set_defaults(act=lambda args: across_report.report(args.results, args.detail))
     report.add_argument("results", nargs="+", type=Path, help="results.jsonl")

@@ -10,7 +10,7 @@ from pathlib import Path
 from subprocess import Popen
 from typing import Any, NamedTuple, TextIO
 
-SHAPES = ("one-coin", "wallet", "ledger")
+SHAPES = ("one-coin", "wallet", "invoice", "peak", "ledger")
 # No step of a run takes this long, so a host has hung.
 PATIENCE_S = 600
 
@@ -30,7 +30,12 @@ class Run(NamedTuple):
     shape: str
     rate: int
     seconds: int
-    loses_zone: bool
+    fault: str
+    flags: list[str]
+
+    @property
+    def loses_zone(self) -> bool:
+        return self.fault == "lose-zone"
 
     @property
     def lost_s(self) -> range:
@@ -43,15 +48,19 @@ def parse_hosts(text: str) -> list[Host]:
 
 
 def parse_run(text: str) -> Run:
-    program, machines, shape, rate, seconds, *fault = text.split(",")
-    if shape not in SHAPES or fault not in ([], ["lose-zone"]):
+    program, machines, shape, rate, seconds, *rest = text.split(",")
+    flags = [word for word in rest if word.startswith("--")]
+    fault = ",".join(word for word in rest if word not in flags)
+    if shape not in SHAPES or fault not in ("", "lose-zone", "zone-down"):
         raise ValueError(text)
-    return Run(program, int(machines), shape, int(rate), int(seconds), bool(fault))
+    return Run(program, int(machines), shape, int(rate), int(seconds), fault, flags)
 
 
 def choose(hosts: list[Host], machines: int) -> list[Host]:
     """Leaves out all but the first so many signing machines, a third of them in each zone."""
     signing = [host for host in hosts if host.has("signer")]
+    if machines == len(signing):
+        return hosts
     zones = sorted({host.zone for host in signing})
     used = [host for zone in zones for host in [it for it in signing if it.zone == zone][: machines // len(zones)]]
     if len(used) != machines:
@@ -96,7 +105,7 @@ def receive(peer: TextIO) -> list[Any]:
 class Meter:
     """How a host's processors and network are used from now on."""
 
-    def __init__(self, processes: dict[str, Popen[str]]) -> None:
+    def __init__(self, processes: dict[str, Popen[Any]]) -> None:
         self.pids = {name: process.pid for name, process in processes.items()}
         self.began, self.machine, self.threads = time.monotonic(), machine_ticks(), self.thread_ticks()
         self.traffic = traffic()
@@ -131,6 +140,14 @@ class Meter:
         used = {name: [sum(threads), max(threads)] for name, threads in processes.items()}
         busy = user + nice + system + irq + softirq
         return {"cores": os.cpu_count(), "busy": busy, "stolen": stolen, "used": used, "link": link}
+
+
+def describe(reading: dict[str, Any]) -> str:
+    """Puts what `Meter.read` returned on one line."""
+    used = ", ".join(f"{name} {total:.1f} ({most:.0%})" for name, (total, most) in reading["used"].items())
+    cores = f"{reading['busy']:.1f} of {reading['cores']} cores, {reading['stolen']:.2f} stolen"
+    received, sent = reading["link"]
+    return f"{cores}, {received:.0f} MB/s in and {sent:.0f} out; {used}"
 
 
 def traffic() -> Counter[tuple[str, str]]:

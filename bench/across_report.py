@@ -7,7 +7,7 @@ from collections import Counter
 from pathlib import Path
 from typing import Any, NamedTuple
 
-from across_hosts import Host, Run
+from across_hosts import Host, Run, describe
 
 P99_MAX_MS = 50
 # After a zone is lost, p99 may be over the limit for this many seconds.
@@ -68,7 +68,7 @@ def row(line: dict[str, Any]) -> str:
     bank = [it for it in line["hosts"] if "cores" in it and it["used"] and not Host(*it["host"]).has("load")]
     stolen = sum(it["stolen"] for it in bank) / max(1, sum(it["cores"] for it in bank))
     worst = max((it["stolen"] / it["cores"] for it in bank), default=0)
-    notes = sorted(failures)
+    notes = sorted(failures) + run.flags + (["a zone down"] if run.fault == "zone-down" else [])
     if line["load"] and not run.loses_zone:
         notes.append(f"p99 {settled_p99_ms(line):.0f} after {START_S} s")
     elif line["load"]:
@@ -92,11 +92,9 @@ def print_detail(line: dict[str, Any]) -> None:
     if line["load"]:
         print("  p99 of each second:", *(f"{it:.0f}" for it in p99_by_second(line)))
     for host in sorted((it for it in line["hosts"] if it.get("used")), key=lambda it: it["host"]):
-        used = ", ".join(f"{name} {total:.1f} ({most:.0%})" for name, (total, most) in host["used"].items())
         name = host["host"][1] + (" leads" if host.get("leads") else "")
-        cores = f"{host['busy']:.1f} of {host['cores']} cores, {host['stolen']:.2f} stolen"
-        link = "{:.0f} MB/s in and {:.0f} out".format(*host.get("link", [0, 0]))
-        print(f"  {name}: {cores}, {link}; {used}")
+        waits = "; p50 {p50_ms:.0f} and p99 {p99_ms:.0f} ms".format(**host["waits"]) if "waits" in host else ""
+        print(f"  {host['host'][0]} {name}: {describe(host)}{waits}")
 
 
 def print_scaling(results: list[Result]) -> None:

@@ -162,6 +162,42 @@ class AgedBank(Bank):
             seconds, moved = time.monotonic() - started, self.metric(store, "store_copy_received_bytes")
         print(f"Replacing a store: {seconds:.1f} s, at {moved / seconds / 1e6:.0f} MB/s", flush=True)
 
+    def recover(self) -> None:
+        """First every log is lost. Then zones a and b go back to backups, and c returns later with a fork."""
+        data, backup = self.folder / "data", self.folder / "backup"
+        sequencers, restored = [name for name in NODES if "sequencer" in name], [it for it in NODES if it[0] != "c"]
+        for _ in range(3):
+            self.pay("Before the loss", self.args.rates[0], 2)
+            self.stop(*sequencers)
+            for name in sequencers:
+                shutil.rmtree(data / name)
+            self.start(*sequencers)
+            with timed("Recovering from the loss of every log"):
+                self.run("recover", "--accept-loss=0")
+            self.run("status", "--wait=2min")
+        self.stop(*restored)
+        for name in restored:
+            shutil.copytree(data / name, backup / name, ignore=shutil.ignore_patterns("*.run"))
+            for run in (data / name).glob("*.run"):
+                os.link(run, backup / name / run.name)
+        self.start(*restored)
+        self.run("status", "--wait=2min")
+        self.pay("In the fork", self.args.rates[0], 2)
+        self.stop(*NODES)
+        shutil.rmtree(self.folder / "memory")
+        for name in restored:
+            shutil.rmtree(data / name)
+            (backup / name).rename(data / name)
+        self.start(*restored)
+        with timed("Recovering without a zone"):
+            self.run("recover", "--accept-loss=0")
+        self.start(*(name for name in NODES if name not in restored))
+        wait_for("the alarms", lambda: self.run("status", check=False).count("the bank may lack") > 1, 120)
+        with timed("Pooling its fork, with a recount of at most 30 s"):
+            self.run("recover", "--accept-loss=0")
+        with timed("From then until every zone is whole"):
+            wait_for("the copies", lambda: all(map(self.is_ready, STORES)), self.args.patience)
+
     def has_all_bases(self) -> bool:
         """The records that were made up are in no log."""
         ranges = {tuple(map(int, path.name.split("-")[2:4])) for path in self.folder.glob("bucket/**/bases/[0-9]*")}
@@ -188,11 +224,11 @@ class AgedBank(Bank):
 
 
 def main() -> None:
-    steps = ["compare", "describe", "restart", "audit", "replace", "restore"]
+    steps = ["compare", "describe", "restart", "audit", "replace", "recover", "restore"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--tallow", default="target/release/tallow", help="the program")
     parser.add_argument("--full-store", default="target/release/examples/full_store", help="the example")
-    parser.add_argument("--steps", nargs="+", choices=steps, default=steps[:-1], help="what to measure, in order")
+    parser.add_argument("--steps", nargs="+", choices=steps, default=steps[:-2], help="what to measure, in order")
     parser.add_argument("--records", type=int, default=1_000_000_000, help="in each zone")
     parser.add_argument("--memory", default="4 GiB", help="each store's budget")
     parser.add_argument("--rates", type=int, nargs="+", default=[4000] * 3, help="payments a second, of the peak's mix")

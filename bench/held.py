@@ -1,92 +1,93 @@
 #!/usr/bin/env python3
-"""Finds the rate at which each release keeps p99 within 50 ms in several long runs in a row. It needs Linux.
+"""Finds the rate at which each program keeps p99 within 50 ms through long runs. It needs Linux.
 
-Each CASE is flags of `tallow load`, such as "--shape=wallet --http2". A search with short tries gives each release its
-first rate. Then the releases take turns, each run on a new bank, and a run that fails lowers that release's rate and
-begins its count again. Every run is reported, and every answer is checked.
+A search with short tries gives each program its first rate. Then the programs take turns, each run on a new bank,
+until each has passed three. A run that fails lowers the rate, and one that passes easily raises it. Every run is
+printed, and every signature is checked. Programs and traffic are given as for capacity.py.
 """
 
 import argparse
 import json
-import shlex
+import math
+import re
 import subprocess
-import sys
-import tempfile
 from dataclasses import dataclass, field
-from pathlib import Path
-from typing import Any
 
-from banks import dev_bank
-from one_gateway import row, table
+from capacity import add_options, load_command, named_programs, new_bank, processor, requests_each, thousands
 
-P99_MAX_MS = 50
-STEP_DOWN = 0.94
+P99_MS_MAX = 50
+P99_MS_EASY = 42
+STEP = 1.06
+MEDIAN_OF_A_SECOND = re.compile(r"\s*\d+ s\s+sent .* p50 ([\d.]+)")
 
 
 @dataclass
-class Release:
-    command: str
-    rate: int = 0
-    passes: list[float] = field(default_factory=list)
-    earlier: list[str] = field(default_factory=list)
+class Series:
+    """The runs of one program under one kind of traffic. Each is a rate and its p99."""
 
-    def note(self, p99: float) -> None:
-        if p99 <= P99_MAX_MS:
-            self.passes.append(p99)
-        else:
-            self.earlier.append(f"{self.rate:,}: {listed([*self.passes, p99])}")
-            self.rate, self.passes = int(self.rate * STEP_DOWN), []
+    program: str
+    traffic: str
+    rate: float
+    runs: list[tuple[float, float]] = field(default_factory=list)
 
+    def passed(self) -> list[float]:
+        return [rate for rate, p99 in self.runs if p99 <= P99_MS_MAX]
 
-def listed(times: list[float]) -> str:
-    return ", ".join(f"{time:.0f}" for time in times)
+    def search(self, args: argparse.Namespace) -> None:
+        with new_bank(self.program, args) as folder:
+            command = load_command("search", self.traffic, self.rate, 3, folder, args)
+            subprocess.run(command, check=True, capture_output=True)
+            best = json.loads((folder / "report.json").read_text())["best"]["rate"]
+        # A long run meets merges and slow spells that a short try misses.
+        self.rate = best * requests_each(self.traffic) / STEP
 
+    def step(self, args: argparse.Namespace) -> None:
+        p99 = self.hold(args)
+        self.runs.append((self.rate, p99))
+        if p99 > P99_MS_MAX:
+            self.rate /= STEP
+        elif p99 <= P99_MS_EASY:
+            self.rate *= STEP
 
-def load(options: argparse.Namespace, release: Release, arguments: str) -> dict[str, Any]:
-    """Runs `tallow load` against a new bank, and returns its report."""
-    program, *flags = shlex.split(release.command)
-    # The working directory is on a real disk, which the system's temporary folder may not be.
-    with tempfile.TemporaryDirectory(dir=".") as name:
-        folder = Path(name).resolve()
-        with dev_bank(["taskset", "-c", options.bank_cores, program, "dev", *flags], folder, tls=False):
-            command = ["taskset", "-c", options.load_cores, options.tallow, "load", *shlex.split(arguments)]
-            command += [f"--dir={folder}", f"--json={folder}/report.json", "--audit=0.01"]
-            done = subprocess.run(command, capture_output=True, text=True)
-            if done.returncode:
-                raise RuntimeError(f"{shlex.join(command)}\n{done.stdout}{done.stderr[-2000:]}")
-        return dict(json.loads((folder / "report.json").read_text()))
+    def hold(self, args: argparse.Namespace) -> float:
+        """The p99 of the slowest kind of request, or infinity if the run was ended once it could not pass."""
+        # A soak respends its coins, so it starts at once. It would have to buy locked ones while the clock runs.
+        mode = "run" if re.search("invoice|locked|peak", self.traffic) else "soak"
+        with new_bank(self.program, args) as folder:
+            command = load_command(mode, self.traffic, self.rate, args.seconds, folder, args)
+            lines, slow_seconds = [], 0
+            with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as generator:
+                for line in generator.stdout or []:
+                    lines.append(line)
+                    median = MEDIAN_OF_A_SECOND.match(line)
+                    slow_seconds += bool(median and float(median[1]) > P99_MS_MAX)
+                    if median and slow_seconds / 2 > args.seconds / 100 and "BROKEN" not in line:
+                        generator.kill()
+                        return math.inf
+            if generator.returncode:
+                raise SystemExit("the load failed:\n" + "".join(lines[-20:]))
+            kinds = json.loads((folder / "report.json").read_text())["tally"]["latency"]
+        return float(max(kind["p99_ms"] for kind in kinds.values()))
 
-
-def compare(options: argparse.Namespace, case: str) -> None:
-    releases = [Release(command) for command in options.banks or [options.tallow]]
-    for release in releases:
-        found = load(options, release, f"search --rate={options.start} --duration=5s {case}")
-        release.rate = found["best"]["rate"]
-    while unsettled := [release for release in releases if len(release.passes) < options.runs]:
-        for release in unsettled:
-            p99 = load(options, release, f"run --rate={release.rate} --duration={options.seconds}s {case}")["p99_ms"]
-            print(f"{case} {release.command} {release.rate}/s: p99 {p99:.0f} ms", file=sys.stderr, flush=True)
-            release.note(p99)
-    for release in releases:
-        ratio = f"{release.rate / releases[0].rate:.2f}"
-        cells = [f"{release.rate:,}", ratio, listed(release.passes), "; ".join(release.earlier)]
-        row(case, Path(release.command).name, *cells)
+    def __str__(self) -> str:
+        runs = ", ".join(f"{rate / 1000:.1f}k {p99:.0f} ms" for rate, p99 in self.runs)
+        return f"{thousands(self.passed() or [0])} from {runs}"
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    parser.add_argument("tallow", help="the program that makes the load, built with --release")
-    parser.add_argument("--banks", nargs="+", help="releases that take turns, each with any flags of `tallow dev`")
-    parser.add_argument("--case", action="append", dest="cases", help="may be repeated; write it as --case=FLAGS")
-    parser.add_argument("--bank-cores", default="0-7", help="a list for taskset")
-    parser.add_argument("--load-cores", default="8-31", help="a list for taskset")
-    parser.add_argument("--start", type=int, default=10_000, help="the search's first rate")
-    parser.add_argument("--runs", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=60)
-    options = parser.parse_args()
-    table("Case", "Bank", "A second", "Ratio", "p99 of each run, ms", "Rates that failed")
-    for case in options.cases or [""]:
-        compare(options, case)
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_options(parser, seconds=60)
+    args = parser.parse_args()
+    programs = named_programs(args)
+    print(processor())
+    for traffic in args.traffic or [""]:
+        sides = {name: Series(program, traffic, args.first_rate) for name, program in programs.items()}
+        for series in sides.values():
+            series.search(args)
+        while unsettled := [name for name, series in sides.items() if len(series.passed()) < args.rounds]:
+            for name in unsettled:
+                sides[name].step(args)
+                print(name, traffic, sides[name], flush=True)
 
 
 if __name__ == "__main__":

@@ -26,8 +26,8 @@ from collections import Counter
 from pathlib import Path
 from typing import Any
 
+from across_hosts import Meter, describe
 from banks import KEYS, SELF_SIGNED
-from capacity import ROLES, cpu_used
 from faults import Node, metrics, read_nodes
 
 # Flags whose value is shared out among the generators.
@@ -77,17 +77,12 @@ def wait_until_ready(nodes: list[Node]) -> None:
             time.sleep(0.5)
 
 
-def print_cores_used(roles: dict[int, str]) -> None:
-    """Prints what each role of this host takes, until the script is ended."""
-    before = cpu_used(roles)
+def print_cores_used(processes: dict[str, subprocess.Popen[bytes]]) -> None:
+    """Prints what this host and each of its nodes take, until the script is ended."""
     while True:
+        meter = Meter(processes)
         time.sleep(CORES_SECONDS)
-        after = cpu_used(roles)
-        cores = [
-            f"{role} {(after[role] - before[role]) / (after['time'] - before['time']) / 1e6:.1f}" for role in ROLES
-        ]
-        print(time.strftime("%X"), "cores:", *cores, flush=True)
-        before = after
+        print(time.strftime("%X"), describe(meter.read()), flush=True)
 
 
 def run_machine(args: argparse.Namespace, nodes: list[Node]) -> None:
@@ -115,7 +110,7 @@ def run_machine(args: argparse.Namespace, nodes: list[Node]) -> None:
             wait_until_ready([other for other in nodes if other.role == "sequencer"])
             time.sleep(FOUNDING_SECONDS)
             processes[node].kill()
-        print_cores_used({process.pid: node.role for node, process in processes.items() if node.zone != down_zone})
+        print_cores_used({node.name: process for node, process in processes.items() if node.zone != down_zone})
     finally:
         for process in processes.values():
             process.kill()

@@ -33,6 +33,18 @@ class Bank:
         """Acts as the bank's core system, and returns what it prints."""
         return self._command("treasury", *arguments)
 
+    def set_fee(self, fee_ppk: int) -> None:
+        """Gives a bank that had no fee one, and a new seed, whose keysets charge it."""
+        plan, before = self.folder / "bank.toml", self.active_keyset()
+        plan.write_text(plan.read_text().replace("fee_ppk = 0", f"fee_ppk = {fee_ppk}"))
+        self._command("apply")
+        self._command("rotate seed")
+        wait_until(lambda: self.active_keyset() != before, "a new active keyset")
+
+    def revoke(self) -> None:
+        """Revokes the keysets of every seed but the latest."""
+        self._command("revoke")
+
     def audit(self) -> None:
         """Fails unless the records agree with the totals."""
         self._command("audit")
@@ -53,7 +65,7 @@ class Bank:
         wait_until(lambda: self.active_keyset() != before, "a new active keyset")
 
     def _command(self, name: str, *arguments: str) -> str:
-        command = [str(TALLOW), name, "--dir", str(self.folder), *arguments]
+        command = [str(TALLOW), *name.split(), "--dir", str(self.folder), *arguments]
         return subprocess.run(command, stdout=subprocess.PIPE, text=True, check=True, timeout=PATIENCE_SECONDS).stdout
 
 
@@ -61,7 +73,7 @@ class Bank:
 def running_bank(folder: Path, *flags: str) -> Iterator[Bank]:
     """Runs `tallow dev` in a new folder, and audits the bank before stopping it."""
     cluster = folder / "cluster.json"
-    with _free_ports() as port:
+    with free_ports() as port:
         dev = subprocess.Popen([str(TALLOW), "dev", "--dir", str(folder), "--port", str(port), *flags])
         try:
             wait_until(lambda: cluster.exists() or dev.poll() is not None, str(cluster))
@@ -84,7 +96,7 @@ def wait_until(condition: Callable[[], bool], what: str) -> None:
 
 
 @contextmanager
-def _free_ports() -> Iterator[int]:
+def free_ports() -> Iterator[int]:
     """Yields the first of a block of free ports. Holding the port before the block keeps other test processes out."""
     for guard_port in PORTS[:: PORTS_PER_BANK + 1]:
         try:

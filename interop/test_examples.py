@@ -2,7 +2,6 @@
 
 import json
 import os
-import socket
 import subprocess
 import sys
 from collections.abc import Iterator
@@ -13,7 +12,7 @@ from urllib.request import ProxyHandler, build_opener
 
 import pytest
 
-from bank import TALLOW, Bank, wait_until
+from bank import TALLOW, Bank, free_ports, wait_until
 
 HERE = Path(__file__).parent
 SHOPS = {
@@ -35,13 +34,17 @@ def running(command: list[str], log: Path, **variables: str) -> Iterator[str]:
             server.kill()
 
 
-def free_ports() -> list[str]:
-    with socket.create_server(("127.0.0.1", 0)) as first, socket.create_server(("127.0.0.1", 0)) as second:
-        return [str(each.getsockname()[1]) for each in (first, second)]
+@pytest.fixture
+def first_port() -> Iterator[int]:
+    """The servers restart on their ports, so those must be below the ones that outgoing connections take."""
+    with free_ports() as first:
+        yield first
 
 
 @pytest.mark.parametrize("language", SHOPS)
-def test_sells_each_tea_once_though_the_server_is_restored(bank: Bank, language: str, tmp_path: Path) -> None:
+def test_sells_each_tea_once_though_the_server_is_restored(
+    bank: Bank, language: str, first_port: int, tmp_path: Path
+) -> None:
     def tallow(*arguments: str) -> str:
         return subprocess.check_output([TALLOW, *arguments], cwd=tmp_path, text=True)
 
@@ -54,7 +57,7 @@ def test_sells_each_tea_once_though_the_server_is_restored(bank: Bank, language:
     def sales() -> list[str]:
         return [line for log in tmp_path.glob("shop-*.log") for line in log.read_text().splitlines()[1:]]
 
-    port, api = free_ports()
+    port, api = str(first_port), first_port + 1
     storefront = f"http://127.0.0.1:{port}"
     tallow("wallet", "--wallet=customer", "init", "--url", bank.url)
     tallow("wallet", "--wallet=customer", "receive", bank.issue(100))

@@ -59,6 +59,10 @@ class Wallet(ABC):
     def _command(self) -> list[str]:
         """Returns the start of every command line."""
 
+    def export(self) -> str:
+        """Returns a token of all its coins with their DLEQ proofs, made without a swap."""
+        return self.send(self.balance())
+
     def _run(self, *arguments: str, typed: str = "") -> str:
         # An environment of its own keeps the user's settings, .env files and proxies away from the wallet.
         # Without MINT_URL, Nutshell would default to a public mint.
@@ -133,6 +137,9 @@ class CashuTs(Wallet):
         (self.folder / "seed").write_bytes(hashlib.pbkdf2_hmac("sha512", words.encode(), b"mnemonic", 2048))
         self._run("restore")
 
+    def export(self) -> str:
+        return _find(TOKEN, self._run("export"))
+
     def _command(self) -> list[str]:
         return [str(TOOLS / "node/bin/node"), "--no-warnings", str(HERE / "cashu-ts/driver.ts"), self.url]
 
@@ -164,6 +171,9 @@ class Nutshell(Wallet):
     def restore_from(self, words: str) -> None:
         self._wipe()
         self._run("restore", typed=f"{words}\n")
+
+    def export(self) -> str:
+        return _find(TOKEN, self._run("send", str(self.balance()), "--dleq"))
 
     def _command(self) -> list[str]:
         return [str(TOOLS / "nutshell/bin/cashu"), "--yes", "--host", self.url]

@@ -73,6 +73,12 @@ const commands: Partial<Record<string, Command>> = {
     return getEncodedToken({ mint: purse.wallet.mint.mintUrl, unit: purse.wallet.unit, proofs: send });
   },
 
+  /** Hands over every coin as it is, where `send` might swap. */
+  export(purse) {
+    const proofs = purse.proofs.splice(0);
+    return getEncodedToken({ mint: purse.wallet.mint.mintUrl, unit: purse.wallet.unit, proofs });
+  },
+
   /** The library makes the payload, and leaves the post to the application. */
   async "pay-request"(purse, text) {
     const request = decodePaymentRequest(text);

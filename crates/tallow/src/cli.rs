@@ -1,13 +1,13 @@
 //! The list of commands.
 
 use crate::operate::{self, apply, keys, status, terms, vault};
+use crate::terminal::{Folder, print};
 use crate::{demo, dev, issue, node, setup, sizing, supervisor, treasury};
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_runtime::process;
-use tallow_setup::BankFolder;
 
 /// A clearing bank for anonymous digital cash. Start with `tallow demo`.
 #[derive(Debug, Parser)]
@@ -152,19 +152,6 @@ enum Command {
 }
 
 #[derive(Debug, Args)]
-pub(crate) struct Folder {
-    /// The bank's folder
-    #[arg(long, default_value = ".", global = true)]
-    dir: PathBuf,
-}
-
-impl Folder {
-    pub fn open(&self) -> Result<BankFolder> {
-        Ok(BankFolder::new(&self.dir)?)
-    }
-}
-
-#[derive(Debug, Args)]
 struct Epoch {
     #[command(flatten)]
     bank: Folder,
@@ -200,7 +187,7 @@ impl Cli {
             }
             Command::Load(args) => operate::load(&args)?,
             Command::Chaos(args) => return tallow_chaos::run(args),
-            Command::Example => operate::print(tallow_setup::EXAMPLE.trim_end())?,
+            Command::Example => print(tallow_setup::EXAMPLE.trim_end())?,
             Command::Check { file, traffic } => setup::check(&file, &traffic)?,
             Command::Init(options) => setup::init(options)?,
             Command::Format(machine) => node::format::run(&machine)?,
@@ -216,7 +203,7 @@ impl Cli {
             Command::VerifyStatement(options) => operate::statement::verify(options)?,
             Command::Apply(options) => apply::run(options)?,
             Command::Upgrade(options) => operate::upgrade::run(options)?,
-            Command::Bundles(bank) => vault::bundles(bank.open()?)?,
+            Command::Bundles(bank) => apply::bundles(bank.open()?)?,
             Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,
             Command::Rotate(what) => keys::rotate(what)?,
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,

@@ -1,7 +1,8 @@
 //! A screenful that shows what the bank is for. Each line is checked before it is printed.
 
 use crate::LocalBank;
-use crate::operate::{Operator, print};
+use crate::operate::Operator;
+use crate::terminal::print;
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::Signal;
 use std::io::{Read, Write};
@@ -13,8 +14,9 @@ use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::{Code, Hex, StatusRequest};
 use tallow_disk::OsDisk;
 use tallow_setup::BankFolder;
-use tallow_wallet::{Client, Keyset, Outcome, Swap, random, serial};
-use tallow_wallet::{Ending, For, Key, MAIN, Online, Seed, Settings, Standing, Wallet};
+use tallow_wallet::{
+    Client, Ending, For, Key, Keyset, MAIN, Online, Outcome, Seed, Settings, Standing, Swap, Wallet, random, serial,
+};
 
 const AMOUNT: u64 = 64;
 

@@ -1,8 +1,8 @@
 //! The commands that come before a bank runs.
 
-use crate::cli::Folder;
-use crate::operate::{print, terms};
+use crate::operate::{Operator, apply, terms};
 use crate::sizing::Traffic;
+use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use serde_json::json;
 use std::path::Path;
@@ -28,6 +28,7 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     }
     let folder = BankFolder::new(std::path::absolute(file)?.parent().unwrap_or(file))?;
     terms::check(&plan, file, folder.known_view().as_ref())?;
+    folder.roster().iter().try_for_each(|roster| roster.refuse_dev(&plan, file))?;
     let schedule = plan.terms.schedule;
     let [active, spendable, retried] = [schedule.active, schedule.spendable, schedule.retry_window].map(terms::span);
     let urls = plan.urls.iter().map(|url| tallow_client::public_url(url)).collect::<Vec<_>>().join(" ");
@@ -43,7 +44,8 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
         let (name, role, zone, address) = (&node.name, node.role.name(), &node.zone, &node.address);
         print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
     }
-    traffic.print_needs(&plan)
+    traffic.print_needs(&plan)?;
+    apply::check(&Operator { is_dry_run: true, ..Operator::with_plan(folder, plan) })
 }
 
 pub fn targets(folder: &BankFolder) -> Result<()> {
@@ -67,7 +69,8 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
         "Created a bank in {}.\n\n\
          \x20 vault/      signing keys and the certificate authority: back it up now, and keep it off the nodes\n\
          \x20 treasury/   the key that issues money: for the treasury alone\n\
-         \x20 admin/      the certificate for status, audit and other operators' commands\n\
+         \x20 admin/      the certificate that can recover the bank: guard it, and give people their own by `tallow operators add`\n\
+         \x20 auditor/    the certificate for status and audit, which can change nothing\n\
          \x20 machines/   a folder for each machine\n\n\
          Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER",
         folder.path().display()

@@ -1,6 +1,6 @@
 //! The disk and memory that a plan's epochs need at a given rate. The costs are those measured in `docs/sizing.md`.
 
-use crate::operate::print;
+use crate::terminal::print;
 use anyhow::Result;
 use bytesize::ByteSize;
 use std::collections::BTreeMap;

@@ -1,12 +1,12 @@
 //! Keeps a process running for each bundle in a folder.
 
+use crate::follower::{follow_parent, spawn_follower};
 use crate::node::format::{self, Machine};
 use crate::{logs, node};
 use anyhow::{Context, Result, bail, ensure};
 use rustix::process::{Pid, Signal, kill_process};
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -18,8 +18,6 @@ use tallow_setup::Bundle;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing::level_filters::LevelFilter;
 
-/// Tells a child that its standard input is a pipe that closes when its parent dies.
-const SUPERVISED: &str = "TALLOW_SUPERVISED";
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// A node that dies young waits twice as long each time, between these bounds.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
@@ -66,21 +64,6 @@ pub fn run(Options { machine, new_bank }: Options) -> Result<()> {
             }
         }
     })?
-}
-
-/// Starts a child that ends with this process, however that dies, if it calls [`follow_parent`].
-pub fn spawn_follower(command: &mut Command) -> std::io::Result<Child> {
-    // In a group of its own, so that Ctrl-C reaches only the parent, which stops its children in order.
-    command.env(SUPERVISED, "1").stdin(Stdio::piped()).process_group(0).spawn()
-}
-
-pub fn follow_parent() {
-    if std::env::var_os(SUPERVISED).is_some() {
-        std::thread::spawn(|| {
-            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-            std::process::exit(1);
-        });
-    }
 }
 
 /// Asks children to stop, even if they are paused, and kills those that take too long.

@@ -1,11 +1,9 @@
 //! `tallow treasury`. It reaches the bank through its public API, as a core system does.
 
-use crate::operate::print;
 use crate::treasury_mark::Treasury;
-use crate::treasury_payouts::Payouts;
+use crate::treasury_payouts::{Payouts, print_item};
 use anyhow::{Result, bail, ensure};
 use clap::Subcommand;
-use serde::Serialize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use tallow_cashu::Code;
@@ -174,14 +172,4 @@ fn print_deposits(treasury: &Treasury, after: u64) -> Result<()> {
     }
     ensure!(is_whole, "the list may lack deposits; compare it with your own records");
     Ok(())
-}
-
-/// Prints JSON on one line. A customer's text may hold characters that some readers take for the end of a line, or that
-/// turn the rest of it round, so those are escaped.
-pub fn print_item(item: &impl Serialize) -> Result<()> {
-    let escape = |it: char| match it {
-        '\u{7f}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => format!("\\u{:04x}", u32::from(it)),
-        _ => it.into(),
-    };
-    print(serde_json::to_string(item)?.chars().map(escape).collect::<String>())
 }

@@ -1,8 +1,9 @@
 //! The commands of `tallow treasury` that read and reject payouts.
 
-use crate::treasury::print_item;
+use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, bail};
+use serde::Serialize;
 use serde_json::json;
 use std::collections::BTreeSet;
 use std::fs;
@@ -144,4 +145,14 @@ impl<'a> Payouts<'a> {
 
 fn refusal(detail: String) -> anyhow::Error {
     Failure::Refused(Refused { code: Code::Malformed.number(), detail }).into()
+}
+
+/// Prints JSON on one line. A customer's text may hold characters that some readers take for the end of a line, or that
+/// turn the rest of it round, so those are escaped.
+pub fn print_item(item: &impl Serialize) -> Result<()> {
+    let escape = |it: char| match it {
+        '\u{7f}'..='\u{9f}' | '\u{2028}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => format!("\\u{:04x}", u32::from(it)),
+        _ => it.into(),
+    };
+    print(serde_json::to_string(item)?.chars().map(escape).collect::<String>())
 }

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::token::Coin;
-use tallow_cashu::treasury::{METHOD, MeltQuoteResponse, MeltRequest, RefundQuery};
+use tallow_cashu::treasury::{METHOD, MeltQuote, MeltQuoteResponse, MeltRequest};
 use tallow_cashu::treasury::{MintQuote, MintQuoteResponse, MintRequest};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
 use tallow_cashu::{Proof, SaleState, SalesRequest, SalesResponse};
@@ -34,8 +34,8 @@ pub enum Call {
     MintQuote(MintQuote),
     /// `POST /v1/mint/treasury`. Its answer is [`Answer::Swap`].
     Mint(MintRequest),
-    /// `POST /v1/melt/refund/treasury`. Its answer is [`Answer::MeltQuote`].
-    Refund(RefundQuery),
+    /// `GET /v1/melt/quote/treasury/{quote}`.
+    MeltQuote(MeltQuote),
     /// `POST /v1/melt/treasury`. Its answer is [`Answer::MeltQuote`].
     Melt(MeltRequest),
 }
@@ -99,7 +99,7 @@ impl Call {
             Self::Sales(_) => "/v1/sales".into(),
             Self::MintQuote(quote) => format!("/v1/mint/quote/{METHOD}/{quote}"),
             Self::Mint(_) => format!("/v1/mint/{METHOD}"),
-            Self::Refund(_) => format!("/v1/melt/refund/{METHOD}"),
+            Self::MeltQuote(quote) => format!("/v1/melt/quote/{METHOD}/{quote}"),
             Self::Melt(_) => format!("/v1/melt/{METHOD}"),
         }
     }
@@ -107,8 +107,7 @@ impl Call {
     /// What to post, or `None` for a GET.
     pub fn body(&self) -> Option<Vec<u8>> {
         match self {
-            Self::Keysets | Self::Keys(_) | Self::Time | Self::MintQuote(_) => None,
-            Self::Refund(query) => Some(to_json(query)),
+            Self::Keysets | Self::Keys(_) | Self::Time | Self::MintQuote(_) | Self::MeltQuote(_) => None,
             Self::Sales(request) => Some(to_json(request)),
             Self::Mint(request) => Some(to_json(request)),
             Self::Melt(request) => Some(to_json(request)),
@@ -141,7 +140,7 @@ impl Call {
             Self::Sales(_) => read_plain(status, body).map(|SalesResponse { states }| Answer::Sales(states)),
             Self::MintQuote(_) => read_plain(status, body).map(Answer::MintQuote),
             Self::Mint(_) => read_plain(status, body).map(Answer::Swap),
-            Self::Refund(_) | Self::Melt(_) => read_plain(status, body).map(Answer::MeltQuote),
+            Self::MeltQuote(_) | Self::Melt(_) => read_plain(status, body).map(Answer::MeltQuote),
         }
     }
 }

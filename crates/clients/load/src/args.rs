@@ -1,6 +1,7 @@
 //! The command line.
 
 use crate::shape::Shape;
+use anyhow::Result;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -48,7 +49,7 @@ pub(crate) enum Mode {
         storm: Storm,
     },
     /// Play one hostile client against a bank of your own, and time some honest requests beside it.
-    Flood(crate::flood::Flood),
+    Flood(Flood),
     /// Add up the JSON reports of instances that ran with the same --start-at.
     Merge {
         /// The reports.
@@ -230,4 +231,69 @@ pub(crate) enum Pattern {
 fn share<const MAX: u8>(text: &str) -> Result<f64, String> {
     let in_range = |share: &f64| (0.0..=f64::from(MAX)).contains(share);
     text.parse().ok().filter(in_range).ok_or(format!("expected a number from 0 to {MAX}, such as 0.05"))
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub(crate) struct Flood {
+    /// What the hostile client does.
+    #[arg(value_enum)]
+    pub kind: Kind,
+    /// The folder of a bank that is only for trials. Its first gateway is the target.
+    #[arg(long)]
+    pub dir: PathBuf,
+    /// How long the flood lasts.
+    #[arg(long, default_value = "10s", value_parser = tallow_time::parse_duration)]
+    pub duration: Duration,
+    /// Connections to keep open [default: depends on the kind]
+    #[arg(long)]
+    pub connections: Option<usize>,
+    /// Once ready, wait for a line on standard input before beginning.
+    #[arg(long)]
+    pub wait: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+pub enum Kind {
+    /// Sends nothing, as a base for comparison.
+    None,
+    /// Leaves 4,000 bodies unfinished on each HTTP/2 connection.
+    UnfinishedBodies,
+    /// Asks for replies of 30 KB, and reads none.
+    UnreadReplies,
+    /// Asks for replies of 1 MB, and reads none.
+    UnreadLargeReplies,
+    /// Leaves a WebSocket message unfinished on each connection.
+    UnfinishedMessages,
+    /// Replays a swap of 30 coins, in changing order and with a changing field that the bank ignores.
+    Replays,
+    /// Replays a swap of 1,000 coins in the same way.
+    LargeReplays,
+    /// Sends broken JSON, short and long.
+    Junk,
+    /// Sends broken JSON through a proxy's connections, which also carry honest payments.
+    JunkByProxy,
+    /// Sends forged coins, one at a time on each of many connections.
+    Forgeries,
+    /// Sends forged coins through a proxy at 127.0.0.2, which names the forger and also carries honest payments.
+    ForgeriesByProxy,
+    /// Sends forged coins from a loopback address of its own on each connection.
+    ManyAddresses,
+    /// Swaps 1,000 coins under one SIG_ALL witness, again and again.
+    SigAll,
+    /// Melts 10,500 coins that the core system does not collect.
+    Melts,
+    /// Leaves 60 KB of headers unfinished on each connection.
+    SlowHeaders,
+    /// Opens connections and sends nothing.
+    IdleConnections,
+    /// Opens connections and closes them at once.
+    Reconnections,
+    /// Sends forged coins, and resets each stream at once.
+    Resets,
+    /// Sends requests for keys without waiting, and reads the replies on only some connections.
+    Pipelining,
+    /// Asks for the status of 1,000 coins, with receipts.
+    Status,
+    /// Subscribes to 1,000 coins on each connection, and does so again on half of them without pause.
+    Subscriptions,
 }

@@ -1,11 +1,11 @@
 //! The checks that need a whole batch's answers, curve arithmetic, or more questions to the bank.
 
+use crate::bank::Bank;
 use crate::batch::{Batch, Spend, State, Step};
 use crate::coins::{Coin, amount};
 use crate::judge::Verdict;
 use crate::keysets::Keysets;
 use crate::render::render;
-use crate::session::Bank;
 use crate::tally::{Count, Kind, Tally};
 use std::iter::repeat;
 use std::time::Duration;

@@ -2,9 +2,9 @@
 //!
 //! The proofs on these coins are not verified. Each coin is spent later, and a false one would be refused then.
 
+use crate::bank::Bank;
 use crate::coins::{Coin, amount, serials_of};
 use crate::locks::{Lock, Locked};
-use crate::session::Bank;
 use crate::shape::Exponent;
 use anyhow::{Context, Result, bail, ensure};
 use parking_lot::Mutex;

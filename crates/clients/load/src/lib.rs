@@ -6,6 +6,7 @@
 
 mod args;
 mod arrivals;
+mod bank;
 mod batch;
 mod check;
 mod coins;
@@ -16,6 +17,7 @@ mod http1;
 mod judge;
 mod keysets;
 mod latency;
+mod limits;
 mod locks;
 mod merchants;
 mod meter;
@@ -36,4 +38,5 @@ mod timer;
 mod transport;
 
 pub use args::Args;
-pub use modes::{OwnBank, run};
+pub use bank::OwnBank;
+pub use modes::run;

@@ -1,7 +1,7 @@
 //! Merchants, who hold connections that are mostly idle, beside the payments of a timed phase.
 
+use crate::bank::Bank;
 use crate::coins::encode;
-use crate::session::Bank;
 use crate::subscription::{self, Socket};
 use crate::tally::{Count, Tally};
 use crate::transport::{Gateway, Link};
@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::Duration;
 use tallow_cashu::{Point, StatusRequest};
 use tallow_wallet::{Outcome, States};

@@ -1,31 +1,18 @@
 //! The subcommands.
 
 use crate::args::{Args, Load, Mode};
+use crate::bank::OwnBank;
 use crate::report::Report;
 use crate::session::{Phase, Session};
 use anyhow::{Context, Result, ensure};
 use serde::Serialize;
 use std::fs::File;
 use std::io::{BufWriter, Write};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::time::Duration;
-use tallow_curve::schnorr;
 
 /// A search ends when the best rate that passed is within this factor of the lowest that failed.
 const SEARCH_PRECISION: f64 = 1.05;
-
-/// What the folder named by [`Args::dir`] holds.
-#[derive(Debug)]
-pub struct OwnBank {
-    /// The gateways' URLs.
-    pub gateways: Vec<String>,
-    /// The certificates that vouch for them, if the public web's do not.
-    pub authority: Option<PathBuf>,
-    /// Signs the notes that fund the run.
-    pub treasury: schnorr::SecretKey,
-    /// Whether the bank is only for trials.
-    pub is_dev: bool,
-}
 
 /// Does what the command line says. Fails if the mint broke a promise or left a request unanswered.
 pub fn run(args: &Args, local: Option<OwnBank>) -> Result<()> {

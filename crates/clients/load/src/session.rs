@@ -2,11 +2,13 @@
 
 use crate::args::{Load, Storm};
 use crate::arrivals::Arrivals;
+use crate::bank::Bank;
 use crate::batch::Batch;
 use crate::coins::{Purse, Secrets};
 use crate::driver::{Wiring, drive};
 use crate::fund::Source;
 use crate::keysets::{Keysets, Known};
+use crate::limits::open_files_max;
 use crate::merchants::Merchants;
 use crate::progress::{self, in_parallel, join};
 use crate::report::{Offer, Report};
@@ -16,9 +18,9 @@ use crate::transport::Gateway;
 use crate::{OwnBank, check, fund};
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, ScopedJoinHandle};
 use std::time::{Duration, SystemTime};
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
@@ -49,14 +51,6 @@ const CONNECT_TIME: Duration = Duration::from_secs(1);
 const SOAK_POOL_S: f64 = 4.0;
 const WATCH_KEYSETS_EVERY: Duration = Duration::from_millis(200);
 const NAP: Duration = Duration::from_millis(5);
-
-/// The mint under test, and what all threads share about it.
-pub struct Bank {
-    pub client: Client,
-    pub gateways: Vec<Gateway>,
-    pub keysets: Keysets,
-    pub secrets: Secrets,
-}
 
 /// One timed phase.
 #[derive(Clone, Copy, Default)]
@@ -394,11 +388,4 @@ fn ask_start() -> Result<u32> {
     std::io::Write::write_all(&mut std::io::stdout(), b"ready\n")?;
     let line = std::io::stdin().lines().next().context("standard input ended before it gave a time")??;
     line.trim().parse().context("--wait needs a Unix time in whole seconds")
-}
-
-/// Raises the limit on open files as far as a process may by itself, and returns it.
-pub fn open_files_max() -> usize {
-    let limit = getrlimit(Resource::Nofile);
-    let raised = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit }).is_ok();
-    if raised { limit.maximum } else { limit.current }.map_or(usize::MAX, |files| files as usize)
 }

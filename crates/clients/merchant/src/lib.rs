@@ -18,6 +18,7 @@ mod link;
 mod listen;
 mod merchant;
 mod metrics;
+mod metrics_page;
 mod partition;
 mod problem;
 mod profile;

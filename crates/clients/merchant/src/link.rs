@@ -4,11 +4,10 @@
 //! It also has a tag, so that a guess is refused without troubling the wallet. The tag comes from the seed, and a restored
 //! shop has the same links.
 
-use crate::shop::hmac;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use borsh::{BorshDeserialize, BorshSerialize};
-use hmac::{Hmac, Mac};
+use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tallow_wallet::{Id, Seed};
 
@@ -48,4 +47,8 @@ impl PartialEq for Links {
     fn eq(&self, other: &Self) -> bool {
         self.0.clone().finalize() == other.0.clone().finalize()
     }
+}
+
+pub fn hmac(key: &[u8]) -> Hmac<Sha256> {
+    Hmac::new_from_slice(key).expect("HMAC takes a key of any length")
 }

@@ -1,17 +1,17 @@
 //! A merchant's folder, with its partitions and their shops.
 
 use crate::bank::Bank;
-use crate::lock;
 use crate::partition::{Message, Partition, Store};
 use crate::profile::Profile;
 use crate::shop::ShopHandle;
-use crate::webhooks;
+use crate::{lock, webhooks};
 use anyhow::{Context, Result, ensure};
 use std::collections::BTreeMap;
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use tallow_disk::OsDisk;
 use tallow_wallet::{Error, Settings, Shop, Turn};
@@ -158,4 +158,10 @@ impl Merchant {
     pub async fn close(&self) {
         futures_util::future::join_all(self.partitions().iter().map(Partition::stop)).await;
     }
+}
+
+/// What the handlers of both ports share.
+pub struct Server {
+    pub merchant: Merchant,
+    pub public_url: Arc<str>,
 }

@@ -2,8 +2,9 @@
 
 use crate::command::web_url;
 use crate::control::{self, Access};
-use crate::merchant::Merchant;
-use crate::{api, listen, metrics, public};
+use crate::merchant::Server;
+use crate::metrics_page::routes;
+use crate::{api, listen, public};
 use anyhow::{Result, bail};
 use std::io::Write;
 use std::path::Path;
@@ -32,12 +33,6 @@ fn base_url(text: &str) -> Result<String, &'static str> {
     is_plain.then(|| url.as_str().trim_end_matches('/').into()).ok_or("it may have no user, query or fragment")
 }
 
-/// What the handlers of both ports share.
-pub struct Server {
-    pub merchant: Merchant,
-    pub public_url: Arc<str>,
-}
-
 pub async fn run(dir: &Path, options: Options) -> Result<()> {
     // Each of its many threads would round its share of the heap up to huge pages, which costs a third of the memory.
     #[cfg(target_os = "linux")]
@@ -60,7 +55,7 @@ pub async fn run(dir: &Path, options: Options) -> Result<()> {
     if let Some(address) = &options.metrics {
         let listener = listen::bind(address).await?;
         addresses["metrics"] = format!("http://{}/metrics", listener.local_addr()?).into();
-        tokio::spawn(listen::serve(listener, metrics::routes(server.clone())));
+        tokio::spawn(listen::serve(listener, routes(server.clone())));
     }
     let commands = control::listen()?;
     server.merchant.go_online();

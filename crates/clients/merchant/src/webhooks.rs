@@ -3,11 +3,12 @@
 //! They are signed as the Standard Webhooks specification says, so its libraries check them.
 
 use crate::feed::{self, Page, Place};
+use crate::link::hmac;
 use crate::lock;
 use crate::metrics::METRICS;
 use crate::problem::Reply;
 use crate::profile::Webhook;
-use crate::shop::{ShopHandle, hmac};
+use crate::shop::ShopHandle;
 use anyhow::{Result, ensure};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;

@@ -4,7 +4,7 @@ use crate::{Invoice, Keyset, mark, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::lock::{Path, Witness, secret_digest};
-use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, Successor, fee, side_digest};
+use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
 /// The most that a coin is taken to have paid in fees if its keyset is not shown, as in evidence from 0.3.0 or earlier.
@@ -66,11 +66,7 @@ pub enum Forged {
 
 /// Whether the bank with this key signed the receipt.
 pub fn is_signed(receipt: &Receipt, bank: &Point) -> bool {
-    let known = receipt.successors.iter().position(|it| it.key == *bank).map_or(0, |index| index + 1);
-    let follow = |key: Point, next: &Successor| {
-        schnorr::verify(&key.0, &Successor::digest(&next.key).0, &next.signature.0).then_some(next.key)
-    };
-    let signer = receipt.successors[known..].iter().try_fold(*bank, follow);
+    let signer = crate::latest_key(bank, &receipt.successors);
     signer.is_some_and(|key| schnorr::verify(&key.0, &receipt.digest().0, &receipt.signature.0))
 }
 

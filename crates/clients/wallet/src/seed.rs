@@ -97,9 +97,9 @@ impl Seed {
         Hex(self.part(&[b"Tallow_Order_v1", name.as_bytes()]))
     }
 
-    /// What the nonce of a withdrawal's quote is made from. The bank shows the refund to whoever knows it.
-    pub(crate) fn refund_secret(&self, id: Id) -> Hex<32> {
-        Hex(self.derive(&[b"Tallow_RefundSecret_v1", &id.0]))
+    /// What mints a withdrawal's refund.
+    pub(crate) fn refund_password(&self, id: Id) -> Hex<16> {
+        Hex(self.part(&[b"Tallow_RefundPassword_v1", &id.0]))
     }
 
     /// The nonce of a deposit's quote.

@@ -8,7 +8,8 @@
 use crate::buffer::{Space, Wiped};
 use crate::combination::Combiner;
 use crate::field::Field;
-use crate::lanes::{all_lanes, load, scalars};
+use crate::lanes::{all_lanes, scalars};
+use crate::points::load;
 use crate::scalar::{plus, times};
 use crate::simd::LANES_MAX;
 use crate::weight::Weights;

@@ -4,8 +4,9 @@
 //! Which are paired depends only on the order of the positions, and those are public.
 
 use crate::buffer::Buffer;
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::Field;
-use crate::points::{AFFINE_MIN, Affine, Jacobian, add_affine, add_mixed, double, lift, times_beta};
+use crate::points::{AFFINE_MIN, add_affine, add_mixed, double, lift, times_beta};
 use crate::weight::{Term, times_unit};
 
 const POSITIONS: usize = 128;

@@ -1,7 +1,7 @@
 //! Memory that is kept between calls, and wiped after each.
 
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::{Cpu, Field};
-use crate::points::{Affine, Jacobian};
 
 /// A buffer that remembers how much of it must be wiped.
 pub struct Buffer<T> {

@@ -4,13 +4,13 @@
 //! of each half at a time, so a product needs 26 doublings once the comb is built.
 
 use crate::buffer::{Space, Wiped};
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::Field;
-use crate::lanes::{gather, load, padded, scalars, store};
-use crate::points::{Affine, Jacobian, add_affine, add_mixed, double, lift, minus_and_plus, normalize, times_beta};
-use crate::scalar;
+use crate::lanes::{gather, padded, scalars, store};
+use crate::points::{add_affine, add_mixed, double, lift, load, minus_and_plus, normalize, times_beta};
 use crate::simd::Simd;
 use crate::words::Words;
-use crate::{Scalar, Xy};
+use crate::{Scalar, Xy, scalar};
 use std::collections::{BTreeMap, BTreeSet};
 
 /// Items that share their inversions. More gain nothing, and their combs would leave the cache.

@@ -7,10 +7,11 @@
 use crate::buckets::Buckets;
 use crate::buffer::Space;
 use crate::comb::signed_entry;
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::Field;
 use crate::generator::coordinates;
 use crate::lanes::{broadcast, gather, zeros};
-use crate::points::{Affine, Jacobian, add_affine};
+use crate::points::add_affine;
 use crate::scalar::{self, plus, times};
 use crate::simd::{LANES_MAX, Simd};
 use crate::weight::{Term, random_bytes, times_unit};

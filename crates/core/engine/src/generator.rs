@@ -1,13 +1,13 @@
 //! Exact products of the generator with secret scalars. Every look-up reads a whole row of the table.
 
-use crate::Xy;
 use crate::buffer::{Space, Wiped};
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::{Cpu, Field};
-use crate::lanes::{gather, load};
-use crate::points::{AFFINE_MIN, Affine, Jacobian, add_affine, add_mixed, lift};
-use crate::scalar;
+use crate::lanes::gather;
+use crate::points::{AFFINE_MIN, add_affine, add_mixed, lift, load};
 use crate::simd::Simd;
 use crate::words::{Words, bytes, words};
+use crate::{Xy, scalar};
 use secp256k1::{PublicKey, SecretKey};
 
 /// For each digit, the odd multiples of its power of G, laid across the lanes.

@@ -1,8 +1,8 @@
 //! Moves items between bytes and the lanes of vectors.
 
 use crate::buffer::Wiped;
+use crate::coordinates::Affine;
 use crate::field::{Cpu, Field, Portable};
-use crate::points::{Affine, on_curve, root_candidates, y_squared};
 use crate::simd::{LANES_MAX, Simd};
 use crate::words::{PRIME, Words, bytes, same, sub_words, words};
 use crate::{Encoding, Scalar, Xy};
@@ -58,27 +58,8 @@ pub fn scalars<'a, F: Field, T>(items: &'a [T], scalar: impl Fn(&'a T) -> &'a Sc
     Wiped::new((0..items.len().next_multiple_of(F::LANES)).map(|i| words(scalar(padded(items, i)))).collect())
 }
 
-/// The points in lanes, if all are on the curve and have coordinates below the prime.
-pub fn load<'a, F: Field, T>(cpu: Cpu<F>, items: &'a [T], point: impl Fn(&'a T) -> &'a Xy) -> Option<Vec<Affine<F>>> {
-    let mut vectors = Vec::with_capacity(items.len().div_ceil(F::LANES));
-    for group in items.chunks(F::LANES) {
-        let p = kernel!(
-            cpu,
-            Affine {
-                x: F::from_words(gather(cpu, |l| words(&point(padded(group, l))[..32]))),
-                y: F::from_words(gather(cpu, |l| words(&point(padded(group, l))[32..]))),
-            }
-        );
-        if on_curve(&p) != all_lanes::<F>() || !group.iter().all(|item| point(item).chunks(32).all(below_prime)) {
-            return None;
-        }
-        vectors.push(p);
-    }
-    Some(vectors)
-}
-
 #[inline]
-fn below_prime(number: &[u8]) -> bool {
+pub(crate) fn below_prime(number: &[u8]) -> bool {
     sub_words(words(number), PRIME).1
 }
 
@@ -95,7 +76,7 @@ pub fn broadcast<F: Field>(cpu: Cpu<F>, [x, y]: [Words; 2]) -> Affine<F> {
 }
 
 #[inline]
-fn xy([x, y]: [Words; 2]) -> Xy {
+pub(crate) fn xy([x, y]: [Words; 2]) -> Xy {
     let mut point = [0; 64];
     point[..32].copy_from_slice(&bytes(x));
     point[32..].copy_from_slice(&bytes(y));
@@ -107,21 +88,4 @@ pub fn compress(point: &Xy) -> Encoding {
     let mut encoding = [2 | point[63] & 1; 33];
     encoding[1..].copy_from_slice(&point[..32]);
     encoding
-}
-
-/// The point of each encoding that has one. Encodings are public, and this takes variable time.
-pub fn decompress<F: Field>(cpu: Cpu<F>, encodings: &[Encoding]) -> Vec<Option<Xy>> {
-    let load = |group: &[Encoding]| kernel!(cpu, F::from_words(gather(cpu, |l| words(&padded(group, l)[1..]))));
-    let squares: Vec<F> = encodings.chunks(F::LANES).map(|group| y_squared(&load(group))).collect();
-    let mut roots = squares.clone();
-    root_candidates(cpu, &mut roots);
-    let mut points = Vec::with_capacity(encodings.len());
-    for ((group, root), square) in encodings.chunks(F::LANES).zip(&roots).zip(&squares) {
-        let (found, ys) = (zeros(&kernel!(cpu, root.square_loose().sub(*square).carry())), scatter(root));
-        points.extend(group.iter().enumerate().map(|(l, [tag, x @ ..])| {
-            let y = if ys[l][0] & 1 == u64::from(tag & 1) { ys[l] } else { sub_words(PRIME, ys[l]).0 };
-            (found >> l & 1 == 1 && matches!(tag, 2 | 3) && below_prime(x)).then(|| xy([words(x), y]))
-        }));
-    }
-    points
 }

@@ -55,6 +55,7 @@ mod buckets;
 mod buffer;
 mod comb;
 mod combination;
+mod coordinates;
 mod deal;
 mod engine;
 mod equations;

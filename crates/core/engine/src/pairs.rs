@@ -1,10 +1,11 @@
 //! Exact sums s·P + e·Q of public points and scalars, whose two products share one chain of doublings.
 
 use crate::buffer::Space;
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::Field;
 use crate::generator::coordinates;
 use crate::lanes::broadcast;
-use crate::points::{Affine, Jacobian, add_affine, add_mixed, double, lift};
+use crate::points::{add_affine, add_mixed, double, lift};
 use crate::scalar;
 use crate::simd::Simd;
 use crate::window::{BITS, DIGITS, ENTRIES, Reader, fill_tables};

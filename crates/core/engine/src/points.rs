@@ -6,10 +6,12 @@
 //! The formulas are incomplete. An exceptional case leaves a zero to invert, and the whole call gives `None`.
 
 use crate::buffer::Buffer;
+use crate::coordinates::{Affine, Jacobian};
 use crate::field::{Cpu, Field, Portable};
-use crate::lanes::{gather, scatter, zeros};
+use crate::lanes::{all_lanes, below_prime, gather, padded, scatter, xy, zeros};
 use crate::simd::{LANES_MAX, Simd};
-use crate::words::{BETA, same};
+use crate::words::{BETA, PRIME, same, sub_words, words};
+use crate::{Encoding, Xy};
 
 /// Vectors in one pass.
 const BLOCK: usize = 8;
@@ -17,13 +19,6 @@ const BLOCK: usize = 8;
 pub const AFFINE_MIN: usize = 32;
 /// Independent chains of products in a shared inversion.
 const CHAINS: usize = 4;
-
-/// x is carried. y is carried too, except in an entry fresh from a table.
-#[derive(Clone, Copy)]
-pub struct Affine<F> {
-    pub x: F,
-    pub y: F,
-}
 
 impl<F: Field> Affine<F> {
     /// An assignment through registers. A plain one would be a call of `memcpy`.
@@ -47,14 +42,6 @@ impl<F: Field> Affine<F> {
     pub fn take_if(&mut self, mask: F::V, x: &F, y: &F) {
         (self.x, self.y) = (self.x.or_if(mask, x), self.y.or_if(mask, y));
     }
-}
-
-/// The point (x/z², y/z³), with all three carried. z is zero after an exceptional case, and stays so.
-#[derive(Clone, Copy)]
-pub struct Jacobian<F> {
-    pub x: F,
-    pub y: F,
-    pub z: F,
 }
 
 fn product<F: Field>(a: &F, b: &F) -> F {
@@ -316,4 +303,40 @@ pub fn root_candidates<F: Field>(cpu: Cpu<F>, values: &mut [F]) {
         }
         square(block, 2);
     }
+}
+
+/// The points in lanes, if all are on the curve and have coordinates below the prime.
+pub fn load<'a, F: Field, T>(cpu: Cpu<F>, items: &'a [T], point: impl Fn(&'a T) -> &'a Xy) -> Option<Vec<Affine<F>>> {
+    let mut vectors = Vec::with_capacity(items.len().div_ceil(F::LANES));
+    for group in items.chunks(F::LANES) {
+        let p = kernel!(
+            cpu,
+            Affine {
+                x: F::from_words(gather(cpu, |l| words(&point(padded(group, l))[..32]))),
+                y: F::from_words(gather(cpu, |l| words(&point(padded(group, l))[32..]))),
+            }
+        );
+        if on_curve(&p) != all_lanes::<F>() || !group.iter().all(|item| point(item).chunks(32).all(below_prime)) {
+            return None;
+        }
+        vectors.push(p);
+    }
+    Some(vectors)
+}
+
+/// The point of each encoding that has one. Encodings are public, and this takes variable time.
+pub fn decompress<F: Field>(cpu: Cpu<F>, encodings: &[Encoding]) -> Vec<Option<Xy>> {
+    let load = |group: &[Encoding]| kernel!(cpu, F::from_words(gather(cpu, |l| words(&padded(group, l)[1..]))));
+    let squares: Vec<F> = encodings.chunks(F::LANES).map(|group| y_squared(&load(group))).collect();
+    let mut roots = squares.clone();
+    root_candidates(cpu, &mut roots);
+    let mut points = Vec::with_capacity(encodings.len());
+    for ((group, root), square) in encodings.chunks(F::LANES).zip(&roots).zip(&squares) {
+        let (found, ys) = (zeros(&kernel!(cpu, root.square_loose().sub(*square).carry())), scatter(root));
+        points.extend(group.iter().enumerate().map(|(l, [tag, x @ ..])| {
+            let y = if ys[l][0] & 1 == u64::from(tag & 1) { ys[l] } else { sub_words(PRIME, ys[l]).0 };
+            (found >> l & 1 == 1 && matches!(tag, 2 | 3) && below_prime(x)).then(|| xy([words(x), y]))
+        }));
+    }
+    points
 }

@@ -7,8 +7,8 @@
 //!
 //! Weights are drawn after the points are fixed and are used once, so it does no harm that timing shows them.
 
+use crate::coordinates::Affine;
 use crate::field::Field;
-use crate::points::Affine;
 use crate::scalar::{self, LAMBDA};
 use crate::words::Words;
 use sha2::{Digest, Sha256};

@@ -5,9 +5,10 @@
 //! modulo 8 that are not zero. See journal/shared-doublings.md.
 
 use crate::buffer::Buffer;
+use crate::coordinates::Affine;
 use crate::field::Field;
 use crate::lanes::gather;
-use crate::points::{Affine, add_affine, times_beta};
+use crate::points::{add_affine, times_beta};
 use crate::scalar;
 use crate::simd::Simd;
 use crate::weight::{times_unit, turned};

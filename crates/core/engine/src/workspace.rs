@@ -4,10 +4,11 @@ use crate::audit::{self, audit};
 use crate::buffer::{Space, Wiped};
 use crate::comb::{self, KnownCombs, comb_times, fill_combs, finish};
 use crate::combination::{Combiner, ITEMS_MAX};
+use crate::coordinates::Affine;
 use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
-use crate::lanes::{self, load, scalars, store};
-use crate::points::{Affine, add_affine};
+use crate::lanes::{scalars, store};
+use crate::points::{add_affine, decompress, load};
 use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, pairs, verify};
 use std::sync::OnceLock;
 
@@ -70,7 +71,7 @@ impl<F: Field> Workspace<F> {
 
 impl<F: Field> Operations for Workspace<F> {
     fn decompress(&self, encodings: &[Encoding]) -> Vec<Option<Xy>> {
-        lanes::decompress::<F>(self.space.cpu(), encodings)
+        decompress::<F>(self.space.cpu(), encodings)
     }
 
     fn verify(&mut self, claims: &[Claim]) -> Option<Vec<bool>> {

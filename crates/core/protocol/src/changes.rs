@@ -3,18 +3,9 @@
 //! The leader appends an [`Attribution`] just before each command of an operator, with the name from the certificate. A
 //! new leader may cut the log between the two, so it counts only if the very next entry is a command.
 
-use crate::{Command, Position, Timestamp};
+use crate::{Attribution, Command, Position, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
-
-/// Who ordered a change.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Attribution {
-    /// The operator's name.
-    pub operator: String,
-    /// The change in words. They are in the log, since releases that worded it differently would have different ledgers.
-    pub change: String,
-}
 
 /// A change that has taken effect.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,10 +36,14 @@ impl Changes {
         if let Command::Attribute(attribution) = command {
             self.announced = Some((position + 1, Attribution::clone(attribution)));
         } else if let Some((_, attribution)) = self.announced.take().filter(|(due, _)| *due == position) {
-            let number = self.latest.back().map_or(1, |last| last.number + 1);
-            self.latest.push_back(LoggedChange { number, position, time, attribution });
-            self.latest.drain(..self.latest.len().saturating_sub(Self::KEPT));
+            self.record(position, time, attribution);
         }
+    }
+
+    pub(crate) fn record(&mut self, position: Position, time: Timestamp, attribution: Attribution) {
+        let number = self.latest.back().map_or(1, |last| last.number + 1);
+        self.latest.push_back(LoggedChange { number, position, time, attribution });
+        self.latest.drain(..self.latest.len().saturating_sub(Self::KEPT));
     }
 }
 

@@ -1,6 +1,6 @@
 //! Who may act on the bank besides its nodes, and which program those nodes are to run.
 
-use crate::{Edition, Fingerprint, NodeId, Switch, View};
+use crate::{NodeId, Switch};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -20,6 +20,8 @@ pub struct Controls {
     pub operators: Vec<NamedOperator>,
     /// The latest upgrade.
     pub switch: Option<Switch>,
+    /// The seeds that operators have given up for lost. Signers are ready without them.
+    pub lost_seeds: Vec<crate::Fingerprint>,
 }
 
 impl Controls {
@@ -32,14 +34,6 @@ impl Controls {
             // The entry that named it may have been lost with the end of the log.
             None => format!("operator {id}"),
         }
-    }
-}
-
-impl View {
-    /// Replaces the controls, and revokes the operators who are left out.
-    pub(crate) fn set_controls(&mut self, controls: Controls) {
-        let before = std::mem::replace(&mut self.controls, controls).operators.into_iter().map(|it| it.id);
-        self.registry.access.revoked.extend(before.filter(|id| self.controls.operators.iter().all(|it| it.id != *id)));
     }
 }
 
@@ -81,10 +75,4 @@ impl NamedOperator {
         }
         Ok(())
     }
-}
-
-/// What the treasury's key signs to consent to a command. It is void in another bank, and once the command is stale.
-pub fn consent_digest(bank: Fingerprint, edition: Edition, command: &crate::Command) -> [u8; 32] {
-    let encoded = borsh::to_vec(&(bank, edition, command)).expect("a vector takes any write");
-    blake3::derive_key("tallow v5 treasury consent", &encoded)
 }

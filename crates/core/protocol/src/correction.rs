@@ -5,7 +5,6 @@
 //! the deposit feed lists each exactly once. So `tallow resume-mints` adds the feed up, and the ledger keeps the difference.
 //! The totals themselves stay as they are, since audits compare them with the records.
 
-use crate::{BOOKS, CANCELLED, Ledger};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::treasury::DepositSums;
 
@@ -14,43 +13,8 @@ use tallow_cashu::treasury::DepositSums;
 pub struct Correction {
     /// The [floor](Ledger::deposit_floor) that it was worked out under. It counts only while that stands.
     pub floor: DepositSums,
-    counted: DepositSums,
-    right: DepositSums,
-}
-
-impl Ledger {
-    /// The value of all deposits, and of those that were cancelled or are refunds.
-    pub fn deposit_sums(&self) -> DepositSums {
-        let Correction { counted, right, .. } = self.correction;
-        self.counted_deposits().zip(right, u128::saturating_add).zip(counted, u128::saturating_sub)
-    }
-
-    /// The same by the totals alone.
-    pub(crate) fn counted_deposits(&self) -> DepositSums {
-        let issued = |epoch| self.totals.get(&epoch).map_or(0, |totals| totals.issued);
-        DepositSums {
-            deposited: issued(BOOKS).saturating_sub(self.payouts.total_value()),
-            cancelled: issued(CANCELLED),
-            rejected: self.payouts.rejected_value(),
-        }
-    }
-
-    /// The correction that brings these books to what the feed listed at the same position, if they may have one.
-    ///
-    /// It goes no lower than the books were at the loss, in case the core system has not sent everything again.
-    pub fn correction_to(&self, listed: DepositSums) -> Option<Correction> {
-        let (floor, counted) = (self.deposit_floor?, self.counted_deposits());
-        let right = listed.zip(floor, u128::max);
-        // Pooled records that the books lack are for the recount to add.
-        let right = if self.awaits_recount() { right.zip(counted, u128::min) } else { right };
-        Some(Correction { floor, counted, right })
-    }
-
-    /// How much the correction adds to the deposits that are owed.
-    pub(crate) fn owed_correction(&self) -> i128 {
-        let open = |sums: DepositSums| sums.deposited.cast_signed() - sums.cancelled.cast_signed();
-        open(self.correction.right) - open(self.correction.counted)
-    }
+    pub(crate) counted: DepositSums,
+    pub(crate) right: DepositSums,
 }
 
 #[cfg(test)]
@@ -58,7 +22,7 @@ mod tests {
     use super::*;
     use crate::Kind::*;
     use crate::fixture::{self, claim, write};
-    use crate::{Command, Objection};
+    use crate::{BOOKS, CANCELLED, Command, Ledger, Objection};
     use tallow_cashu::Hex;
 
     /// A bank that counted this many deposits of 8 twice, and then this many cancellations. It has had two and one.

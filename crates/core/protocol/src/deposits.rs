@@ -18,16 +18,10 @@
 //! Format version 2 wrote only the item and an output of 1 for the payment id, each in whatever slot its hash gave.
 
 use crate::message::read::{Lookup, Scope};
-use crate::{Claim, EpochNumber, Key, Kind, Ledger, Record, Shelf, Table, Timestamp, Write};
+use crate::{DEPOSIT_FEED, Key, Kind, Record, Shelf, Table, Timestamp, Write};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::Denomination;
-use tallow_cashu::treasury::{DepositRequest, Gap, RecordedDeposit};
-
-/// Where the feed is filed. Like [`BOOKS`](crate::BOOKS), it has no keys and never expires. Its totals are not money.
-pub const DEPOSIT_FEED: EpochNumber = EpochNumber::MAX;
-
-/// Where the value of a cancelled deposit goes. It takes only outputs, which can never be spent, and never expires.
-pub const CANCELLED: EpochNumber = EpochNumber::MAX - 1;
+use tallow_cashu::treasury::{DepositRequest, RecordedDeposit};
 
 /// The slot of every listing.
 pub const LISTING_SLOT: u16 = 0;
@@ -39,15 +33,15 @@ pub fn listing(paid: &DepositRequest, payment_id: &str, payment: Key, request: K
     [Write { witness: Some(item.into()), ..item_write(0) }, payment_write(payment), request_write(request)]
 }
 
-fn item_write(number: u64) -> Write {
+pub(crate) fn item_write(number: u64) -> Write {
     write(Kind::Coin, 1, number_key(number))
 }
 
-fn payment_write(key: Key) -> Write {
+pub(crate) fn payment_write(key: Key) -> Write {
     write(Kind::Note, 1, key)
 }
 
-fn request_write(key: Key) -> Write {
+pub(crate) fn request_write(key: Key) -> Write {
     write(Kind::Output, 2, key)
 }
 
@@ -97,59 +91,13 @@ pub fn read(number: u64, record: &Record) -> Option<RecordedDeposit> {
     Some(RecordedDeposit { number, time, amount: request.amount, request, payment })
 }
 
-impl Ledger {
-    /// The last number of the deposit feed.
-    pub fn last_deposit(&self) -> u64 {
-        let count = self.totals.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent);
-        let skipped: u64 = self.deposit_gaps.iter().map(|gap| gap.last - gap.first + 1).sum();
-        u64::try_from(count).expect("each deposit counts one") + skipped
-    }
-
-    /// The last number that was given out in format version 2. Those deposits come first, and have no note in the feed.
-    pub fn last_v2_deposit(&self) -> u64 {
-        let count = self.totals.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent - totals.notes);
-        let pass = |number, gap: &Gap| if gap.first <= number { number + (gap.last - gap.first + 1) } else { number };
-        self.deposit_gaps.iter().fold(u64::try_from(count).expect("each deposit counts one"), pass)
-    }
-
-    /// The value of every cancellation that the totals count, without the [correction](crate::Correction).
-    pub fn deposits_cancelled(&self) -> u128 {
-        self.totals.get(&CANCELLED).map_or(0, |totals| totals.issued)
-    }
-
-    /// Leaves out the next numbers, which deposits that were lost with the end of a log may have had.
-    pub fn skip_deposit_numbers(&mut self, count: u64) {
-        let last = self.last_deposit();
-        self.deposit_gaps.extend((count > 0).then_some(Gap { first: last + 1, last: last + count }));
-    }
-
-    /// If the claim is a deposit's, the same claim with the next number and the present time.
-    #[inline]
-    pub fn number_deposit(&self, claim: &Claim) -> Option<Claim> {
-        claim.writes.first().filter(|write| write.epoch == DEPOSIT_FEED)?;
-        let mut claim = claim.clone();
-        let item = &mut claim.writes[0];
-        item.key = item_write(self.last_deposit() + 1).key;
-        *item.witness.as_deref_mut()?.first_chunk_mut()? = self.view.time.to_le_bytes();
-        Some(claim)
-    }
-
-    /// Whether all that the claim writes to the feed is the next listing.
-    pub(crate) fn is_next_deposit(&self, claim: &Claim) -> bool {
-        let writes: Vec<_> = claim.writes.iter().filter(|write| write.epoch == DEPOSIT_FEED).collect();
-        let [item, payment, request] = writes[..] else { return false };
-        let next = Write { witness: item.witness.clone(), ..item_write(self.last_deposit() + 1) };
-        item.witness.is_some()
-            && [item, payment, request] == [&next, &payment_write(payment.key), &request_write(request.key)]
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::{self, START, claim, write};
-    use crate::{BOOKS, Objection};
+    use crate::{BOOKS, CANCELLED, Claim, Ledger, Objection};
     use tallow_cashu::Hex;
+    use tallow_cashu::treasury::Gap;
 
     fn deposit(n: u64) -> Claim {
         let request = DepositRequest { amount: 8, quote: Hex([5; 32]) };

@@ -1,14 +1,11 @@
 //! What the log holds.
 
 use crate::{
-    Attribution, Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, NamedOperator,
-    Placement, Raise, Service, Switch, Terms, Timekeeping, Timestamp,
+    Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, NamedOperator, Placement,
+    Raise, Service, Switch, Terms, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
-
-/// An index in the log. "As of position N" means with the first N entries applied; a new bank is at zero.
-pub type Position = u64;
 
 /// One entry. The leader checks it before appending it, so once committed it is unconditional.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -102,4 +99,15 @@ pub enum Command {
         /// The key for receipts that signers derive from it.
         receipt_key: Point,
     },
+    /// Lets signers do without the keysets of a seed that nobody has any more.
+    GiveUpSeed(Fingerprint),
+}
+
+/// Who ordered a change.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Attribution {
+    /// The operator's name.
+    pub operator: String,
+    /// The change in words. They are in the log, since releases that worded it differently would have different ledgers.
+    pub change: String,
 }

@@ -1,31 +1,7 @@
 //! The life of a keyset.
 
-use crate::{CANCELLED, DEPOSIT_FEED, Fingerprint, VOUCHERS, is_sales};
+use crate::{EpochNumber, Fingerprint, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
-
-/// Epochs count up from one, and [jump](crate::View::number_after_reseed) at each new seed, fee or length.
-pub type EpochNumber = u32;
-/// Where deposits and payouts are filed. It has no keys and never expires, but its records and totals are like any
-/// epoch's: a deposit is issued into it and spent from it by minting, and a payout is issued into it for good.
-pub const BOOKS: EpochNumber = 0;
-/// Where payouts are filed. Like [`BOOKS`], it has no keys and never expires. Its totals count records.
-pub const PAYOUT_FEED: EpochNumber = EpochNumber::MAX - 3;
-/// Where each melt with change notes which blank outputs got it. It is like [`PAYOUT_FEED`].
-pub const CHANGE: EpochNumber = EpochNumber::MAX - 4;
-
-/// Whether the epoch has no keyset. The bank files its own records there, and never archives them.
-pub fn is_keyless(epoch: EpochNumber) -> bool {
-    matches!(epoch, BOOKS | CANCELLED) || !is_money(epoch)
-}
-
-/// Whether the epoch's totals are amounts of money. The others only count records.
-#[inline]
-pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS) && !is_sales(epoch)
-}
-
-/// Seconds since 1970.
-pub type Timestamp = u64;
 
 /// How long each stage of an epoch lasts, in seconds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

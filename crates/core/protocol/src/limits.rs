@@ -3,9 +3,7 @@
 //! The leader checks each claim against them at the end of its log, so they hold exactly. An operator can lift any of them,
 //! so a request that meets one gets a 503 and never a refusal. A retry makes no claim, and so meets none.
 
-use crate::{BOOKS, CANCELLED, Claim, Kind, Ledger, PayoutStep, View, is_money};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_cashu::treasury::MeltQuote;
 
 /// The largest amounts that a bank allows. `None` is no limit.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -59,53 +57,8 @@ pub enum Restriction {
     Outstanding(u64),
 }
 
-fn within(limit: Option<u64>, amount: u128, restriction: fn(u64) -> Restriction) -> Result<(), Restriction> {
+pub(crate) fn within(limit: Option<u64>, amount: u128, restriction: fn(u64) -> Restriction) -> Result<(), Restriction> {
     limit.filter(|&limit| amount > limit.into()).map(restriction).map_or(Ok(()), Err)
-}
-
-impl View {
-    /// Whether one deposit or payout of this amount is allowed now, whatever is outstanding.
-    pub fn allows(&self, service: Service, amount: u128) -> Result<(), Restriction> {
-        match service {
-            Service::Deposits => within(self.terms.limits.deposit, amount, Restriction::Deposit)?,
-            Service::Payouts => within(self.terms.limits.payout, amount, Restriction::Payout)?,
-        }
-        if self.paused.contains(&service) { Err(Restriction::Paused(service)) } else { Ok(()) }
-    }
-}
-
-impl Ledger {
-    /// Checks a claim that has a note or writes to the books. No other can meet a restriction.
-    #[cold]
-    pub(crate) fn check_limits(&self, claim: &Claim) -> Result<(), Restriction> {
-        let (view, limits) = (&self.view, &self.view.terms.limits);
-        let notes = |in_books: bool| -> u128 {
-            let all = claim.writes.iter().filter(|write| write.kind == Kind::Note && is_money(write.epoch));
-            all.filter(|it| (it.epoch == BOOKS) == in_books).map(|it| u128::from(it.denomination.amount())).sum()
-        };
-        let step = claim.payout.as_deref();
-        if let Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. })) = step {
-            view.allows(Service::Payouts, amount.into())?;
-        }
-        // The bank owes a deposit once it is reported, so a limit that was lowered since does not keep it from its owner.
-        if claim.is_mint() {
-            view.allows(Service::Deposits, 0)?;
-        }
-        // A refund is the customer's own money, and a cancellation adds none. Under a hold on mints, the core system is
-        // repeating reports that have had their 200, and nothing tells those from new ones.
-        let is_exempt = matches!(step, Some(PayoutStep::Reject { .. }))
-            || claim.writes.iter().any(|write| write.epoch == CANCELLED)
-            || self.mint_hold.is_some();
-        let (issued, deposited) = (notes(false), if is_exempt { 0 } else { notes(true) });
-        if deposited > 0 {
-            view.allows(Service::Deposits, deposited)?;
-        }
-        within(limits.issue, issued, Restriction::Issue)?;
-        if limits.outstanding.is_some() && issued + deposited > 0 {
-            within(limits.outstanding, self.liabilities() + issued + deposited, Restriction::Outstanding)?;
-        }
-        Ok(())
-    }
 }
 
 #[cfg(test)]
@@ -113,8 +66,9 @@ mod tests {
     use super::*;
     use crate::Kind::*;
     use crate::fixture::{self, START, claim, write};
-    use crate::{Command, Objection, Terms};
+    use crate::{BOOKS, CANCELLED, Claim, Command, Ledger, Objection, PayoutStep, Terms};
     use tallow_cashu::Hex;
+    use tallow_cashu::treasury::MeltQuote;
 
     fn issue(amount: u64) -> Claim {
         claim([write(Note, 1, 1, amount), write(Output, 1, 2, amount)])

@@ -1,6 +1,6 @@
 //! Lifting the books to records that a recovery pooled from other histories, and that the books never counted.
 
-use crate::{BOOKS, DEPOSIT_FEED, EpochNumber, Generation, Ledger, Totals, is_money};
+use crate::{DEPOSIT_FEED, EpochNumber, Generation, Totals, is_money};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 
@@ -19,40 +19,7 @@ pub struct Raise {
     pub unrecorded: BTreeMap<EpochNumber, Totals>,
 }
 
-impl Ledger {
-    /// Whether the stores may hold records that the books do not count. One [`Raise`] ends that.
-    pub fn awaits_recount(&self) -> bool {
-        self.losses.iter().any(|loss| loss.uncounted_through.is_some())
-    }
-
-    /// Whether the outputs and the fees add up to the inputs and the deficit.
-    pub fn is_balanced(&self) -> bool {
-        let all = money(&self.totals);
-        all.issued + self.fees == all.inputs() + self.deficit
-    }
-
-    pub(crate) fn apply_raise(&mut self, Raise { generation, by, unrecorded }: &Raise) {
-        if !self.awaits_recount() || *generation != self.view.generation {
-            return;
-        }
-        for loss in &mut self.losses {
-            (loss.uncounted_through, loss.unrecorded) = (None, BTreeMap::new());
-        }
-        self.losses.last_mut().expect("a loss awaited the recount").unrecorded.clone_from(unrecorded);
-        let (mut by, before) = (by.clone(), self.counted_deposits());
-        by.retain(|epoch, _| !NUMBERED.contains(epoch));
-        by.iter().for_each(|(epoch, excess)| *self.totals.entry(*epoch).or_default() += *excess);
-        let all = money(&by);
-        self.fees += all.inputs().saturating_sub(all.issued);
-        self.deficit += all.issued.saturating_sub(all.inputs());
-        // A deposit is a note and an output in the books, and a payout is an output alone.
-        self.payouts.total += by.get(&BOOKS).map_or(0, |books| books.issued.saturating_sub(books.notes));
-        let pooled = self.counted_deposits().zip(before, u128::saturating_sub);
-        self.deposit_floor = self.deposit_floor.map(|floor| floor.zip(pooled, u128::saturating_add));
-    }
-}
-
-fn money(totals: &BTreeMap<EpochNumber, Totals>) -> Totals {
+pub(crate) fn money(totals: &BTreeMap<EpochNumber, Totals>) -> Totals {
     let mut all = Totals::default();
     totals.iter().filter(|(epoch, _)| is_money(**epoch)).for_each(|(_, totals)| all += *totals);
     all
@@ -61,9 +28,9 @@ fn money(totals: &BTreeMap<EpochNumber, Totals>) -> Totals {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Command;
     use crate::Kind::*;
     use crate::fixture::{self, claim, write};
+    use crate::{BOOKS, Command, Ledger};
 
     #[test]
     fn one_pooling_allows_one_raise_which_shows_what_was_honoured_twice() {

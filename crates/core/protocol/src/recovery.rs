@@ -23,6 +23,8 @@ pub struct Recovery {
     pub amendment: Option<Amendment>,
     /// The new [hold on mints](crate::Ledger::mint_hold). Every loss comes with one.
     pub mint_hold: Option<HoldId>,
+    /// What the list of changes says of it. A recovery of format version 4 is not listed.
+    pub attribution: Option<crate::Attribution>,
 }
 
 /// The parts of the view that an operator changes, as a recovery leaves them.
@@ -49,7 +51,7 @@ pub struct Amendment {
 impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
-        Self { term, voters, sources: None, loss: None, amendment: None, mint_hold: None }
+        Self { term, voters, sources: None, loss: None, amendment: None, mint_hold: None, attribution: None }
     }
 }
 

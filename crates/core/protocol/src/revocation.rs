@@ -4,11 +4,8 @@
 //! record of the output that became that coin. The claim then has a *voucher* for that keyset, so that the leader can tell
 //! it from the claim of a signer that has not heard of the revocation.
 
-use crate::{Claim, Epoch, EpochNumber, EpochState, Fingerprint, Key, Kind, Ledger, View, Write};
+use crate::{Claim, Epoch, EpochNumber, EpochState, Fingerprint, Key, Kind, VOUCHERS, View, Write};
 use tallow_cashu::{Denomination, Point};
-
-/// Where vouchers are filed. It has no keys and never expires, and its totals count records.
-pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 
 /// A signer's word that every coin of this epoch in a claim was paid for. Its key is `unique`, but ends in the epoch's number.
 pub fn voucher(epoch: EpochNumber, mut unique: Key) -> Write {
@@ -56,25 +53,14 @@ impl View {
     }
 
     pub(crate) fn revoke(&mut self, keep: Fingerprint, receipt_key: Point) {
-        self.epochs.iter_mut().filter(|epoch| epoch.seed != keep).for_each(Epoch::revoke);
+        for epoch in self.epochs.iter_mut().filter(|epoch| epoch.seed != keep) {
+            epoch.revoke();
+            // After a second theft, the operator has also frozen those that were revoked already.
+            epoch.frozen = false;
+        }
         if self.receipt_key() != receipt_key {
             self.later_receipt_keys.push(receipt_key);
         }
-    }
-}
-
-impl Ledger {
-    /// How far an epoch may be overdrawn without an accepted loss. Forgeries may have taken all that a revoked one issued,
-    /// and each of its honest coins can still come back.
-    pub(crate) fn allowance(&self, epoch: EpochNumber) -> u128 {
-        let totals = self.totals.get(&epoch).filter(|_| self.view.epoch(epoch).is_some_and(|it| it.revoked));
-        totals.map_or(0, |totals| totals.issued)
-    }
-
-    /// What revoked keysets have taken back and never issued. It reaches the value of the forgeries that were honoured once
-    /// every honest coin is recouped.
-    pub fn forged(&self) -> u128 {
-        self.totals.iter().map(|(epoch, it)| it.spent.saturating_sub(it.issued).min(self.allowance(*epoch))).sum()
     }
 }
 
@@ -83,7 +69,7 @@ mod tests {
     use super::*;
     use crate::Kind::*;
     use crate::fixture::{self, claim, key, write};
-    use crate::{Command, Figure, Objection};
+    use crate::{Command, Figure, Ledger, Objection};
     use tallow_cashu::Hex;
 
     #[test]
@@ -109,5 +95,20 @@ mod tests {
         assert_eq!(ledger.check(&spend(1, Some(1))), Err(Objection::Overdraft(1)));
         let beyond = claim([write(Coin, new, 8, 16), write(Output, new, 9, 16)]);
         assert_eq!(ledger.check(&beyond), Err(Objection::Overdraft(new)), "the new keyset has no allowance");
+    }
+
+    /// theft-4
+    #[test]
+    fn a_second_revocation_ends_the_freezes_of_keysets_that_the_first_revoked() {
+        let mut view = fixture::view(1);
+        for theft in [8, 9] {
+            let freezes =
+                Vec::from_iter(view.epochs.iter().map(|it| Command::Freeze { epoch: it.number, frozen: true }));
+            let (keep, receipt_key) = (Hex([theft; 16]), Hex([theft; 33]));
+            for command in freezes.into_iter().chain([Command::Reseed(keep), Command::Revoke { keep, receipt_key }]) {
+                view.apply(1, &command);
+            }
+            assert!(view.epochs.iter().all(|it| !it.frozen && it.revoked == (it.seed != keep)), "{:?}", view.epochs);
+        }
     }
 }

@@ -7,15 +7,9 @@
 //! A name has the same key in each of these epochs, and is looked up in all that are in use. So it cannot be used again
 //! with another expiry, and the leader, which goes by key alone, sends back the loser of a race.
 
-use crate::{EpochNumber, EpochState, Ledger, Timestamp, View};
+use crate::reserved::{FIRST_SALE_PERIOD, SALE_PERIODS};
+use crate::{EpochNumber, EpochState, SALES, Timestamp, View};
 
-/// Where the names that last for ever are filed.
-pub const SALES: EpochNumber = EpochNumber::MAX - 2;
-
-/// The epoch of the first period since 1970.
-const FIRST: EpochNumber = 1 << 31;
-/// How many numbers are set aside for periods: a million years' worth.
-const PERIODS: EpochNumber = 1 << 20;
 /// The seconds in a period, which are 388 days. A record is looked for until the end of the period after its own.
 const PERIOD: u64 = 1 << 25;
 /// A name whose expiry is further off than this lasts for ever. Look-ups reach twice as far, so that they find what a
@@ -23,12 +17,6 @@ const PERIOD: u64 = 1 << 25;
 const HORIZON: u64 = PERIOD / 2;
 /// An epoch takes each step this long after it could, so that a signer whose time lags does not notice.
 const GRACE: u64 = PERIOD / 16;
-
-/// Whether the epoch holds the names of sales.
-#[inline]
-pub fn is_sales(epoch: EpochNumber) -> bool {
-    epoch == SALES || (FIRST..FIRST + PERIODS).contains(&epoch)
-}
 
 /// Where a name with this expiry is filed, if it is used at log time `now`.
 pub fn sale_epoch(expiry: Option<Timestamp>, now: Timestamp) -> EpochNumber {
@@ -72,7 +60,7 @@ impl View {
             seconds += epoch.ends_at - epoch.starts_at;
             seconds > PERIOD && *index > 0
         });
-        let outlived = outlived.map_or(FIRST, |(_, epoch)| epoch_at(epoch.starts_at));
+        let outlived = outlived.map_or(FIRST_SALE_PERIOD, |(_, epoch)| epoch_at(epoch.starts_at));
         let kept = outlived.min(reached - 1);
         let stage = move |epoch| (epoch, if epoch < kept { EpochState::Archived } else { EpochState::Retired });
         let sales = (epoch_at(self.epochs.iter().map(|epoch| epoch.starts_at).min().unwrap_or(0))..reached).map(stage);
@@ -80,30 +68,15 @@ impl View {
     }
 }
 
-impl Ledger {
-    /// [`View::stages`], by these books.
-    pub fn stages(&self) -> impl Iterator<Item = (EpochNumber, EpochState)> {
-        self.view.stages(|epoch| self.totals.get(&epoch).is_some_and(|totals| totals.issued > 0))
-    }
-
-    /// Whether the stores have deleted the records of an epoch, but for any tombstones.
-    pub fn is_archived(&self, epoch: EpochNumber) -> bool {
-        match self.view.epoch(epoch) {
-            Some(keyset) => keyset.state == EpochState::Archived,
-            None => is_sales(epoch) && self.stages().any(|stage| stage == (epoch, EpochState::Archived)),
-        }
-    }
-}
-
 fn epoch_at(time: Timestamp) -> EpochNumber {
-    FIRST + (time / PERIOD).min((PERIODS - 1).into()) as EpochNumber
+    FIRST_SALE_PERIOD + (time / PERIOD).min((SALE_PERIODS - 1).into()) as EpochNumber
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::START;
-    use crate::{Command, Schedule};
+    use crate::{Command, Ledger, Schedule, is_sales};
 
     const YEAR: u64 = 366 * 24 * 3600;
 

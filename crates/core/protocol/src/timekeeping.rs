@@ -1,6 +1,6 @@
 //! What the log remembers about the sequencers' clocks, so that any leader can tell how much time has passed.
 
-use crate::{Ledger, NodeId, Timestamp, Uptime, format_time};
+use crate::{NodeId, Timestamp, Uptime};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// How far a reading of uptime may fall short because it was a long time on its way.
@@ -72,26 +72,11 @@ impl Timekeeping {
     }
 }
 
-impl Ledger {
-    /// When the last entry in this ledger was written, in words for an operator.
-    ///
-    /// That is not its log time if an earlier outage had not been made up for by then.
-    pub fn describe_written_at(&self) -> String {
-        let Some(outage) = &self.timekeeping.outage else { return format_time(self.view.time).to_string() };
-        let Some(OutageEstimate { length_millis, trusted_from_millis }) = outage.estimate else {
-            return format!("{} or later (log time was behind)", format_time(self.view.time));
-        };
-        let logged = self.view.time.saturating_mul(1000);
-        let hastened = logged.saturating_sub(trusted_from_millis);
-        let made_up = hastened - hastened / (OutageEstimate::CATCH_UP_RATE + 1);
-        format_time(logged.saturating_add(length_millis.saturating_sub(made_up)) / 1000).to_string()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::{self, START};
+    use crate::{Ledger, format_time};
 
     /// log-2
     #[test]

@@ -1,22 +1,20 @@
 //! The part of the bank's state that every node follows: epochs, members and placement.
 
+use crate::limits::within;
 use crate::{
-    Command, Controls, Epoch, EpochNumber, EpochState, Generation, Member, NodeId, Placement, Position, Registry, Role,
-    Service, Terms, Timestamp,
+    Command, Controls, Epoch, EpochNumber, EpochState, Fingerprint, Generation, Member, NodeId, Placement, Position,
+    Registry, Restriction, Role, Service, Terms, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 use std::ops::Range;
-use tallow_cashu::{Hex, Point};
+use tallow_cashu::Point;
 use twox_hash::XxHash64;
 
 /// How far the epochs' numbers jump at a new seed, fee or length. Logs are replayed, so this never changes.
 const JUMP: Range<EpochNumber> = 10_000..1_000_000;
 /// No jump goes this far, since keyless epochs begin at 2^31. That leaves room for about 4,000 seeds.
 const JUMP_END: EpochNumber = 2_000_000_000;
-
-/// Identifies a secret without revealing it.
-pub type Fingerprint = Hex<16>;
 
 /// What is fixed when a bank is created.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -163,6 +161,12 @@ impl View {
         &self.epochs[self.epochs.len() - 2]
     }
 
+    /// The epochs whose seeds a signer needs to be ready.
+    pub fn needed_epochs(&self) -> impl Iterator<Item = &Epoch> {
+        let active = self.active_epoch().seed;
+        self.epochs.iter().filter(move |it| it.seed == active || !self.controls.lost_seeds.contains(&it.seed))
+    }
+
     /// Whether history that was lost may have opened epochs that this view lacks, if it is this late by the clocks.
     ///
     /// Log time goes back with a restore, and opens the same epochs again as it catches up.
@@ -203,6 +207,7 @@ impl View {
             }
             Command::ReseedInOrder(seed) => self.reseed(self.highest_epoch() + 1, *seed),
             Command::Reseed(seed) => self.reseed(self.number_after_reseed(*seed), *seed),
+            Command::GiveUpSeed(seed) => self.controls.lost_seeds.push(*seed),
             Command::Freeze { epoch, frozen } => {
                 self.epochs.iter_mut().filter(|each| each.number == *epoch).for_each(|each| each.frozen = *frozen);
             }
@@ -287,11 +292,37 @@ fn jump(starts_at: Timestamp, novelty: &[u8]) -> EpochNumber {
     JUMP.start + (XxHash64::oneshot(starts_at, novelty) % u64::from(JUMP.end - JUMP.start)) as EpochNumber
 }
 
+impl View {
+    /// Replaces the controls, and revokes the operators who are left out.
+    pub(crate) fn set_controls(&mut self, controls: Controls) {
+        let before = std::mem::replace(&mut self.controls, controls).operators.into_iter().map(|it| it.id);
+        self.registry.access.revoked.extend(before.filter(|id| self.controls.operators.iter().all(|it| it.id != *id)));
+    }
+}
+
+/// What the treasury's key signs to consent to a command. It is void in another bank, and once the command is stale.
+pub fn consent_digest(bank: Fingerprint, edition: Edition, command: &crate::Command) -> [u8; 32] {
+    let encoded = borsh::to_vec(&(bank, edition, command)).expect("a vector takes any write");
+    blake3::derive_key("tallow v5 treasury consent", &encoded)
+}
+
+impl View {
+    /// Whether one deposit or payout of this amount is allowed now, whatever is outstanding.
+    pub fn allows(&self, service: Service, amount: u128) -> Result<(), Restriction> {
+        match service {
+            Service::Deposits => within(self.terms.limits.deposit, amount, Restriction::Deposit)?,
+            Service::Payouts => within(self.terms.limits.payout, amount, Restriction::Payout)?,
+        }
+        if self.paused.contains(&service) { Err(Restriction::Paused(service)) } else { Ok(()) }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::fixture::{self, START};
     use EpochState::*;
+    use tallow_cashu::Hex;
 
     fn states(view: &View) -> Vec<EpochState> {
         view.epochs.iter().map(|epoch| epoch.state).collect()

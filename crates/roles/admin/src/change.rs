@@ -13,6 +13,8 @@ use tallow_protocol::{
 pub enum Change {
     /// Moves to a new seed now. It waits until every signer shows that it holds the seed.
     Reseed(Fingerprint),
+    /// Lets signers do without a seed. It waits until every signer shows that it lacks the seed.
+    GiveUpSeed(Fingerprint),
     /// Stops or resumes new spends and outputs in an epoch.
     Freeze {
         /// The epoch.
@@ -61,6 +63,10 @@ impl Change {
                 return Err(Error::Refused(format!("the bank has left the seed {seed} behind; make a new one")));
             }
             Self::Reseed(seed) => Some(Command::Reseed(seed)),
+            Self::GiveUpSeed(seed) if view.epochs.iter().all(|epoch| epoch.seed != seed) => {
+                return Err(Error::Refused(format!("no keyset has the seed {seed}")));
+            }
+            Self::GiveUpSeed(seed) => (!view.controls.lost_seeds.contains(&seed)).then_some(Command::GiveUpSeed(seed)),
             Self::Freeze { epoch, frozen } => {
                 let found = view.epoch(epoch).ok_or_else(|| Error::Refused(format!("there is no epoch {epoch}")))?;
                 (found.frozen != frozen).then_some(Command::Freeze { epoch, frozen })
@@ -109,6 +115,16 @@ impl Procedure for Change {
                 .collect();
             if !lacking.is_empty() {
                 return Ok(Step::waiting(format!("waiting for the new seed to be on {}", lacking.join(", "))));
+            }
+        }
+        if let Command::GiveUpSeed(seed) = &command {
+            for signer in view.members_with(Role::Signer) {
+                let (name, pong) = (&signer.name, bank.signer(signer.id));
+                let Some(pong) = pong else { return Ok(Step::waiting(format!("asking {name} for its seeds"))) };
+                if pong.seeds.contains(seed) {
+                    let advice = "give its data folder to `tallow import-seeds`";
+                    return Err(Error::Refused(format!("{name} has the seed {seed}; {advice}")));
+                }
             }
         }
         bank.propose(command, cx);

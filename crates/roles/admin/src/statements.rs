@@ -70,3 +70,50 @@ impl Procedure for ReadStatements {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Admin;
+    use std::time::Duration;
+    use tallow_protocol::message::operation::{Outcome, Ping, Pong, Replies};
+    use tallow_protocol::message::sequencer_admin::{self as admin, Order, OrderReply, Replica, Standing, Status};
+    use tallow_protocol::{Command, Event, Machine, fixture};
+
+    #[test]
+    fn a_day_that_ends_while_it_is_read_is_read_again() {
+        let mut leader = crate::fixture::leader_status(NodeId(1), fixture::view(1));
+        leader.replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
+        leader.ledger.apply_command(1, &Command::OpenDaybook);
+        let (mut reader, mut cx) =
+            (Admin::new(ReadStatements::new(None, None), fixture::view(1).members), Context::new(1));
+        let mut page_on_its_way = None;
+        while cx.halted.is_none() {
+            if let Some((_, event)) = page_on_its_way.take_if(|(due, _)| cx.now >= *due) {
+                reader.handle(event, &mut cx);
+            }
+            cx.now += Duration::from_millis(25);
+            reader.flush(&mut cx);
+            for (to, message) in std::mem::take(&mut cx.messages) {
+                let answer = match message {
+                    Message::Order(Order { id, .. }) => {
+                        let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
+                        let outcome = admin::Outcome::Status(Box::new(Status { standing, ..leader.clone() }));
+                        OrderReply { id, outcome }.into()
+                    }
+                    Message::Ping(Ping { id, .. }) => Pong { id, ready: true, ..Pong::default() }.into(),
+                    Message::Requests(requests) => {
+                        let page = Answer::Statements(leader.ledger.statements(leader.ledger.statement_days()));
+                        leader.ledger.apply_command(2, &Command::Time(fixture::START + 24 * 60 * 60));
+                        let reply = Replies::from_iter([(requests.start[0].0, Outcome::Treasury(page.into()))]);
+                        page_on_its_way = Some((cx.now + Duration::from_secs(1), Event::Message(to, reply.into())));
+                        continue;
+                    }
+                    _ => continue,
+                };
+                reader.handle(Event::Message(to, answer), &mut cx);
+            }
+        }
+        assert_eq!(Vec::from_iter(reader.finish().unwrap().iter().map(|day| day.closed)), [true, false]);
+    }
+}

@@ -52,7 +52,7 @@ pub struct Evidence {
 impl Evidence {
     /// What a committed view shows.
     pub fn of_log(view: &View) -> Self {
-        let seeds = view.epochs.iter().map(|epoch| epoch.seed).collect();
+        let seeds = view.epochs.iter().map(|it| it.seed).filter(|it| !view.controls.lost_seeds.contains(it)).collect();
         Self { source: Source::Log, seeds, authorities: view.registry.access.authorities.clone() }
     }
 }

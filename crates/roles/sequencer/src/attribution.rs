@@ -12,6 +12,7 @@ pub(crate) fn describe(command: &Command, view: &View) -> Option<String> {
         Command::Audit => return None,
         Command::Freeze { epoch, frozen: true } => format!("froze epoch {epoch}"),
         Command::Freeze { epoch, frozen: false } => format!("unfroze epoch {epoch}"),
+        Command::GiveUpSeed(seed) => format!("gave up the seed {seed} for lost"),
         Command::Reseed(seed) => format!("moved to the seed {seed}"),
         Command::TreasuryKeys(keys) => difference("treasury keys", &view.treasury_keys, keys, ToString::to_string),
         Command::FeedKeys(keys) => difference("feed keys", &view.controls.feed_keys, keys, ToString::to_string),

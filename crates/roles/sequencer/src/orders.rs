@@ -134,6 +134,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Revoke { keep, .. } => view.check_revocation(*keep),
         Command::Place(placement) => check_placement(placement, view),
         Command::Reseed(_)
+        | Command::GiveUpSeed(_)
         | Command::Freeze { .. }
         | Command::TreasuryKeys(_)
         | Command::Audit

@@ -3,12 +3,11 @@
 //! Bulk work has threads of its own, at a lower priority. So a payment never waits for a batch of it, however slow the
 //! arithmetic is, and bulk work still gets all the time that payments leave.
 
-use crate::convoy;
 use crate::keyring::KeyName;
-use crate::queue::{Batch, Item, Queue};
+use crate::queue::{Batch, Item, Queue, SIGN_WEIGHT};
 use crate::task::Progress;
-use crate::work::{Check, Checked, Decoded, Raw, SIGN_WEIGHT, Tools};
-use crate::{Context, TaskId};
+use crate::work::{Check, Checked, Decoded, Raw, Tools};
+use crate::{Context, TaskId, convoy};
 use std::time::Duration;
 use tallow_cashu::{Digest, Signature};
 use tallow_curve::{Fault, Point, Signed};

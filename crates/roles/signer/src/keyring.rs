@@ -33,24 +33,34 @@ pub(crate) struct Keyring {
     pub successors: Vec<Successor>,
     /// How many of those the view lists.
     revocations: usize,
+    /// How many of the view's first epochs it has derived, or has passed over since their seed is given up.
+    passed: usize,
 }
 
 impl Keyring {
-    /// Derives the epochs that `view` has opened, up to the first whose seed is missing.
+    /// Derives the epochs that `view` has opened, up to the first whose seed is missing and not given up.
     pub fn extend(&mut self, view: &View, secrets: &Secrets) {
+        let lost_seeds = &view.controls.lost_seeds;
         for key in view.later_receipt_keys.iter().skip(self.revocations) {
-            if secrets.receipt_secret(key).is_none() {
+            if secrets.receipt_secret(key).is_some() {
+                self.add_successor(key, secrets);
+            } else if !lost_seeds.is_empty() && view.needed_epochs().all(|it| secrets.receipt_key_of(it.seed).is_some())
+            {
+                // The key follows from a lost seed, and must not block the next revocation.
+                self.revocations += 1;
+            } else {
                 break;
             }
-            self.add_successor(key, secrets);
         }
-        for epoch in &view.epochs[self.epochs.len()..] {
-            let Some(keys) = EpochKeys::derive(epoch, &view.charter, secrets) else {
+        for epoch in &view.epochs[self.passed..] {
+            if let Some(keys) = EpochKeys::derive(epoch, &view.charter, secrets) {
+                self.by_id.insert(keys.public.id, epoch.number);
+                self.epochs.insert(epoch.number, Arc::new(keys));
+            } else if !lost_seeds.contains(&epoch.seed) {
                 tracing::error!(epoch = epoch.number, seed = %epoch.seed, "this signer lacks an epoch's seed");
                 return;
-            };
-            self.by_id.insert(keys.public.id, epoch.number);
-            self.epochs.insert(epoch.number, Arc::new(keys));
+            }
+            self.passed += 1;
         }
     }
 
@@ -72,7 +82,7 @@ impl Keyring {
         self.successors.last().map_or(secrets.receipt_key(), |last| last.key)
     }
 
-    /// Whether it has every epoch of `view`.
+    /// Whether it has every epoch of `view`. Otherwise it can call no keyset unknown, since even a lost seed may turn up.
     pub fn covers(&self, view: &View) -> bool {
         self.epochs.len() == view.epochs.len()
     }
@@ -93,9 +103,10 @@ impl Keyring {
     /// What gateways publish for `view`.
     pub fn catalogue(&self, view: &View, lineage: &Lineage, is_v1_bank: bool) -> Option<Catalogue> {
         let listed = view.epochs.iter().filter(|epoch| epoch.state != EpochState::Archived);
-        self.covers(view).then(|| Catalogue {
+        let is_ready = self.passed == view.epochs.len() && self.epochs.contains_key(&view.active_epoch().number);
+        is_ready.then(|| Catalogue {
             view: view.clone(),
-            keysets: listed.map(|epoch| self.epochs[&epoch.number].public.clone()).collect(),
+            keysets: listed.filter_map(|epoch| Some(self.epochs.get(&epoch.number)?.public.clone())).collect(),
             successors: self.successors.clone(),
             lineage: lineage.clone(),
             is_v1_bank,

@@ -2,7 +2,6 @@
 
 use crate::TaskId;
 use crate::compact::Few;
-use crate::work::SIGN_WEIGHT;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::Map;
@@ -147,6 +146,8 @@ impl<I: Item, O> Queue<I, O> {
         }
     }
 }
+
+pub(crate) const SIGN_WEIGHT: usize = 12;
 
 #[cfg(test)]
 mod tests {

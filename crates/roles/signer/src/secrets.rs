@@ -2,7 +2,7 @@
 //!
 //! Stored records and issued coins depend on each derivation here, so none may ever change.
 
-use tallow_cashu::treasury::{MeltQuote, MintQuote, QuoteVersion};
+use tallow_cashu::treasury::DepositRequest;
 use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId, SpendId};
 use tallow_curve::{SigningKey, schnorr};
 use tallow_protocol::{EpochNumber, Fingerprint, Key, Kind, Table};
@@ -19,7 +19,8 @@ pub struct Secrets {
     payment_hasher: Secret,
     sale_hasher: Secret,
     nonces: Secret,
-    refunds: Secret,
+    /// The keys for the passwords of refunds, each with the first bytes of the fingerprint of its seed, if it has one.
+    refund_keys: Vec<(Option<[u8; 4]>, Secret)>,
     /// The bank's first key for receipts, and then the one that each seed gives, with their public halves.
     receipt_keys: Vec<(Point, schnorr::SecretKey)>,
     seeds: Vec<(Fingerprint, Secret)>,
@@ -38,6 +39,7 @@ impl Secrets {
         let first = first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new);
         let later =
             seeds.iter().map(|seed| first_scalar(&derive("tallow v5 receipt key", seed), &[], schnorr::SecretKey::new));
+        let named = seeds.iter().map(|seed| (seed_fingerprint(seed).0.first_chunk().copied(), seed));
         Self {
             bank: Hex(truncate(&derive("tallow v1 bank fingerprint", &index))),
             serial_hasher: derive("tallow v1 serial keys", &index),
@@ -49,7 +51,10 @@ impl Secrets {
             nonces: seeds.iter().fold(derive("tallow v1 quote nonces", &index), |key, seed| {
                 Zeroizing::new(blake3::keyed_hash(&key, seed).into())
             }),
-            refunds: derive("tallow v5 refund nonces", &index),
+            refund_keys: named
+                .chain([(None, &*index)])
+                .map(|(name, secret)| (name, derive("tallow v5 refund passwords", secret)))
+                .collect(),
             receipt_keys: [first].into_iter().chain(later).map(|key| (Hex(key.public()), key)).collect(),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
         }
@@ -141,10 +146,10 @@ impl Secrets {
         Hex(truncate(blake3::keyed_hash(&self.nonces, unique.map(u64::to_le_bytes).as_flattened()).as_bytes()))
     }
 
-    /// The quote that mints a payout's money back once it is rejected. Only whoever melted is told it.
-    pub(crate) fn refund(&self, melted: &MeltQuote) -> MintQuote {
-        let nonce = Hex(truncate(blake3::keyed_hash(&self.refunds, &melted.digest().0).as_bytes()));
-        MintQuote { version: QuoteVersion::Refund, amount: melted.amount, nonce, pubkey: None }
+    /// The password of a refund, unless we lack the seed that its melt's quote names.
+    pub(crate) fn refund_password(&self, seed: Option<[u8; 4]>, refund: &DepositRequest) -> Option<Hex<16>> {
+        let (_, key) = self.refund_keys.iter().find(|(name, _)| *name == seed)?;
+        Some(Hex(truncate(blake3::keyed_hash(key, &refund.digest().0).as_bytes())))
     }
 
     /// One denomination's key, unless we lack the seed. No key tells anything about another.

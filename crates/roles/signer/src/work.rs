@@ -2,7 +2,7 @@
 
 use crate::Secrets;
 use crate::keyring::{KeyName, Keyring};
-use crate::queue::Item;
+use crate::queue::{Item, SIGN_WEIGHT};
 use crate::task::Deal;
 use std::cell::Cell;
 use std::collections::BTreeSet;
@@ -59,7 +59,6 @@ pub(crate) enum Check {
 // Weights follow the time that an item takes in a batch, so that every job is about as long as another.
 const DECODE_WEIGHT: usize = 1;
 const VERIFY_WEIGHT: usize = 3;
-pub(crate) const SIGN_WEIGHT: usize = 12;
 /// A BIP-340 signature, made or checked.
 const SCHNORR_WEIGHT: usize = 32;
 /// A lock with at most [`USUAL_PAIRS_MAX`] pairs of key and signature. Its first pair nearly always opens it.

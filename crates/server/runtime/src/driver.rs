@@ -2,35 +2,20 @@
 
 use crate::pool::Pools;
 use crate::remote::Request;
+use crate::settings::Settings;
 use crate::transport::{Arrival, Rejections, Transport};
-use crate::{Credentials, Remote, Report, clocks};
+use crate::{Report, clocks};
 use std::cell::RefCell;
-use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
-use tallow_protocol::{Context, Event, Halt, Job, Machine, Member, Metrics};
+use tallow_protocol::{Context, Event, Halt, Job, Machine, Metrics};
 use tokio::sync::Notify;
 use tokio::sync::mpsc::{self, Receiver, UnboundedReceiver};
 use tokio::time::Instant;
 
 /// A machine gets a turn at least this often, whatever it asks for.
 const SLEEP_MAX: Duration = Duration::from_secs(60);
-
-/// How a driver reaches the world.
-#[derive(Clone)]
-pub struct Settings {
-    /// Who it is.
-    pub credentials: Credentials,
-    /// The members, until the machine knows better.
-    pub members: Vec<Member>,
-    /// Addresses to dial in place of members' own, by member name, for NAT and proxies.
-    pub routes: BTreeMap<String, String>,
-    /// The size of the pool for computation.
-    pub threads: usize,
-    /// Reaches every driver that is built from these settings or a clone of them.
-    pub remote: Remote,
-}
 
 /// Runs `future` on this thread, where it may use [`tokio::task::spawn_local`]. Tasks that it leaves are dropped.
 pub fn block_on<T: 'static>(future: impl Future<Output = T> + 'static) -> std::io::Result<T> {

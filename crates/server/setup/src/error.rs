@@ -1,6 +1,5 @@
 //! What can go wrong with a bank's files.
 
-use crate::Mistake;
 use std::fmt::Display;
 use std::path::{Path, PathBuf};
 use tallow_admin::{Source, Stale};
@@ -84,4 +83,13 @@ impl<T, E: Display> At<T> for Result<T, E> {
     fn at(self, path: &Path) -> Result<T, Error> {
         self.map_err(|cause| Error::file(path, cause))
     }
+}
+
+/// Something wrong in a plan.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Mistake {
+    /// Counted from one.
+    pub line: usize,
+    /// What is wrong, and how to mend it.
+    pub cause: String,
 }

@@ -107,7 +107,14 @@ impl BankFolder {
     pub fn vault(&self, plan: &Plan) -> Result<Vault, Error> {
         let mut vault = Vault::open(self.path.join(VAULT))?;
         vault.roster = self.newest_roster(&vault)?;
+        vault.roster.refuse_dev(plan, &self.plan_path())?;
+        vault.roster.is_real = !plan.dev;
         plan.refuse_other_charter(&vault.genesis.charter, &self.plan_path()).map(|()| vault)
+    }
+
+    /// Whether the vault is here, and is not another user's.
+    pub fn can_read_vault(&self) -> bool {
+        fs::read_dir(self.path.join(VAULT)).is_ok()
     }
 
     /// The latest view that any part of the folder has, if it holds a bank.

@@ -18,6 +18,9 @@ pub struct Roster {
     last_id: u32,
     #[serde(with = "members")]
     members: Vec<Member>,
+    /// Whether bundles have been written without `dev = true`. The bank may then hold real money for good.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_real: bool,
 }
 
 impl Roster {
@@ -25,7 +28,7 @@ impl Roster {
     pub(crate) fn of_founders(plan: &Plan) -> Self {
         let member = |(node, id): (&PlannedNode, u32)| node.applicant().with_id(NodeId(id));
         let members: Vec<_> = plan.nodes.iter().zip(1..).map(member).collect();
-        Self { view_version: 0, last_id: last_id(&members), members }
+        Self { view_version: 0, last_id: last_id(&members), members, is_real: !plan.dev }
     }
 
     pub(crate) fn read(folder: &Path) -> Result<Self, Error> {
@@ -34,6 +37,12 @@ impl Roster {
 
     pub(crate) fn write(&self, folder: &Path) -> Result<(), Error> {
         files::write_json(&folder.join(FILE), self)
+    }
+
+    /// Refuses a plan that would lift a real bank's guards, and tell wallets that its money is for play. `path` is its file.
+    pub fn refuse_dev(&self, plan: &Plan, path: &Path) -> Result<(), Error> {
+        let cause = "`dev = true` cannot be added to a bank that has been without it; make a new bank for trials";
+        if plan.dev && self.is_real { Err(Error::file(path, cause)) } else { Ok(()) }
     }
 
     /// In order of id.
@@ -74,8 +83,9 @@ impl Roster {
     /// Takes the other's members if they are the later ones. With no new id, a later list is a shorter one.
     pub(crate) fn merge(&mut self, other: Self) {
         let age = |roster: &Self| (roster.view_version, roster.last_id, Reverse(roster.members.len()));
+        self.is_real |= other.is_real;
         if age(&other) > age(self) {
-            *self = Self { last_id: self.last_id.max(other.last_id), ..other };
+            *self = Self { last_id: self.last_id.max(other.last_id), is_real: self.is_real, ..other };
         }
     }
 

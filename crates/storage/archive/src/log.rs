@@ -209,7 +209,7 @@ impl Archive {
             }
         };
         let numbers = Vec::from_iter(through + 1..=tip.number);
-        for numbers in numbers.chunks(crate::reader::OBJECTS_AT_ONCE) {
+        for numbers in numbers.chunks(OBJECTS_AT_ONCE) {
             for (&number, object) in numbers.iter().zip(self.read_log(numbers)?) {
                 match if_sound(object)? {
                     Some(LogObject { summary: Some(later), .. }) => summary = later,
@@ -226,3 +226,6 @@ impl Archive {
         self.read_all(&Vec::from_iter(numbers.iter().copied().map(name)))
     }
 }
+
+/// How many objects of the log are fetched side by side.
+pub(crate) const OBJECTS_AT_ONCE: usize = 16;

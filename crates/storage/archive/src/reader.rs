@@ -11,8 +11,6 @@ use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
 use tallow_protocol::{Entry, Fingerprint, Generation, Mark, Records, SlotSet, Slots};
 
-/// How many objects of the log are fetched side by side.
-pub(crate) const OBJECTS_AT_ONCE: usize = 16;
 /// A reader fetches as many as make about this many bytes, within this count. A quiet bank's objects are tiny, and many.
 const BATCH_BYTES: usize = 16 << 20;
 const BATCH_MAX: usize = 128;

@@ -1,9 +1,9 @@
 //! Reads a whole archive, and checks that a restore would get every record. It writes nothing.
 
 use crate::base::{Base, Catalogue};
-use crate::log::{self, LOG, LogObject};
+use crate::log::{self, LOG, LogObject, OBJECTS_AT_ONCE};
 use crate::numbered::End;
-use crate::reader::{OBJECTS_AT_ONCE, PIECES_AT_ONCE};
+use crate::reader::PIECES_AT_ONCE;
 use crate::{Archive, Error, if_sound};
 use bytes::Bytes;
 use tallow_protocol::{SlotSet, Slots, Summary};

@@ -39,6 +39,7 @@ mod epochs;
 mod error;
 mod folder;
 mod format;
+mod ids;
 mod memtable;
 mod rows;
 mod scan;
@@ -47,7 +48,9 @@ mod witnesses;
 
 pub use config::Config;
 pub use copy::{Chunk, Cursor, Import, Scratch, Snapshot, Tally, Tombstone};
-pub use engine::{ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, Search, Task, Usage};
-pub use engine::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
+pub use engine::{
+    ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, SALES_FILTERED_DIVISOR, Search,
+    TOMBSTONES_FILTERED_DIVISOR, Task, Usage,
+};
 pub use error::{Damage, Error};
 pub use folder::{discard_aside, set_aside};

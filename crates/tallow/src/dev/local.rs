@@ -1,6 +1,7 @@
 //! Runs `tallow dev` as a child, for the demo and for tests.
 
 use super::{Cluster, markers};
+use crate::follower::spawn_follower;
 use crate::{node, supervisor};
 use anyhow::{Context, Result, bail};
 use rustix::process::{Pid, Signal, kill_process};
@@ -63,7 +64,7 @@ pub struct Process(Child);
 impl Process {
     /// Starts it.
     pub fn spawn(command: &mut Command) -> Result<Self> {
-        Ok(Self(supervisor::spawn_follower(command)?))
+        Ok(Self(spawn_follower(command)?))
     }
 
     /// Whether it has yet to end. It may be paused.

@@ -6,10 +6,11 @@ mod markers;
 mod outage;
 mod plan;
 
+use crate::follower::follow_parent;
 use crate::node::format::{self, USED_PERMITS};
 use crate::operate::vault;
 use crate::probe::Readiness;
-use crate::supervisor::{self, Supervisor};
+use crate::supervisor::Supervisor;
 use crate::{logs, node, probe, setup};
 use anyhow::{Context, Result, anyhow, ensure};
 use bytesize::ByteSize;
@@ -65,7 +66,7 @@ pub struct Options {
 }
 
 pub fn run(options: Options) -> Result<()> {
-    supervisor::follow_parent();
+    follow_parent();
     let folder = BankFolder::new(&options.dir)?;
     let path = folder.path().to_owned();
     fs::create_dir_all(path.join("logs")).with_context(|| format!("cannot create {}", path.display()))?;

@@ -3,7 +3,7 @@
 
 pub mod order;
 
-use crate::operate::print;
+use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
 use serde::de::DeserializeOwned;

@@ -4,7 +4,7 @@
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
 use super::{Issued, has_expired, insist, issued_path, read, take_turn};
-use crate::operate::print;
+use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};

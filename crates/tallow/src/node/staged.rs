@@ -125,7 +125,7 @@ fn judge(program: Fingerprint, path: &Path) -> Option<Result<u16, String>> {
     let verdict = check(path).map_err(|error| format!("{error:#}"));
     match &verdict {
         Ok(wire) => tracing::info!(%program, wire, "a staged program has passed its check"),
-        Err(error) => tracing::error!(%program, error, "a staged program has failed its check"),
+        Err(error) => tracing::warn!(%program, error, "a staged program has failed its check"),
     }
     Some(verdict)
 }

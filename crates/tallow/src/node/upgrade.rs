@@ -15,7 +15,7 @@ use std::time::Duration;
 use tallow_http::Handover;
 use tallow_protocol::{Fingerprint, Role, Switch};
 use tallow_runtime::monitor::Balancers;
-use tallow_runtime::{Remote, Summons};
+use tallow_runtime::{Remote, Summons, wire_version};
 use tallow_setup::{Bundle, program};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
@@ -24,6 +24,8 @@ use tokio::time::{sleep, timeout};
 const PORT_ON_STDOUT: &str = "TALLOW_PORT_ON_STDOUT";
 /// How long a signer waits for gateways that go on calling it. Stores and sequencers wait twice as long for signers.
 const CALLERS_WAIT_MAX: Duration = Handover::DRAIN_MAX.saturating_add(Duration::from_secs(5));
+/// How long a node goes on once a peer has switched out of turn. Its work may need that peer, and all clients wait meanwhile.
+const LEFT_BEHIND_MAX: Duration = Duration::from_secs(3);
 /// A store that has saved its memory in this time has no log to read again. Stopping it by force is safe.
 const STORE_STOP_MAX: Duration = Duration::from_millis(300);
 /// A gateway lets its clients in after this long even if the bank is not back, so that they are told why.
@@ -110,7 +112,21 @@ impl Upgrade {
     }
 
     /// Finishes the work of this program. `end` is that of its role.
-    pub async fn wind_down(&self, balancers: &Balancers, end: impl Future) {
+    pub async fn wind_down(&self, next: Fingerprint, balancers: &Balancers, end: impl Future) {
+        if !matches!(self.programs.borrow().staged.get(&next), Some(&Ok(wire)) if wire > wire_version()) {
+            self.remote.switching.refuse_callers();
+        }
+        let left_behind = async {
+            _ = self.summons.clone().wait_for(|summons| summons.newer_wire.is_some()).await;
+            sleep(LEFT_BEHIND_MAX).await;
+        };
+        tokio::select! {
+            () = self.finish_work(balancers, end) => {}
+            () = left_behind => tracing::warn!("its peers have switched, so it waits no longer for its last work"),
+        }
+    }
+
+    async fn finish_work(&self, balancers: &Balancers, end: impl Future) {
         let (role, switching) = (self.bundle.member.role, &self.remote.switching);
         match role {
             Role::Gateway => {

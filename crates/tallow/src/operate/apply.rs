@@ -1,20 +1,19 @@
-//! Makes the running bank's terms and members those of `bank.toml`.
+//! Makes the running bank's terms and members those of `bank.toml`. `check` and `bundles` refuse a plan by the same rules.
 //!
 //! The log lists a node from before its bundle is written until it has left, and each procedure can be repeated, so
 //! after an interruption the same command carries on. Each step is therefore guarded by the state of the bank, and never by
 //! what this run has added: an earlier one may have added it.
 
-use super::vault::{self, Checked};
-use super::{Operator, archive, print, status, terms};
-use crate::cli::Folder;
-use anyhow::{Result, anyhow, ensure};
+use super::members::Changes;
+use super::vault::{self, Checked, GLANCE};
+use super::{Operator, archive, terms};
+use crate::terminal::{Folder, print};
+use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallow_admin::{
-    ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReadView, ReplaceSequencer, Status, StatusReport,
-};
-use tallow_protocol::{Member, NodeId, Role, View};
-use tallow_setup::{PlannedNode, Vault, admin_settings};
+use tallow_admin::{Enrol, ReadView};
+use tallow_protocol::{Member, View};
+use tallow_setup::{BankFolder, PlannedNode};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -32,30 +31,17 @@ pub fn run(options: Options) -> Result<()> {
     let operator = Operator::open(options.bank.open()?)?;
     let (folder, plan) = (&operator.folder, &operator.plan);
     let (checked, view) = Checked::with_bank(&operator)?;
-    let known = checked.known_before.clone();
-    let is_known = |node: &Member| known.iter().any(|known| known.id == node.id);
-    let is_planned = |node: &Member| plan.node(&node.name).is_some();
-    let strangers = view.members.iter().filter(|member| !is_known(member) && !is_planned(member));
-    let strangers: Vec<_> = strangers.map(|member| member.name.as_str()).collect();
-    ensure!(
-        strangers.is_empty(),
-        "this folder is older than the bank, and nothing was changed: the bank has {}, which neither bank.toml nor \
-         vault/ knows.\nUse the newer bank.toml. To remove them, run `tallow bundles` and then this again.",
-        strangers.join(", ")
-    );
-    let call_off = view.registry.enrolled.iter().filter(|node| is_known(node) && !is_planned(node));
+    refuse_strangers(&operator, &checked)?;
+    let archive = vet_with_bank(&operator, &checked, &view)?;
+    let is_unwanted = |node: &&Member| checked.knew(node) && plan.node(&node.name).is_none();
+    let call_off = view.registry.enrolled.iter().filter(is_unwanted);
     let enrol = Enrol {
         applicants: plan.nodes.iter().map(PlannedNode::applicant).collect(),
         call_off: call_off.map(|node| node.id).collect(),
         last_id_on_file: checked.vault.roster.last_id(),
     };
-    let changes = Changes::new(&view, &enrol.work_out(&view)?.0, plan.dev)?;
-    changes.refuse_to_change_machines(&operator, &view)?;
-    changes.refuse_to_move_running_nodes(&operator, &checked.vault, &view)?;
-    let archive = archive::Change::work_out(&operator, &checked.vault)?;
-    changes.refuse_to_move_absent_sequencers(&operator, &checked.vault, &view)?;
     terms::describe(plan, &view)?;
-    changes.describe()?;
+    Changes::allowed(&operator, &view)?.describe()?;
     archive.describe()?;
     if options.dry_run {
         return Ok(());
@@ -89,155 +75,69 @@ pub fn run(options: Options) -> Result<()> {
     print("The bank matches bank.toml. Copy machines/ to the machines, so that each knows the members when it starts.")
 }
 
-struct Changes {
-    /// New members, and those with a new address.
-    add: Vec<Member>,
-    remove: Vec<Member>,
-    wanted: Vec<Member>,
-    /// Each old sequencer, and its zone's new one.
-    sequencers: Vec<(NodeId, Member)>,
-    /// The sequencers that keep their ids at new addresses.
-    moved: Vec<Member>,
+/// `tallow bundles`.
+pub fn bundles(folder: BankFolder) -> Result<()> {
+    let operator = Operator::open(folder)?;
+    let checked = Checked::open(&operator, GLANCE)?;
+    vet(&operator, &checked)?.iter().try_for_each(|archive| archive.prepare(&operator.plan))?;
+    let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
+    let vault = checked.settle(&operator)?;
+    for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
+        eprintln!("warning: {name} is in bank.toml but not in the bank, so it has no bundle until `tallow apply`");
+    }
+    for Member { name, .. } in vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none()) {
+        eprintln!("warning: {name} is in the bank but not in bank.toml, so `tallow apply` would remove it");
+    }
+    if !has_heard_log && has_heard_node {
+        eprintln!("No sequencer answers, so the members may be out of date. Run this again once one does.");
+    } else if !has_heard_log {
+        eprintln!(
+            "No node answers, so the vault was checked only against the files here. Run this again once one does."
+        );
+    }
+    print("The bundles in machines/ and admin/ are up to date.")
 }
 
-impl Changes {
-    fn new(view: &View, wanted: &[Member], is_dev: bool) -> Result<Self> {
-        let mut add: Vec<_> = wanted.iter().filter(|member| !view.members.contains(member)).cloned().collect();
-        let remove = view.members.iter().filter(|member| wanted.iter().all(|kept| kept.id != member.id));
-        let remove: Vec<_> = remove.cloned().collect();
-        let mut sequencers = Vec::new();
-        for old in with(&remove, &[Role::Sequencer]) {
-            let new = with(wanted, &[Role::Sequencer]).into_iter().find(|new| new.zone == old.zone);
-            ensure!(new.is_some(), "{} must be replaced by a sequencer in its own zone, {}", old.name, old.zone);
-            sequencers.extend(new.map(|new| (old.id, new)));
-        }
-        let mut moved = with(&add, &[Role::Sequencer]);
-        moved.retain(|node| sequencers.iter().all(|(_, new)| new.id != node.id));
-        // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
-        if is_dev {
-            add.retain(|node| !moved.contains(node));
-            moved.clear();
-        }
-        Ok(Self { add, remove, wanted: wanted.into(), sequencers, moved })
+/// Refuses what `apply --dry-run` would, as far as this folder and the bank's state let that be known.
+pub fn check(operator: &Operator) -> Result<()> {
+    if !operator.folder.can_read_vault() {
+        return vet_without_bank(operator);
     }
+    let checked = Checked::open(operator, GLANCE)?;
+    refuse_strangers(operator, &checked)?;
+    vet(operator, &checked).map(drop)
+}
 
-    /// The log takes a sequencer's new address only once the bank runs with it there, which the bundles' routes allow.
-    fn refuse_to_move_absent_sequencers(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
-        if self.moved.is_empty() {
-            return Ok(());
-        }
-        let settings =
-            admin_settings(&operator.plan, vault.admin_credentials(&vault.authorities)?, view.members.clone());
-        let report = operator.run_as(settings, Status::new())?;
-        for member @ Member { name, .. } in &self.moved {
-            ensure!(
-                view.member(member.id).is_some() && health(&report, member) == Health::Up,
-                "a sequencer cannot change its address; give {name} a new name, and it will be replaced. After a restore on \
-                 new machines, start it at its new address first"
-            );
-        }
-        Ok(())
-    }
-
-    /// A node with a `name` of its own keeps it when its machine is replaced. It would keep its id too, so nothing would
-    /// be copied to it, and the old machine's certificate would go on working.
-    fn refuse_to_change_machines(&self, Operator { folder, plan, .. }: &Operator, view: &View) -> Result<()> {
-        let bundles = if folder.path().join("machines").exists() { folder.bundle_paths()? } else { Vec::new() };
-        let moved = self.add.iter().filter(|member| view.member(member.id).is_some());
-        for node @ PlannedNode { name, machine, .. } in moved.filter_map(|member| plan.node(&member.name)) {
-            ensure!(
-                bundles.iter().all(|path| !path.ends_with(name) || *path == folder.bundle_path(node)),
-                "{name} cannot move to another machine, {machine}, and nothing was changed. Give it a new `name` too, and it \
-                 will be replaced."
-            );
-        }
-        Ok(())
-    }
-
-    /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.
-    fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
-        let moved = with(&self.add, &[Role::Store, Role::Signer]);
-        let moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
-        if moved.is_empty() {
-            return Ok(());
-        }
-        // The vault's certificate, since admin/ may not have been written yet.
-        let credentials = vault.admin_credentials(&vault.authorities)?;
-        let planned = admin_settings(&operator.plan, credentials, view.members.clone());
-        let mut listed = planned.clone();
-        listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
-        let (at_old, at_new) = (operator.run_as(listed, Status::new())?, operator.run_as(planned, Status::new())?);
-        for member @ Member { name, address, .. } in moved {
-            ensure!(
-                health(&at_old, member) == Health::Down || health(&at_new, member) != Health::Down,
-                "{name} is running at {address}, and does not answer at its new address; nothing was changed.\nGive it a \
-                 new name, and it will be replaced. Or stop it, run this again, copy its bundle and start it, one zone at a time."
-            );
-        }
-        Ok(())
-    }
-
-    fn describe(&self) -> Result<()> {
-        for (verb, members) in [("add", &self.add), ("remove", &self.remove)] {
-            for Member { name, role, zone, address, .. } in members {
-                print(format_args!("{verb:6} {name}: a {} in zone {zone}, at {address}", role.name()))?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Sequencers come first, since a bank that has lost one has no more to spare.
-    fn carry_out(self, operator: &Operator, view: &View) -> Result<()> {
-        let ids = |roles| with(&self.remove, roles).iter().map(|member| member.id).collect();
-        let stateless = &[Role::Signer, Role::Gateway];
-        operator.run(MoveSequencers(self.moved.clone()))?;
-        // An interrupted run can leave two to remove from one zone, and the one with the vote must go first.
-        let mut later = Vec::new();
-        for (old, new) in self.sequencers.iter().cloned() {
-            match operator.run(ReplaceSequencer::new(old, new.clone())) {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => later.push((old, new)),
-                outcome => outcome?,
-            }
-        }
-        later.into_iter().try_for_each(|(old, new)| operator.run(ReplaceSequencer::new(old, new)))?;
-        operator.run(ChangeMembers { add: with(&self.add, stateless), remove: Vec::new() })?;
-        operator.run(ChangeStores::new(self.stores_to_even_out(view), ids(&[Role::Store])))?;
-        let old = with(&self.remove, stateless);
-        if !old.is_empty() {
-            let obstacle = |report: &StatusReport| old.iter().find_map(|old| self.obstacle_to_removing(old, report));
-            let report = status::look_until(operator, operator.patience, |report| obstacle(report).is_none())?;
-            obstacle(&report).map_or(Ok(()), |cause| Err(anyhow!(cause)))?;
-            operator.run(ChangeMembers { add: Vec::new(), remove: ids(stateless) })?;
-        }
-        Ok(())
-    }
-
-    /// The stores that are to be listed, or whose move has not begun or not ended. Other zones are left as they are.
-    fn stores_to_even_out(&self, view: &View) -> Vec<Member> {
-        let mut stores = with(&self.wanted, &[Role::Store]);
-        let is_incoming = |id| view.placement.ranges.iter().any(|range| range.incoming.contains(&id));
-        stores.retain(|it| self.add.contains(it) || view.placement.owned_by(it.id).is_empty() || is_incoming(it.id));
-        stores
-    }
-
-    /// Why a signer or gateway must stay for now. Its removal revokes it for good.
-    ///
-    /// The log does not say which nodes are new, so one that runs waits for all that the plan has in its zone.
-    fn obstacle_to_removing(&self, old: &Member, report: &StatusReport) -> Option<String> {
-        let all = with(&self.wanted, &[old.role]);
-        let near: Vec<_> = all.iter().filter(|member| member.zone == old.zone).cloned().collect();
-        let needs_each = !near.is_empty() && health(report, old) != Health::Down;
-        let heirs = if near.is_empty() { all } else { near };
-        let (up, missing): (Vec<_>, Vec<_>) = heirs.iter().partition(|heir| health(report, heir) == Health::Up);
-        let name = &missing.first().filter(|_| needs_each || up.is_empty())?.name;
-        Some(format!("{name} is not up, so {} was not removed; start it, and run this again", old.name))
+/// Applies every rule on members and the archive that it can. [`Checked`] has applied those on the terms and the vault.
+fn vet(operator: &Operator, checked: &Checked) -> Result<Option<archive::Change>> {
+    match &checked.view {
+        Some(view) => vet_with_bank(operator, checked, view).map(Some),
+        None => vet_without_bank(operator).map(|()| None),
     }
 }
 
-fn health(report: &StatusReport, member: &Member) -> Health {
-    report.nodes.iter().find(|node| node.id == member.id.0).map_or(Health::Down, |node| node.health)
+fn vet_with_bank(operator: &Operator, Checked { vault, .. }: &Checked, view: &View) -> Result<archive::Change> {
+    Changes::allowed(operator, view)?.refuse_unsafe_moves(operator, vault, view)?;
+    archive::Change::work_out(operator, vault)
 }
 
-fn with(members: &[Member], roles: &[Role]) -> Vec<Member> {
-    members.iter().filter(|member| roles.contains(&member.role)).cloned().collect()
+/// Any address may change while the bank is down, since a restore on new machines begins so.
+fn vet_without_bank(operator: &Operator) -> Result<()> {
+    // An older view may list a node whose name has since been given to another.
+    let is_latest = |view: &View| operator.folder.roster().is_ok_and(|it| it.view_version() <= view.version);
+    operator.folder.known_view().filter(is_latest).map_or(Ok(()), |view| Changes::allowed(operator, &view).map(drop))
+}
+
+/// An old folder must not remove the nodes that another operator has added. `bundles` is how it learns of them.
+fn refuse_strangers(Operator { plan, .. }: &Operator, checked: &Checked) -> Result<()> {
+    let members = checked.view.iter().flat_map(|view| &view.members);
+    let strangers = members.filter(|member| !checked.knew(member) && plan.node(&member.name).is_none());
+    let strangers: Vec<_> = strangers.map(|member| member.name.as_str()).collect();
+    ensure!(
+        strangers.is_empty(),
+        "this folder is older than the bank, and nothing was changed: the bank has {}, which neither bank.toml nor \
+         vault/ knows.\nUse the newer bank.toml. To remove them, run `tallow bundles` and then this again.",
+        strangers.join(", ")
+    );
+    Ok(())
 }

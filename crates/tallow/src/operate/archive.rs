@@ -1,7 +1,7 @@
 //! `tallow verify-archive`, and the archive's part in `tallow apply` and `tallow recover`.
 
-use super::{Operator, PROGRESS_EVERY, print};
-use crate::cli::Folder;
+use super::{Operator, PROGRESS_EVERY};
+use crate::terminal::{Folder, print};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde_json::json;
 use std::cell::RefCell;

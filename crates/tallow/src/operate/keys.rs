@@ -1,9 +1,9 @@
 //! What to do when a key is due for replacement, or may have been stolen.
 
+use super::Operator;
 use super::vault::{self, Checked, Inquiry};
-use super::{Operator, print};
-use crate::cli::Folder;
 use crate::probe;
+use crate::terminal::{Folder, print};
 use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
 use tallow_admin::{Change, ReadView, WithConsent};
@@ -21,7 +21,13 @@ const VERSION_MAX: u64 = 1 << 48;
 #[derive(Debug, clap::Subcommand)]
 pub enum Rotate {
     /// Sign new coins under a new seed, as soon as every signer has it
-    Seed(Folder),
+    Seed {
+        #[command(flatten)]
+        bank: Folder,
+        /// First give up a seed that no vault or signer has, as `tallow status` names it. Its coins cannot be spent unless it is found
+        #[arg(long, value_name = "SEED")]
+        give_up: Vec<tallow_protocol::Fingerprint>,
+    },
     /// Replace the treasury's key; notes that the old one signed can no longer be spent
     Treasury(Folder),
     /// Make or replace the key in feeds/, which reads deposits and payouts and can do nothing else
@@ -40,16 +46,26 @@ pub enum Rotate {
 }
 
 pub fn rotate(what: Rotate) -> Result<()> {
-    let (Rotate::Seed(bank) | Rotate::Treasury(bank) | Rotate::FeedKey(bank) | Rotate::Certificates { bank, .. }) =
-        &what;
+    let (Rotate::Seed { bank, .. }
+    | Rotate::Treasury(bank)
+    | Rotate::FeedKey(bank)
+    | Rotate::Certificates { bank, .. }) = &what;
     let operator = Operator::open(bank.open()?)?;
     match what {
-        Rotate::Seed(_) => seed(operator),
+        Rotate::Seed { give_up, .. } => {
+            give_up.into_iter().try_for_each(|it| give_up_seed(&operator, it)).and_then(|()| seed(operator))
+        }
         Rotate::Treasury(_) => treasury(&operator),
         Rotate::FeedKey(_) => feed_key(&operator),
         Rotate::Certificates { at_once: false, .. } => certificates(&operator),
         Rotate::Certificates { at_once: true, .. } => certificates_at_once(&operator),
     }
+}
+
+fn give_up_seed(operator: &Operator, seed: tallow_protocol::Fingerprint) -> Result<()> {
+    let is_held = Inquiry::begin(operator)?.vault.holdings().seeds.contains(&seed);
+    ensure!(!is_held, "vault/ has the seed {seed}; run `tallow bundles`, and copy machines/ to the machines");
+    operator.acting_as(Role::Vault)?.run(Change::GiveUpSeed(seed))
 }
 
 /// Always a fresh seed, since one left by an interrupted run may have been stolen meanwhile.

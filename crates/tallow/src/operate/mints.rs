@@ -1,7 +1,7 @@
 //! `tallow resume-mints`, and the note by which it knows which hold to end.
 
-use super::{Operator, print};
-use crate::cli::Folder;
+use super::Operator;
+use crate::terminal::{Folder, print};
 use anyhow::{Context, Result};
 use tallow_admin::{CorrectDeposits, ReadHold, ResumeMints};
 use tallow_protocol::{HoldId, Role};

@@ -3,6 +3,7 @@
 pub mod apply;
 pub mod archive;
 pub mod keys;
+mod members;
 pub mod mints;
 pub mod operators;
 mod page;
@@ -17,9 +18,8 @@ mod traffic;
 pub mod upgrade;
 pub mod vault;
 
+use crate::terminal::print;
 use anyhow::{Result, anyhow};
-use std::fmt::Display;
-use std::io::Write;
 use std::process::ExitCode;
 use std::sync::Once;
 use std::time::{Duration, Instant};
@@ -31,11 +31,6 @@ use tallow_setup::{BankFolder, Plan};
 const PATIENCE: Duration = Duration::from_secs(30);
 /// Progress is shown no more often than this, so a quick procedure shows none.
 const PROGRESS_EVERY: Duration = Duration::from_secs(1);
-
-/// Prints a line. Unlike `println!`, it treats a closed pipe as an error, not a bug.
-pub fn print(line: impl Display) -> Result<()> {
-    Ok(writeln!(std::io::stdout(), "{line}")?)
-}
 
 /// Someone with a certificate for commands.
 #[derive(Clone)]
@@ -52,7 +47,11 @@ pub struct Operator {
 
 impl Operator {
     pub fn open(folder: BankFolder) -> Result<Self> {
-        Ok(Self { plan: folder.plan()?, folder, role: None, patience: PATIENCE, is_dry_run: false })
+        folder.plan().map(|plan| Self::with_plan(folder, plan)).map_err(Into::into)
+    }
+
+    pub fn with_plan(folder: BankFolder, plan: Plan) -> Self {
+        Self { plan, folder, role: None, patience: PATIENCE, is_dry_run: false }
     }
 
     /// The same operator with the certificate of `admin/` or of the vault.
@@ -107,6 +106,11 @@ impl Operator {
         Ok(settings)
     }
 
+    /// A vault that has just been restored has no `admin/` beside it yet.
+    fn keeps_marks(&self) -> bool {
+        !self.is_dry_run && (self.folder.holds(Role::Admin) || self.folder.holds(Role::Operator))
+    }
+
     fn drive<P: Procedure + 'static>(
         &self,
         other_settings: Option<Settings>,
@@ -147,7 +151,7 @@ impl Operator {
             crate::setup::withdraw_permits(&self.folder);
         }
         // A full or read-only disk must not keep an operator from looking at the bank or mending it.
-        if let Some((mark, view)) = admin.new_mark().filter(|_| !self.is_dry_run && self.folder.role() != Role::Auditor)
+        if let Some((mark, view)) = admin.new_mark().filter(|_| self.keeps_marks())
             && let Err(error) = self.folder.save_last_seen(mark, view)
         {
             static WARNING: Once = Once::new();

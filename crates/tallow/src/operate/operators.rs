@@ -1,7 +1,8 @@
 //! `tallow operators` and `tallow changes`: who may run the bank, and what each has done.
 
+use super::Operator;
 use super::vault::Checked;
-use super::{Operator, print};
+use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use tallow_admin::{Change, ReadChanges, ReadView};
@@ -66,12 +67,6 @@ fn remove(operator: &Operator, name: &str) -> Result<()> {
 
 pub fn print_changes(folder: BankFolder, json: bool) -> Result<()> {
     let bank = Operator::open(folder)?;
-    if bank.run(ReadView)?.generation != Default::default() {
-        eprintln!(
-            "The bank has been recovered. Changes from history that it lost may still hold, and are not listed: \
-             see `tallow status` and `tallow operators list`."
-        );
-    }
     for LoggedChange { number, position, time, attribution } in bank.run(ReadChanges)? {
         let Attribution { operator, change } = attribution;
         if json {

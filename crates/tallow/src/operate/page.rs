@@ -1,8 +1,10 @@
 //! The status as a web page. The page is fixed, and fetches the report as JSON.
 
 use super::traffic::{Point, Traffic};
-use super::{Operator, print, status};
+use super::{Operator, status};
+use crate::follower::follow_parent;
 use crate::probe;
+use crate::terminal::print;
 use anyhow::{Context, Result};
 use std::collections::VecDeque;
 use std::net::SocketAddr;
@@ -24,7 +26,7 @@ struct Shown<'a> {
 
 /// However many browsers watch, the bank is asked once a second.
 pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
-    crate::supervisor::follow_parent();
+    follow_parent();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (mut traffic, began) = (Traffic::default(), Instant::now());
     let (publish, latest) = watch::channel(look(&operator, &mut traffic, began));

@@ -1,8 +1,8 @@
 //! `tallow recover`.
 
+use super::Operator;
 use super::archive::{self, Trouble};
-use super::{Operator, print};
-use crate::cli::Folder;
+use crate::terminal::{Folder, print};
 use anyhow::{Context, Result, ensure};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
@@ -80,21 +80,35 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let skips_damage = options.skip_damaged_objects;
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
-    let operator = Operator { is_dry_run: dry_run, ..Operator::open(bank.open()?)?.acting_as(Role::Admin)? };
+    let folder = bank.open()?;
+    // A named operator can end a power cut, so that admin/, which can write a history, may stay in the safe.
+    let is_power_cut = disks_are_current && accept_loss.is_none() && store_backup.is_empty();
+    let is_named = is_power_cut && !folder.holds(Role::Admin) && folder.holds(Role::Operator);
+    let role = if is_named { Role::Operator } else { Role::Admin };
+    let operator = Operator { is_dry_run: dry_run, ..Operator::open(folder)?.acting_as(role)? };
     let accepted_loss = match accept_loss {
         Some(Amount::Value(value)) => Some(value.in_unit(&operator.plan.unit)?.into()),
         Some(Amount::Whole(amount)) => Some(amount),
         None => None,
     };
     let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current };
-    let mut recover = prepare(&operator, options, &store_backup)?;
+    let mut recover = prepare(&operator, role, options, &store_backup)?;
     let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
     nodes.into_iter().for_each(|name| recover.do_without(name));
     let trouble = Trouble::default();
-    if archives.is_empty() {
+    // Only admin/ has the archive's key. The leader compares its log with the archive too, but not if the bucket is down.
+    ensure!(
+        !is_named || operator.plan.archive.is_none() || !archives.is_empty(),
+        "only admin/ can check the disks against the archive; run this beside admin/, or add `--without archive`"
+    );
+    if archives.is_empty() && !is_named {
         archive::donor(&operator, &options, skips_damage, &trouble)?.into_iter().for_each(|it| recover.add_donor(it));
     }
     let mut report = operator.run(recover).map_err(|error| trouble.explain(error))?;
+    ensure!(
+        !is_named || report.ending != Ending::Declined,
+        "more is wrong than a power cut, and nothing was changed; run `tallow recover` beside admin/"
+    );
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
     }
@@ -111,8 +125,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
 }
 
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.
-fn prepare(operator: &Operator, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
-    let settings = operator.folder.settings_as(Role::Admin, &operator.plan)?;
+fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[PathBuf]) -> Result<Recover> {
+    let settings = operator.folder.settings_as(role, &operator.plan)?;
     // The vault may be another user's.
     let in_vault = operator.folder.further_in_vault().unwrap_or_else(|error| {
         eprintln!("warning: the keysets that the vault lists are left out: {error}");

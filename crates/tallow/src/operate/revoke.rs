@@ -1,7 +1,8 @@
 //! `tallow revoke`.
 
+use super::Operator;
 use super::vault::Checked;
-use super::{Operator, print};
+use crate::terminal::print;
 use anyhow::{Context, Result};
 use tallow_admin::Change;
 use tallow_protocol::{Role, format_time};

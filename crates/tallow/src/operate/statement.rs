@@ -1,12 +1,13 @@
 //! `tallow statement` and `tallow verify-statement`.
 
-use super::{Operator, print};
-use crate::cli::Folder;
+use super::Operator;
+use crate::terminal::{Folder, print};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use std::path::PathBuf;
 use tallow_admin::ReadStatements;
 use tallow_cashu::treasury::Statement;
 use tallow_cashu::{Point, amount};
+use tallow_client::{latest_key, read_statements};
 use tallow_curve::schnorr;
 use tallow_protocol::{Day, day_of, format_day};
 
@@ -35,7 +36,7 @@ pub struct Options {
 pub struct VerifyOptions {
     /// What `tallow statement` printed with --json or --csv
     file: PathBuf,
-    /// The bank's key, which /v1/info gives as `pubkey`, or as the last of any `successors`. It may be repeated
+    /// The bank's key, which /v1/info gives as `pubkey`. After a revocation, the last of its `successors` also rules out the thief
     #[arg(long, required = true)]
     key: Vec<Point>,
 }
@@ -90,13 +91,7 @@ pub fn verify(VerifyOptions { file, key }: VerifyOptions) -> Result<()> {
 }
 
 fn read(bytes: &[u8]) -> Result<Vec<Statement>> {
-    let text = str::from_utf8(bytes).map_err(|_| anyhow!("it is not UTF-8; save it in that encoding"))?;
-    let text = text.trim_start_matches('\u{feff}').trim();
-    if text.starts_with('[') {
-        return Ok(serde_json::from_str(text)?);
-    }
-    let days = csv::Reader::from_reader(text.as_bytes()).deserialize().collect::<Result<_, _>>();
-    days.context("it is not as `tallow statement --json` or `--csv` printed it")
+    read_statements(bytes).map_err(anyhow::Error::msg)
 }
 
 /// Says what the days show, if each is signed, adds up and follows on from the one before.
@@ -104,9 +99,10 @@ fn check(days: &[Statement], keys: &[Point]) -> Result<String> {
     let (Some(first), Some(last)) = (days.first(), days.last()) else { bail!("it holds no statement") };
     for day @ Statement { date, bank, signature, .. } in days {
         parse_day(date)?;
+        let successors = day.read_successors().unwrap_or_default();
         ensure!(
-            keys.contains(bank),
-            "{date} names another key, {bank}. If that is among the `successors` in the bank's /v1/info, give it as --key"
+            keys.iter().any(|key| latest_key(key, &successors) == Some(*bank)),
+            "{date} names the key {bank}, which is not the one given and does not succeed it"
         );
         ensure!(schnorr::verify(&bank.0, &day.digest().0, &signature.0), "{date} is not what the bank signed");
         ensure!(day.adds_up(), "{date} does not add up");
@@ -152,6 +148,20 @@ mod tests {
             assert!(check(&[first.clone(), second], &[first.bank]).unwrap_err().to_string().contains(complaint));
         }
         assert!(check(&[first], &[Hex([2; 33])]).is_err() && check(&[], &[]).is_err());
+    }
+
+    #[test]
+    fn a_key_verifies_what_its_successor_signed_only_if_it_named_that() {
+        let [first, stranger, present] = [5, 6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+        let mut day = signed(1, 0, 5, 5);
+        let signature = Hex(first.sign(&tallow_cashu::Successor::digest(&day.bank).0));
+        day.successors = Statement::write_successors(&[tallow_cashu::Successor { key: day.bank, signature }]);
+        day.signature = Hex(present.sign(&day.digest().0));
+        let days = read(format!("{}\n{}", Statement::CSV_HEADER, day.to_csv()).as_bytes()).unwrap();
+        assert_eq!(
+            [first, stranger, present].map(|key| check(&days, &[Hex(key.public())]).is_ok()),
+            [true, false, true]
+        );
     }
 
     #[test]

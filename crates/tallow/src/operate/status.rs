@@ -1,8 +1,8 @@
 //! `tallow status`.
 
-use super::{Operator, page, print};
-use crate::cli::Folder;
+use super::{Operator, page};
 use crate::probe::{self, Readiness};
+use crate::terminal::{Folder, print};
 use anyhow::{Result, anyhow};
 use std::net::SocketAddr;
 use std::process::ExitCode;

@@ -1,7 +1,7 @@
 //! Changes to a running bank's terms, and pauses.
 
-use super::{Operator, print};
-use crate::cli::Folder;
+use super::Operator;
+use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use std::path::Path;
 use tallow_admin::{Change, ReadView};

@@ -1,7 +1,7 @@
 //! `tallow confirm-time`.
 
-use super::{Operator, print};
-use crate::cli::Folder;
+use super::Operator;
+use crate::terminal::{Folder, print};
 use anyhow::Result;
 use tallow_admin::ConfirmTime;
 

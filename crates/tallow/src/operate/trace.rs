@@ -1,8 +1,7 @@
 //! `tallow trace`: where the bank's payments spend their time, from the gateways' metrics.
 
-use super::print;
-use crate::cli::Folder;
 use crate::probe;
+use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use serde_json::{Value, json};
 use std::ops::Range;

@@ -2,10 +2,10 @@
 //!
 //! It follows the nodes by their metrics, which it can still read once they speak another wire version.
 
-use super::{Operator, print, status};
-use crate::cli::Folder;
+use super::{Operator, status};
 use crate::node::Programs;
 use crate::probe::{self, Readiness};
+use crate::terminal::{Folder, print};
 use anyhow::{Result, anyhow, bail, ensure};
 use std::collections::BTreeSet;
 use std::path::PathBuf;

@@ -4,9 +4,10 @@
 //! check takes whatever evidence there is: the bundles here, the nodes' metrics, and the log. The log is reached with a
 //! certificate made from the vault itself, since `admin/` may be missing or be as old.
 
-use super::{Operator, print};
+use super::Operator;
 use crate::node::KeysReport;
 use crate::probe;
+use crate::terminal::print;
 use anyhow::{Result, anyhow, bail};
 use std::net::{TcpStream, ToSocketAddrs};
 use std::path::PathBuf;
@@ -26,13 +27,13 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(1);
 pub struct Checked {
     pub vault: Vault,
     /// The leader's view, if the bank has a leader.
-    view: Option<View>,
+    pub view: Option<View>,
     /// The nodes that this folder knew before the check.
-    pub known_before: Vec<Member>,
+    known_before: Vec<Member>,
     /// The nodes that answered on their metrics ports.
     pub running: Vec<Member>,
     /// Whether any sequencer has shown its members.
-    has_heard_log: bool,
+    pub has_heard_log: bool,
     /// Whether the authorities are sure enough for the log of an upgraded bank to record them.
     may_record: bool,
 }
@@ -128,7 +129,13 @@ impl Checked {
         Ok((checked, view))
     }
 
-    fn open(operator: &Operator, patience: Duration) -> Result<Self> {
+    /// Whether this folder knew the node before the check.
+    pub fn knew(&self, node: &Member) -> bool {
+        self.known_before.iter().any(|known| known.id == node.id)
+    }
+
+    /// For a command that can do without the bank, and waits this long for it.
+    pub fn open(operator: &Operator, patience: Duration) -> Result<Self> {
         let mut inquiry = Inquiry::begin(operator)?;
         let (holdings, known_before) = (inquiry.vault.holdings(), inquiry.vault.roster.members().to_vec());
         let likely = holdings.likely_authorities(&inquiry.evidence).map_err(Error::from)?;
@@ -202,28 +209,6 @@ pub fn ask_keys<'a>(nodes: impl IntoIterator<Item = &'a PlannedNode>) -> Vec<Opt
 pub fn is_listening(node: &PlannedNode) -> bool {
     let mut addresses = node.address.to_socket_addrs().into_iter().flatten();
     addresses.any(|address| TcpStream::connect_timeout(&address, CONNECT_TIME_MAX).is_ok())
-}
-
-/// `tallow bundles`.
-pub fn bundles(folder: BankFolder) -> Result<()> {
-    let operator = Operator::open(folder)?;
-    let checked = Checked::open(&operator, GLANCE)?;
-    let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
-    let vault = checked.settle(&operator)?;
-    for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
-        eprintln!("warning: {name} is in bank.toml but not in the bank, so it has no bundle until `tallow apply`");
-    }
-    for Member { name, .. } in vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none()) {
-        eprintln!("warning: {name} is in the bank but not in bank.toml, so `tallow apply` would remove it");
-    }
-    if !has_heard_log && has_heard_node {
-        eprintln!("No sequencer answers, so the members may be out of date. Run this again once one does.");
-    } else if !has_heard_log {
-        eprintln!(
-            "No node answers, so the vault was checked only against the files here. Run this again once one does."
-        );
-    }
-    print("The bundles in machines/ and admin/ are up to date.")
 }
 
 /// `tallow import-seeds`. It only adds, so it needs no check.

@@ -3,6 +3,10 @@
 use crate::described;
 use crate::rig::{Response, Till, until};
 use serde_json::{Value, json};
+use std::time::{Duration, Instant};
+
+/// How long the server lets a token wait behind others.
+const SERVERS_PATIENCE: Duration = Duration::from_secs(8);
 
 impl Till {
     /// A body of `null` is none.
@@ -19,7 +23,12 @@ impl Till {
     pub fn insist(&self, method: &str, path: &str, body: Value) -> Response {
         let mut response = None;
         until(&format!("an answer to {method} {path}"), || {
-            response.insert(self.call(method, path, body.clone())).is_final()
+            let began = Instant::now();
+            let response = response.insert(self.call(method, path, body.clone()));
+            // No test has so many tokens for one order that either is right before the server's patience has run out.
+            let is_needless = [408, 429].contains(&response.status) && began.elapsed() < SERVERS_PATIENCE;
+            assert!(!is_needless, "{method} {path}: {}", response.body);
+            response.is_final()
         });
         response.unwrap()
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Condvar, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use tallow::{ClusterNode, LocalBank};
 use tallow_cashu::Code;
 use tallow_cashu::token::{Coin, Token};
@@ -150,9 +150,18 @@ impl Bank {
 
     /// Keeps a chain of payments going through each of `gateways` during `work`. No request may need a second try.
     pub fn under_load(&self, gateways: &[String], work: impl FnOnce()) {
+        self.while_paying(gateways, Duration::ZERO, work);
+    }
+
+    /// The same with wallets' retries, for work that starves the bank or needs only some traffic to look at.
+    pub fn with_traffic(&self, work: impl FnOnce()) {
+        self.while_paying(&self.gateways(), PATIENCE, work);
+    }
+
+    fn while_paying(&self, gateways: &[String], patience: Duration, work: impl FnOnce()) {
         let is_over = AtomicBool::new(false);
         let pay_on = |gateway: &String, mut coins: Vec<Coin>| {
-            let client = Client::new(std::slice::from_ref(gateway), None).unwrap().with_patience(Duration::ZERO);
+            let client = Client::new(std::slice::from_ref(gateway), None).unwrap().with_patience(patience);
             while !is_over.load(Ordering::Relaxed) {
                 coins = exchange(&client, &coins).into_result().unwrap();
             }
@@ -190,8 +199,18 @@ pub fn read_token(client: &Client, printed: &str) -> Token {
 
 pub fn exchange(client: &Client, coins: &[Coin]) -> Outcome<Vec<Coin>> {
     let amount = coins.iter().map(|coin| coin.amount).sum();
-    let swap = |keyset: Keyset| client.swap(&Swap::exchange(coins, keyset.info.id, amount, random), &keyset);
-    client.active_keyset().and_then(swap)
+    client.active_keyset().and_then(|keyset| {
+        let outcome = client.swap(&Swap::exchange(coins, keyset.info.id, amount, random), &keyset);
+        if has_ended(client, &keyset, &outcome) { exchange(client, coins) } else { outcome }
+    })
+}
+
+/// Whether a swap was refused because its keyset ended on the way, as one of a few seconds can.
+fn has_ended(client: &Client, keyset: &Keyset, outcome: &Outcome<Vec<Coin>>) -> bool {
+    let lifetime = |expiry: u64| Duration::from_secs(expiry).saturating_sub(UNIX_EPOCH.elapsed().unwrap());
+    matches!(outcome, Outcome::Refused(refused) if refused.is(Code::KeysetInactive))
+        && keyset.info.final_expiry.is_some_and(|expiry| lifetime(expiry) <= Duration::from_hours(1))
+        && client.active_keyset().into_result().unwrap().info.id != keyset.info.id
 }
 
 /// Spends these coins for fresh outputs of their own keyset. Returns 200, 400, or `None` if this time brings neither.
@@ -210,7 +229,11 @@ impl Paid {
     pub fn new(client: &Client, spent: Vec<Coin>) -> Self {
         let keyset = client.active_keyset().into_result().unwrap();
         let swap = Swap::exchange(&spent, keyset.info.id, spent.iter().map(|coin| coin.amount).sum(), random);
-        let coins = client.swap(&swap, &keyset).into_result().unwrap();
+        let outcome = client.swap(&swap, &keyset);
+        if has_ended(client, &keyset, &outcome) {
+            return Self::new(client, spent);
+        }
+        let coins = outcome.into_result().unwrap();
         let request = serde_json::to_vec(&swap.request()).unwrap();
         Self { spent, reply: answer(client, &request), request, coins }
     }

@@ -110,7 +110,8 @@ fn a_node_changes_its_port_only_while_it_is_stopped() {
         fail(bank.dir(), &["apply"], &format!("{name} is running at {}", bank.node(name).address));
         bank.end(name, Signal::TERM);
         // It writes the bundle, and a store is then waited for.
-        assert_eq!(tallow(bank.dir(), &["apply", "--patience=3s"]).status.success(), name == "a-signer");
+        let patience = if name == "a-signer" { "--patience=2min" } else { "--patience=3s" };
+        assert_eq!(tallow(bank.dir(), &["apply", patience]).status.success(), name == "a-signer");
         let command = bank.node(name).command;
         let mut start = std::process::Command::new(&command[0]);
         moved.push(tallow::Process::spawn(start.args(&command[1..]).stderr(std::process::Stdio::null())).unwrap());

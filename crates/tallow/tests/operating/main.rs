@@ -38,6 +38,7 @@ mod powers;
 mod proxies;
 mod public;
 mod recover;
+mod refused_plans;
 mod restarts;
 mod rig;
 mod rollbacks;

@@ -1,11 +1,35 @@
 //! The status page, in a real browser.
 
-use crate::bank::{Bank, TALLOW, succeed, until};
+use crate::bank::{Bank, PATIENCE, TALLOW, succeed, until};
 use crate::browser::Browser;
 use rustix::process::Signal;
+use serde_json::Value;
 use std::process::{Command, Stdio};
 use tallow::Process;
+use tallow_wallet::Client;
 use tempfile::TempDir;
+
+fn serve(bank: &Bank) -> (Process, String) {
+    let [port] = crate::bank::free_ports();
+    let mut command = Command::new(TALLOW);
+    command.args(["status", &format!("--web=127.0.0.1:{port}")]).current_dir(bank.dir()).stdout(Stdio::null());
+    let server = Process::spawn(&mut command).unwrap();
+    until("the page", || std::net::TcpStream::connect(("127.0.0.1", port)).is_ok());
+    (server, format!("http://127.0.0.1:{port}"))
+}
+
+#[test]
+fn the_pages_server_counts_payments_and_fails_none() {
+    let bank = Bank::start(&[]);
+    let (_server, url) = serve(&bank);
+    let client = Client::new(&[url], None).unwrap().with_patience(PATIENCE);
+    bank.under_load(&bank.gateways(), || {
+        until("a point with payments", || {
+            let shown = client.call::<Value>("/status.json", None).into_result().unwrap();
+            shown["traffic"].as_array().unwrap().iter().any(|point| point["payments_per_second"].as_f64() > Some(0.0))
+        });
+    });
+}
 
 #[test]
 #[ignore = "needs Chromium"]
@@ -19,18 +43,13 @@ fn the_page_follows_the_bank_and_shows_text_as_text() {
     ["machines/a", "machines/b", "machines/c"].iter().for_each(|it| _ = succeed(scratch.path(), &["format", it]));
     let mut bank = Bank::start_in(scratch, &["--no-restart"]);
 
-    let [port] = crate::bank::free_ports();
-    let mut command = Command::new(TALLOW);
-    command.args(["status", &format!("--web=127.0.0.1:{port}")]).current_dir(bank.dir()).stdout(Stdio::null());
-    let _server = Process::spawn(&mut command).unwrap();
-    until("the page", || std::net::TcpStream::connect(("127.0.0.1", port)).is_ok());
-
-    let mut browser = Browser::open(&format!("http://127.0.0.1:{port}/"));
+    let (_server, url) = serve(&bank);
+    let mut browser = Browser::open(&url);
     browser.shows("All is well");
     browser.shows(NAME);
     bank.issue((1 << 53) + 1);
     browser.shows("9,007,199,254,740,993 sat");
-    bank.under_load(&bank.gateways(), || {
+    bank.with_traffic(|| {
         for plot in ["payments_per_second", "p99_millis"] {
             let is_drawn = format!("parseFloat(document.querySelector('.{plot} b').innerText) > 0 && document.querySelector('.{plot} path').getTotalLength() > 0");
             until(plot, || browser.evaluate(&is_drawn) == true);

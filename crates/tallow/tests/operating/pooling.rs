@@ -156,3 +156,54 @@ fn the_coins_of_two_histories_that_each_rotated_the_seed_all_clear() {
     assert_eq!((&report["lost_keysets"], &report["deficit"]), (&Value::Array(Vec::new()), &0.into()));
     rig.run(&["audit"]);
 }
+
+/// pool-7
+#[test]
+fn a_pooled_seed_that_nobody_has_can_be_given_up_until_it_is_found() {
+    let (mut rig, saved) = (Rig::new(&[]), TempDir::new().unwrap());
+    let older = rig.issue(1);
+    rig.run(&["audit"]);
+    let (backup, folders) = (rig.back_up("a b"), ["admin", "vault", "treasury", "machines"]);
+    folders.iter().for_each(|name| copy_folder(&rig.dir().join(name), &saved.path().join(name)));
+    rig.await_health();
+    rig.run(&["rotate", "seed"]);
+    let stranded = Paid::new(&rig.client(), rig.issue(1)).coins;
+    rig.run(&["audit"]);
+    let (lost, found) = (rig.back_up("c-store"), saved.path().join("found"));
+    copy_folder(&rig.dir().join("vault"), &found);
+    rig.erase("c");
+    rig.put_back(&backup, "a b");
+    for name in folders {
+        std::fs::remove_dir_all(rig.dir().join(name)).unwrap();
+        copy_folder(&saved.path().join(name), &rig.dir().join(name));
+    }
+    rig.start("all");
+
+    let (flag, mut seed) = (format!("--store-backup={}", lost.folder.path().join("c-store").display()), None);
+    until("a signer to name the seed that it lacks", || {
+        tallow(rig.dir(), &["recover", "--accept-loss=0", &flag]);
+        let status = String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).into_owned();
+        seed = status
+            .split_once("lacks the seed of epoch ")
+            .and_then(|(_, rest)| rest.split_whitespace().nth(1))
+            .map(String::from);
+        seed.is_some()
+    });
+    let give_up = format!("--give-up={}", seed.unwrap());
+    assert!(!tallow(rig.dir(), &["rotate", "seed", &format!("--give-up={}", "0".repeat(32))]).status.success());
+    rig.run(&["rotate", "seed", &give_up]);
+    rig.await_health();
+    Paid::new(&rig.client(), older);
+    rig.run(&["audit"]);
+    let answer = verdict(&rig.client(), &stranded, std::time::Duration::from_secs(3));
+    assert!(!matches!(answer, Some(200 | 400)), "a seed may turn up, so its coins get no final answer");
+
+    rig.run(&["import-seeds", &found.to_string_lossy()]);
+    assert!(!tallow(rig.dir(), &["rotate", "seed", &give_up]).status.success());
+    rig.run(&["bundles"]);
+    until("a signer to know its keyset", || verdict(&rig.client(), &stranded, PATIENCE).is_some());
+    rig.await_health();
+    Paid::new(&rig.client(), stranded);
+    let audit: Value = serde_json::from_str(&rig.run(&["audit", "--json"])).unwrap();
+    assert_eq!(audit["epochs"][1]["books"]["outstanding"], 0, "{audit}");
+}

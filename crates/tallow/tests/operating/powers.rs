@@ -1,7 +1,9 @@
 //! What each folder can do alone, and what the log says of who did it.
 
-use crate::bank::{Bank, copy_folder, fail, page, succeed, tallow, until};
+use crate::archive::Place;
+use crate::bank::{Bank, Paid, copy_folder, fail, page, succeed, tallow, until, verdict};
 use crate::keys::copy_of;
+use crate::rig::Rig;
 use serde_json::Value;
 use std::fs;
 use std::path::Path;
@@ -144,4 +146,30 @@ fn the_log_names_each_operator_and_one_is_revoked_alone() {
     (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
     let changes = changes(desk_of(&bank, "bob").path());
     assert!(changes.len() == 8 && changes[7].starts_with("bob: moved the certificate authorities"), "{changes:?}");
+}
+
+#[test]
+fn a_named_operator_ends_a_power_cut_but_not_a_loss() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    rig.run(&["operators", "add", "ann"]);
+    let [desk, unused_desk] = [(); 2].map(|()| copy_of(&rig, &[]));
+    [&desk, &unused_desk].iter().for_each(|it| copy_folder(&rig.dir().join("operators/ann"), it.path()));
+    let paid = Paid::new(&rig.client(), rig.issue(3));
+    rig.reboot("all");
+    fail(desk.path(), &["recover", "--disks-are-current"], "--without archive");
+    succeed(desk.path(), &["recover", "--disks-are-current", "--without=archive"]);
+    paid.still_stands(&rig.gateways());
+
+    // This folder has seen no commit, so only the archive can show that its word is wrong.
+    let backup = rig.back_up("all");
+    let later = Paid::new(&rig.client(), paid.coins);
+    rig.run(&["pause", "payouts"]);
+    rig.restore(&backup);
+    tallow(unused_desk.path(), &["recover", "--disks-are-current", "--without=archive"]);
+    assert_eq!(verdict(&rig.client(), &later.spent, Duration::from_secs(3)), None);
+    fail(desk.path(), &["recover", "--disks-are-current", "--without=archive"], "admin/");
+    fail(desk.path(), &["recover", "--disks-are-current", "--accept-loss=0"], "this takes admin/");
+    rig.run(&["recover", "--accept-loss=0"]);
+    later.still_stands(&rig.gateways());
 }

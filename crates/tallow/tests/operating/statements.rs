@@ -60,6 +60,7 @@ fn a_closed_day_is_verified_without_the_bank_and_outlives_its_region() {
     rig.erase("all");
     rig.start("all");
     rig.run(&["recover", "--accept-loss=0"]);
+    assert!(rig.run(&["changes"]).contains("recovered the bank, with a loss"));
     let restored = statements(&rig, &["--from", &date]);
     assert_eq!(Statement { generation: 0, signature: closed.signature, ..restored[0].clone() }, closed);
     assert_eq!((restored.len(), restored[150].closing, restored[150].unknown_losses), (151, 37, 1));
@@ -77,4 +78,16 @@ fn a_coin_that_two_histories_honoured_is_a_loss_in_the_statement() {
     let days = statements(&rig, &[]);
     assert!(days.iter().all(Statement::adds_up));
     assert_eq!((days.iter().map(|it| it.losses).sum(), days.last().unwrap().closing), (1, 2));
+}
+
+#[test]
+fn the_banks_first_key_verifies_a_statement_from_after_a_revocation() {
+    let rig = Rig::new(&[]);
+    let key = rig.client().receipt_key().into_result().unwrap();
+    rig.run(&["rotate", "seed"]);
+    rig.run(&["revoke"]);
+    assert_ne!(statements(&rig, &[])[0].bank, key);
+    let elsewhere = TempDir::new().unwrap();
+    std::fs::write(elsewhere.path().join("file"), rig.run(&["statement", "--csv"])).unwrap();
+    succeed(elsewhere.path(), &["verify-statement", "file", "--key", &key.to_string()]);
 }

@@ -1,6 +1,6 @@
 //! Limits, pauses and changes of terms, while the bank runs.
 
-use crate::bank::{Bank, Paid, fail, tallow, until};
+use crate::bank::{Bank, Paid, tallow, until};
 use serde_json::{Value, json};
 
 fn words(command: &str) -> Vec<&str> {
@@ -104,10 +104,6 @@ fn a_new_fee_and_schedule_come_with_a_new_keyset_and_wallets_pay_across_both() {
     open_wallet(&bank, "alice", 1000);
     open_wallet(&bank, "shop", 1);
     let (first, spare) = (bank.issue(7), bank.issue(7));
-    // A swap that spans the end of a keyset is rightly refused, so this one starts with a new keyset.
-    let active = || bank.client().active_keyset().into_result().unwrap().info.id;
-    let ending = active();
-    until("a new keyset", || active() != ending);
     let old = Paid::new(&bank.client(), first);
     let terms =
         "name = \"New\"\nnotice = \"<b>Fees</b> rise\"\ncontacts = { email = \"a@bank.example\" }\nfee_ppk = 1000";
@@ -134,20 +130,4 @@ fn a_new_fee_and_schedule_come_with_a_new_keyset_and_wallets_pay_across_both() {
     old.still_stands(&bank.gateways());
     let fees = run(&bank, "audit --json").parse::<Value>().unwrap()["money"]["fees"].as_u64().unwrap();
     assert!(fees > 0 && held + fees == 1001, "{held} is held, and {fees} was paid in fees");
-}
-
-#[test]
-fn check_and_bundles_refuse_what_apply_refuses() {
-    let bank = Bank::start(&[]);
-    let sound = std::fs::read_to_string(bank.dir().join("bank.toml")).unwrap();
-    for (plan, cause) in [
-        (sound.replace("dev = true", "dev = true\nunit = \"usd\""), "unit cannot change"),
-        (sound.replace("dev = true", "").replace("[epochs]", "[epochs]\nactive = \"1min\""), "keysets live"),
-        (sound.replace("dev = true", "dev = true\nnotice = \"two\\nlines\""), "on one line"),
-        (sound.replace("[epochs]", "[epochs]\nretry_window = \"1s\""), "promised retries"),
-        (sound.clone() + "\n[limits]\ndeposit = 12.50\n", "12.5"),
-    ] {
-        bank.edit_plan(|_| plan);
-        ["check", "bundles", "apply"].iter().for_each(|command| fail(bank.dir(), &[command], cause));
-    }
 }

@@ -200,3 +200,32 @@ fn the_payouts_that_release_0_4_listed_are_filed_and_can_be_rejected() {
     assert_eq!(column(&listed(&bank, "payouts", 5), "number"), json!([7]));
     assert_eq!(figures(&bank, ["payouts_owed", "paid_out", "payouts_rejected"]), [64, 23, 32]);
 }
+
+/// pool-8
+#[test]
+fn a_payout_that_only_a_pooled_history_owed_is_not_counted_as_paid_out() {
+    let mut rig = Rig::new(&[]);
+    let [paid, owed, later] = [2, 16, 1].map(|amount| rig.issue(amount));
+    rig.run(&["audit"]);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    melt(&rig, &paid, "Alice");
+    rig.run(&["treasury", "acknowledge", "1"]);
+    melt(&rig, &owed, "Bob");
+    rig.run(&["audit"]);
+    rig.end("c", Signal::TERM);
+    rig.power_off("c");
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    recover(&rig, &[]);
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    rig.await_health();
+    assert_eq!(figures(&rig, ["payouts_owed", "paid_out"]), [16, 2]);
+
+    melt(&rig, &later, "Carol");
+    let last = listed(&rig, "payouts", 2).last().unwrap()["number"].to_string();
+    rig.run(&["treasury", "acknowledge", &last]);
+    assert_eq!(figures(&rig, ["payouts_owed", "paid_out"]), [0, 19]);
+}

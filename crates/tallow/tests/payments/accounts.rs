@@ -98,6 +98,31 @@ fn a_backup_is_a_wallet_and_replaces_only_an_unused_backup_of_the_same() {
     assert_eq!(shop.once(&["backup", place]).status, 1);
 }
 
+/// copy-12
+#[test]
+fn the_first_command_on_a_backup_settles_a_payment_that_was_made_since() {
+    let town = Town::start(&[]);
+    let (payer, shop, backup) = (town.user("payer"), town.user("shop"), User::new(town.path("backup")));
+    payer.ok(&["backup", backup.folder.to_str().unwrap()]);
+    let invoice = shop.ok(&["invoice", "20", "--lock", "1h"]);
+    shop.ok(&["receive", &payer.ok(&["pay", &invoice])]);
+    assert!(backup.ok(&["settle", &invoice]).starts_with("taken"));
+}
+
+/// scan-8
+#[test]
+fn any_command_on_a_backup_finds_the_coins_of_a_retired_keyset() {
+    let town = Town::start(&[]);
+    let (lost, backup) = (town.user("lost"), User::new(town.path("backup")));
+    lost.ok(&["backup", backup.folder.to_str().unwrap()]);
+    lost.ok(&["receive", &town.issue(49)]);
+    town.rotate_seed();
+    backup.ok(&["receive", &town.issue(1)]);
+    let disk = tallow_disk::OsDisk::new(&backup.folder).unwrap();
+    let mut wallet = tallow_wallet::orders::Wallet::open(&disk, [0; 32]).unwrap();
+    assert_eq!(wallet.with_shop(tallow_wallet::orders::MAIN, |shop| Ok(shop.scan_gap())).unwrap(), None);
+}
+
 /// cents-1
 #[test]
 fn amounts_in_dollars_are_shown_at_their_value() {

@@ -51,10 +51,18 @@ fn socks(client: &mut BufReader<TcpStream>, _: &mut TcpStream) -> io::Result<Str
     Ok(String::from_utf8_lossy(&name[..length.into()]).into())
 }
 
+/// An address that refuses connections. While the socket lives, no other test's server can be given its port.
+fn closed_port() -> (tokio::net::TcpSocket, std::net::SocketAddr) {
+    let socket = tokio::net::TcpSocket::new_v4().unwrap();
+    socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+    let address = socket.local_addr().unwrap();
+    (socket, address)
+}
+
 /// url-1
 #[test]
 fn a_password_in_the_url_goes_to_the_bank_and_nowhere_else() {
-    let (town, closed) = (Town::start(&[]), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let (town, (_held, closed)) = (Town::start(&[]), closed_port());
     let ((address, heads), user) = (relay(&town.url, http), User::new(town.path("user")));
     let url = format!("http://till:hunter2@{address}");
     user.init(&url);
@@ -77,10 +85,11 @@ fn a_command_takes_the_proxy_in_its_environment_or_sends_nothing() {
     let town = Town::start(&[]);
     let user = User::new(town.path("user"));
     user.init(&town.url.replace("127.0.0.1", "localhost"));
-    let receive = |token: &str, variable: &str, proxy: &str| {
-        let mut command = user.command(&["receive", token, "--patience=5s"]);
+    let receive_within = |patience: &str, token: &str, variable: &str, proxy: &str| {
+        let mut command = user.command(&["receive", token, "--patience", patience]);
         Reply::from(command.env_clear().env(variable, proxy).output().unwrap())
     };
+    let receive = |token: &str, variable: &str, proxy: &str| receive_within("2min", token, variable, proxy);
     let (address, heads) = relay(&town.url, http);
     assert_eq!(receive(&town.issue(1), "HTTP_PROXY", &address).out, "cleared: 1 sat");
     assert!(heads.lock().unwrap().first().is_some_and(|head| head.contains(" http://localhost:")), "it went straight");
@@ -88,9 +97,9 @@ fn a_command_takes_the_proxy_in_its_environment_or_sends_nothing() {
     assert_eq!(receive(&town.issue(2), "ALL_PROXY", &format!("socks5h://{address}")).out, "cleared: 2 sat");
     assert_eq!(names.lock().unwrap().first().map(String::as_str), Some("localhost"));
 
-    let (token, closed) = (town.issue(4), TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
+    let (token, (_held, closed)) = (town.issue(4), closed_port());
     for (proxy, status) in [(format!("socks6://me:hunter2@{address}"), 1), (format!("http://me:hunter2@{closed}"), 4)] {
-        let Reply { status: given, remarks, .. } = receive(&token, "all_proxy", &proxy);
+        let Reply { status: given, remarks, .. } = receive_within("5s", &token, "all_proxy", &proxy);
         assert!(given == status && remarks.contains("all_proxy") && !remarks.contains("hunter2"), "{remarks}");
     }
     assert_eq!(town.user("other").ok(&["receive", &token]), "cleared: 4 sat");

@@ -50,6 +50,7 @@ pub enum Fact {
     Quote(Option<Quote>),
     Deposits(Option<super::deposits::Deposits>),
     Payouts(Option<Payouts>),
+    Doubtful(Option<Doubtful>),
     Acknowledge,
 }
 
@@ -142,6 +143,11 @@ pub enum QuoteState {
     Unpaid,
     Paid,
     Issued,
+}
+
+#[derive(Deserialize)]
+pub struct Doubtful {
+    pub payouts: Vec<Payout>,
 }
 
 #[derive(Deserialize)]

@@ -1,7 +1,7 @@
 //! All the facts of a record, and what follows from them together.
 
 use super::fact::{
-    Entry, Fact, Keyset, Payouts, Quote, Reply, Restore, Showing, Signed, State, Status, Terms, Ticket, When,
+    Entry, Fact, Keyset, Payout, Payouts, Quote, Reply, Restore, Showing, Signed, State, Status, Terms, Ticket, When,
 };
 use super::loss::Census;
 use super::report::{Report, Rule};
@@ -66,6 +66,7 @@ pub struct History {
     pub quote_states: Vec<(When, Quote)>,
     pub deposits: Vec<(When, super::deposits::Deposits)>,
     pub payouts: Vec<(When, Payouts)>,
+    pub doubtful: Vec<Payout>,
     /// Every call by a patient client, and whether it failed.
     pub calls: Vec<(When, bool)>,
     pub phases: Vec<Phase>,
@@ -162,6 +163,7 @@ impl History {
             }
             Fact::Deposits(page) => self.deposits.extend(page.map(|page| (when, page))),
             Fact::Payouts(Some(page)) => self.payouts.push((when, page)),
+            Fact::Doubtful(page) => self.doubtful.extend(page.into_iter().flat_map(|page| page.payouts)),
             Fact::Quote(None) | Fact::Payouts(None) | Fact::Acknowledge => {}
         }
     }

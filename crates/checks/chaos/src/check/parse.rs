@@ -120,6 +120,7 @@ fn fact(header: &Header, path: &str, request: Request, body: Option<&str>) -> Re
         [kind, "quote", ..] => Fact::Quote(body.map(|body| quote(kind, &request, body)).transpose()?),
         ["treasury", "deposits"] => Fact::Deposits(body.map(|body| deposits(header, &request, body)).transpose()?),
         ["treasury", "payouts"] => Fact::Payouts(body.map(|body| payouts(header, &request, body)).transpose()?),
+        ["treasury", "doubtful"] => Fact::Doubtful(body.map(serde_json::from_str).transpose()?),
         ["treasury", "acknowledge"] => Fact::Acknowledge,
         _ => bail!("the checker does not know this path"),
     })

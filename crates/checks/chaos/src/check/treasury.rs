@@ -88,8 +88,17 @@ fn check_feed(history: &History, report: &mut Report) {
         return report.gap("payout feeds were not read to their end");
     };
     for ticket in history.quotes.keys().filter(|it| matches!(it, Ticket::Melt(_)) && !by_ticket.contains_key(it)) {
-        if let Some(melted) = used(history, ticket) {
+        if let Some(melted) = used(history, ticket).filter(|melted| !is_pooled(history, ticket, *melted)) {
             report.breach(Rule::Treasury, &[melted, *end], "a melt has no payout");
         }
     }
+}
+
+/// Whether a melt had no answer when a loss was accepted, and is on the doubtful list. A recovery may have found it in a log.
+fn is_pooled(history: &History, ticket: &Ticket, melted: When) -> bool {
+    let is_listed = |it: &Payout| {
+        *ticket == Ticket::Melt(it.quote.clone()) && history.quotes[ticket] == (it.amount, it.destination.clone())
+    };
+    let was_open = history.doubt.is_some_and(|doubt| doubt < melted.done && may_be_used(history, ticket, doubt));
+    was_open && history.doubtful.iter().any(is_listed)
 }

@@ -185,6 +185,15 @@ impl Recorder {
         self.shared.record.write(&Event::Doubt(self.now()));
     }
 
+    /// Has the core system read the doubtful payouts, as it must once a recovery has pooled claims that the feed never had.
+    pub fn read_doubtful_payouts(&self) -> Result<()> {
+        let mut client = Client::new(self.shared.clone());
+        client.patience = FULL_PATIENCE;
+        let is_read = (0..20).any(|_| self.shared.feed.read_doubtful(&mut client).is_some());
+        anyhow::ensure!(is_read, "the doubtful payouts cannot be read");
+        Ok(())
+    }
+
     /// Notes that a new part of the run begins now.
     pub fn phase(&self, name: &str, expect: Service) {
         self.shared.record.write(&Event::Phase(Phase { at: self.shared.record.now(), name: name.into(), expect }));

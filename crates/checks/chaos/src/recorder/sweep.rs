@@ -74,9 +74,12 @@ pub fn census(shared: &Arc<Shared>, deadline: Instant) {
 /// Does what a core system is told to do after a loss, and asks what came of it.
 fn mend(shared: &Arc<Shared>, deadline: Instant) {
     let book = shared.book.read().expect("no wallet panics").clone();
-    for path in [DEPOSIT, CANCEL] {
-        let cleared = book.iter().filter(|deal| deal.path == path && deal.cleared.load(Ordering::Relaxed));
-        exhaust(shared, cleared.map(|deal| Query::Retry(deal)).collect(), deadline);
+    let cleared = |path| book.iter().filter(move |deal| deal.path == path && deal.cleared.load(Ordering::Relaxed));
+    // A cancellation can follow a report whose answer was lost. A core system sends that report until it is answered.
+    let is_cancelled = |report: &Deal| cleared(CANCEL).any(|it| it.fields["request"] == report.fields["request"]);
+    let open = book.iter().filter(|it| it.path == DEPOSIT && !it.settled.load(Ordering::Relaxed) && is_cancelled(it));
+    for deals in [Vec::from_iter(cleared(DEPOSIT)), open.collect(), cleared(CANCEL).collect()] {
+        exhaust(shared, deals.into_iter().map(|deal| Query::Retry(deal)).collect(), deadline);
     }
     let mints = book.iter().filter(|deal| deal.path == MINT);
     let quotes: BTreeSet<_> = mints.filter_map(|deal| deal.fields["quote"].as_str()).collect();

@@ -105,8 +105,28 @@ impl Feed {
         self.read.load(Relaxed)
     }
 
-    /// Reads a page from anywhere that it may, and sometimes acknowledges. Returns their count once it has read them all.
+    /// Reads all the doubtful payouts, which come highest first.
+    pub fn read_doubtful(&self, client: &mut Client) -> Option<()> {
+        let mut after = self.follow_payouts(client)??;
+        loop {
+            let expiry = client.shared.record.now() / SECOND + 3600;
+            let signature = client.shared.order("Tallow_Payouts_v1", &[&after.to_le_bytes(), &expiry.to_le_bytes()]);
+            let query = json!({ "after": after, "expiry": expiry, "signature": signature });
+            let page: Value = client.call("/v1/treasury/doubtful", query.to_string()).parse()?;
+            let Some(lowest) = page["payouts"].as_array()?.last() else { return Some(()) };
+            after = lowest["number"].as_u64()?.checked_sub(1)?;
+        }
+    }
+
+    /// Reads a page of each feed. Returns the count of payouts once it has read both to their ends.
     pub fn follow(&self, client: &mut Client) -> Option<u64> {
+        let count = self.follow_payouts(client)?;
+        let has_read_deposits = !client.shared.has_deposit_feed || self.deposits.follow(client)?;
+        count.filter(|_| has_read_deposits)
+    }
+
+    /// Reads a page from anywhere that it may, and sometimes acknowledges. An answer has their count if it has read them all.
+    fn follow_payouts(&self, client: &mut Client) -> Option<Option<u64>> {
         let shared = client.shared.clone();
         let after = fastrand::u64(self.acknowledged.load(Relaxed)..=self.read.load(Relaxed));
         let expiry = shared.record.now() / SECOND + 3600;
@@ -123,8 +143,7 @@ impl Feed {
             let signature = shared.order("Tallow_Acknowledge_v1", &[&through.to_le_bytes()]);
             client.call("/v1/treasury/acknowledge", json!({ "through": through, "signature": signature }).to_string());
         }
-        let has_read_deposits = !shared.has_deposit_feed || self.deposits.follow(client)?;
-        (has_read_deposits && page["last"].as_u64()? <= through).then_some(through)
+        Some((page["last"].as_u64()? <= through).then_some(through))
     }
 }
 

@@ -35,7 +35,7 @@ impl Crowd {
             let order = Deposit { request, payment, challenge: None, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
             let standing = match version {
-                QuoteVersion::V1 | QuoteVersion::Refund => Standing::Fraud("its request has no checksum"),
+                QuoteVersion::V1 | QuoteVersion::Refund { .. } => Standing::Fraud("its request has no checksum"),
                 QuoteVersion::V2 => Standing::Note(Hex(key.public())),
             };
             self.submit(world, Spend::new(form, Vec::new(), Vec::new(), standing));
@@ -94,7 +94,12 @@ impl Crowd {
         let change = if world.random.bool() { world.random.u64(..worth) } else { 0 };
         let blank = |it: Denomination| Output::new(keyset, it.amount(), new_secret(world), world.random.bytes());
         let (amount, blanks) = (worth - change, Vec::from_iter(Denomination::split(change).map(blank)));
-        let quote = MeltQuote { amount, nonce: nonce(world), destination: "an account".into() };
+        let (destination, unique) = (String::from("an account"), nonce(world));
+        let quote = match unique.0[15] % 3 {
+            0 => MeltQuote { amount, nonce: unique, destination },
+            1 => MeltQuote::with_seed(amount, destination, world.log().ledger().view.active_epoch().seed, unique),
+            _ => MeltQuote::with_password(amount, unique.to_string(), unique),
+        };
         self.pay(world, Form::Melt(quote.clone()), inputs.clone(), blanks.clone());
         match world.random.u8(..4) {
             0 => _ = self.overlap(world, self.spends.len() - 1),
@@ -115,6 +120,8 @@ impl Crowd {
     /// Keeps the refund quote from a melt's answer. Sometimes its owner tries it at once, though nothing is rejected.
     pub(super) fn keep_refund(&mut self, world: &mut World, body: &[u8]) -> Result<(), Violation> {
         let Ok(MeltQuoteResponse { quote, refund, rejected, .. }) = serde_json::from_slice(body) else { return Ok(()) };
+        // A simulated customer who chooses a password keeps it in the destination.
+        let refund = refund.xor(quote.destination.parse().ok().map(|password| quote.refund(password)));
         let first = self.refunds.insert(quote.digest(), refund);
         require!(
             refund.is_some() && !rejected,

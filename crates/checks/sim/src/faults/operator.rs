@@ -473,7 +473,8 @@ impl Task {
 fn check_attribution(world: &mut World) {
     let (ledger, commands) = (world.log().ledger(), world.nodes.values().filter(|it| it.member.role > Role::Auditor));
     let names: Vec<_> = commands.map(|command| ledger.view.controls.name_of(command.member.id)).collect();
-    let changes = &ledger.changes.latest;
+    let changes =
+        Vec::from_iter(ledger.changes.latest.iter().filter(|it| !it.attribution.change.starts_with("recovered")));
     if changes.is_empty() || changes.iter().any(|change| !names.contains(&change.attribution.operator)) {
         world.fail(Breach::WrongAnswer.because("the log does not say who made a change"));
     }

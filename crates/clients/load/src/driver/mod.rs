@@ -4,12 +4,12 @@ mod kept;
 mod phones;
 
 use crate::args::Phones;
+use crate::bank::Bank;
 use crate::judge::Verdict;
 use crate::meter::CpuMeter;
 use crate::parcel;
 use crate::render::{render, request};
 use crate::schedule::{Job, Schedule};
-use crate::session::Bank;
 use crate::tally::{Kind, Tally};
 use crate::timer::Timer;
 use crate::transport::Link;

@@ -2,6 +2,7 @@
 
 use super::bystander::{Timings, pay};
 use super::coins::{Issuer, body, melt, secrets, serials};
+use crate::args::Kind;
 use crate::subscription;
 use crate::transport::{Link, http2_sender};
 use anyhow::{Context, Result, bail};
@@ -27,52 +28,6 @@ use tokio::time::sleep;
 const PROXY: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
 /// Nearly as many requests as one HTTP/2 connection may carry.
 const STREAMS: usize = 4000;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
-pub enum Kind {
-    /// Sends nothing, as a base for comparison.
-    None,
-    /// Leaves 4,000 bodies unfinished on each HTTP/2 connection.
-    UnfinishedBodies,
-    /// Asks for replies of 30 KB, and reads none.
-    UnreadReplies,
-    /// Asks for replies of 1 MB, and reads none.
-    UnreadLargeReplies,
-    /// Leaves a WebSocket message unfinished on each connection.
-    UnfinishedMessages,
-    /// Replays a swap of 30 coins, in changing order and with a changing field that the bank ignores.
-    Replays,
-    /// Replays a swap of 1,000 coins in the same way.
-    LargeReplays,
-    /// Sends broken JSON, short and long.
-    Junk,
-    /// Sends broken JSON through a proxy's connections, which also carry honest payments.
-    JunkByProxy,
-    /// Sends forged coins, one at a time on each of many connections.
-    Forgeries,
-    /// Sends forged coins through a proxy at 127.0.0.2, which names the forger and also carries honest payments.
-    ForgeriesByProxy,
-    /// Sends forged coins from a loopback address of its own on each connection.
-    ManyAddresses,
-    /// Swaps 1,000 coins under one SIG_ALL witness, again and again.
-    SigAll,
-    /// Melts 10,500 coins that the core system does not collect.
-    Melts,
-    /// Leaves 60 KB of headers unfinished on each connection.
-    SlowHeaders,
-    /// Opens connections and sends nothing.
-    IdleConnections,
-    /// Opens connections and closes them at once.
-    Reconnections,
-    /// Sends forged coins, and resets each stream at once.
-    Resets,
-    /// Sends requests for keys without waiting, and reads the replies on only some connections.
-    Pipelining,
-    /// Asks for the status of 1,000 coins, with receipts.
-    Status,
-    /// Subscribes to 1,000 coins on each connection, and does so again on half of them without pause.
-    Subscriptions,
-}
 
 impl Kind {
     pub fn connections(self) -> usize {

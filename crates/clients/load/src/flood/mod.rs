@@ -7,35 +7,15 @@ mod bystander;
 mod coins;
 
 use crate::OwnBank;
-use crate::session::open_files_max;
+use crate::args::Flood;
+use crate::limits::open_files_max;
 use anyhow::{Context, Result};
-use attacks::{Attack, Kind};
+use attacks::Attack;
 use coins::Issuer;
 use serde_json::json;
 use std::io::Write;
-use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
 use tallow_runtime::block_on;
-
-#[derive(Clone, Debug, clap::Args)]
-pub(crate) struct Flood {
-    /// What the hostile client does.
-    #[arg(value_enum)]
-    kind: Kind,
-    /// The folder of a bank that is only for trials. Its first gateway is the target.
-    #[arg(long)]
-    pub dir: PathBuf,
-    /// How long the flood lasts.
-    #[arg(long, default_value = "10s", value_parser = tallow_time::parse_duration)]
-    duration: Duration,
-    /// Connections to keep open [default: depends on the kind]
-    #[arg(long)]
-    connections: Option<usize>,
-    /// Once ready, wait for a line on standard input before beginning.
-    #[arg(long)]
-    wait: bool,
-}
 
 /// Prints a line when the flood is ready, and a line of JSON when it has ended.
 pub(crate) fn run(flood: &Flood, bank: OwnBank) -> Result<()> {

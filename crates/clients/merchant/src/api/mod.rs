@@ -9,8 +9,8 @@ mod withdrawals;
 
 use crate::extract::{Path, trust};
 use crate::listen::with_fallbacks;
+use crate::merchant::Server;
 use crate::problem::{Code, Problem, Reply};
-use crate::serve::Server;
 use crate::shop::ShopHandle;
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;

@@ -6,7 +6,7 @@ mod pages;
 mod teller;
 
 use crate::listen::with_fallbacks;
-use crate::serve::Server;
+use crate::merchant::Server;
 use admission::Admission;
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};

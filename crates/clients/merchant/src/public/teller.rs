@@ -8,10 +8,10 @@ use super::admission::rest_after;
 use super::{Public, pages};
 use crate::bank::{heard, not_known_yet};
 use crate::extract::{Input, Path};
+use crate::link::hmac;
 use crate::lock;
 use crate::problem::{Code, Problem, Reply};
 use crate::sales::check_size;
-use crate::shop::hmac;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::request::Parts;
@@ -82,7 +82,7 @@ pub struct Payout {
 pub struct PayoutView {
     amount: u64,
     price: String,
-    refund: Option<MintQuote>,
+    refund: MintQuote,
 }
 
 pub async fn page(_: Teller) -> Html<&'static str> {
@@ -207,17 +207,17 @@ impl Teller {
             Ok(amount) if amount < 1 << 63 => amount,
             _ => return Err(Error::Amount.into()),
         };
-        let nonce = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
+        let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
+        let quote = MeltQuote::with_password(amount, destination, password);
+        let refund = quote.refund(password);
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
             Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
             None => coin.to_input(),
         };
         let inputs = token.coins.iter().map(input).collect();
-        let melt = MeltRequest { quote: MeltQuote { amount, nonce, destination }, inputs, outputs: None };
+        let melt = MeltRequest { quote, inputs, outputs: None };
         match self.client.perform(&Call::Melt(melt)).into_result() {
-            Ok(Answer::MeltQuote(melted)) => {
-                Ok(PayoutView { amount, price: show(amount, &self.unit), refund: melted.refund })
-            }
+            Ok(Answer::MeltQuote(_)) => Ok(PayoutView { amount, price: show(amount, &self.unit), refund }),
             Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
                 Err(Code::TokenSpent.because("the token is already spent"))
             }

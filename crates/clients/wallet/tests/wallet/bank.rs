@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::token::Token;
+use tallow_cashu::treasury::QuoteState;
 use tallow_cashu::treasury::{MeltQuote, MeltQuoteResponse, MeltRequest, MintQuote, MintQuoteResponse, MintRequest};
-use tallow_cashu::treasury::{QuoteState, QuoteVersion};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Receipt, Refusal};
 use tallow_cashu::{RestoreResponse, SpendId, Spent, SwapRequest, SwapResponse, fee, keyset_id, lock, side_digest};
 use tallow_cashu::{Sale, SaleNames, SaleState};
@@ -38,11 +38,7 @@ pub struct Bank {
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     signed: BTreeMap<Point, BlindedMessage>,
-    sales: BTreeSet<Hex<32>>,
-}
-
-fn refund_of(quote: &MeltQuote) -> MintQuote {
-    MintQuote { version: QuoteVersion::Refund, amount: quote.amount, nonce: quote.nonce, pubkey: None }
+    pub sales: BTreeSet<Hex<32>>,
 }
 
 impl Bank {
@@ -165,28 +161,22 @@ impl Bank {
                 Answer::Sales(request.sales.iter().map(state).collect())
             }
             Call::MintQuote(quote) => {
-                let outputs = self.deposits.get(&quote.to_string());
+                let outputs = self.deposits.get(&quote.request().to_string());
                 let state = outputs
                     .map_or(QuoteState::Unpaid, |it| if it.is_some() { QuoteState::Issued } else { QuoteState::Paid });
                 let cancelled = outputs == Some(&Some(Vec::new()));
                 Answer::MintQuote(MintQuoteResponse { cancelled, ..MintQuoteResponse::new(*quote, "sat", state) })
             }
             Call::Mint(request) => return self.mint(request),
-            Call::Refund(query) => {
-                assert!(query.is_owners());
-                let refund = self.payouts.contains(&query.quote).then(|| refund_of(&query.quote));
-                let state = if refund.is_some() { QuoteState::Paid } else { QuoteState::Unpaid };
-                Answer::MeltQuote(MeltQuoteResponse {
-                    refund,
-                    ..MeltQuoteResponse::new(query.quote.clone(), "sat", state)
-                })
+            Call::MeltQuote(quote) => {
+                let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
+                Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", state))
             }
             Call::Melt(MeltRequest { quote, inputs, .. }) => {
                 let swap = SwapRequest { inputs: inputs.clone(), outputs: Vec::new(), sale: None };
-                return self.swap(&swap, Some(quote)).map(|_| {
-                    let paid = MeltQuoteResponse::new(quote.clone(), "sat", QuoteState::Paid);
-                    Answer::MeltQuote(MeltQuoteResponse { refund: Some(refund_of(quote)), ..paid })
-                });
+                return self
+                    .swap(&swap, Some(quote))
+                    .map(|_| Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", QuoteState::Paid)));
             }
             Call::Status(request) => {
                 let spent = |receipt: &Receipt| Spent {
@@ -220,16 +210,23 @@ impl Bank {
 
     /// Does what the core system does when a transfer cites the quote's request.
     pub fn pay_in(&mut self, quote: MintQuote) {
-        self.deposits.entry(quote.to_string()).or_default();
+        self.deposits.entry(quote.request().to_string()).or_default();
+    }
+
+    /// Forgets the last melt, as a recovery may.
+    pub fn lose_melt(&mut self, inputs: &[tallow_cashu::token::Coin]) {
+        self.payouts.pop();
+        inputs.iter().for_each(|coin| _ = self.spent.remove(&(coin.id, serial(&coin.secret))));
     }
 
     pub fn reject(&mut self, number: usize) {
-        self.pay_in(refund_of(&self.payouts[number]));
+        self.deposits.entry(self.payouts[number].refund_request().to_string()).or_default();
     }
 
     fn mint(&mut self, MintRequest { quote, outputs, .. }: &MintRequest) -> Outcome<Answer> {
+        assert!(!quote.request().is_refund() || quote.has_owners_password());
         let refused = |code| Outcome::Refused(Refusal::new(code, "no").into());
-        match self.deposits.get(&quote.to_string()) {
+        match self.deposits.get(&quote.request().to_string()) {
             None => return Outcome::Unknown("unpaid".into()),
             Some(Some(minted)) if minted != outputs => return refused(Code::QuoteIssued),
             Some(None) if outputs.iter().any(|it| self.signed.contains_key(&it.b)) => {
@@ -237,7 +234,7 @@ impl Bank {
             }
             Some(_) => assert_eq!(outputs.iter().map(|output| output.amount).sum::<u64>(), quote.amount),
         }
-        self.deposits.insert(quote.to_string(), Some(outputs.clone()));
+        self.deposits.insert(quote.request().to_string(), Some(outputs.clone()));
         self.signed.extend(outputs.iter().map(|output| (output.b, *output)));
         Outcome::Cleared(Answer::Swap(SwapResponse { signatures: outputs.iter().map(|it| self.sign(it)).collect() }))
     }

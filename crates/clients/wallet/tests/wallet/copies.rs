@@ -337,3 +337,17 @@ fn a_thief_gains_nothing_by_a_mark_that_it_has_seen() {
     assert_eq!(payer.evidence_of_settle(&mut bank, id).finding(), Finding { to_other: 21, ..Finding::default() });
     assert!(is_refused(&payee.receive(&mut bank, &token).unwrap(), Code::AlreadySpent));
 }
+
+/// copy-11
+#[test]
+fn a_locked_token_is_made_again_though_a_copy_bought_it_with_coins_of_a_token_that_is_out() {
+    for is_settled in [false, true] {
+        let (mut bank, mut original, mut shop) = world(0);
+        let ((sent, _), invoice) = (original.send(&mut bank, 1000), shop.wallet.invoice(21, None, Some(10)).unwrap());
+        let token = User::restore(&mut bank, 1, Origin::Current, 300).pay(&mut bank, &invoice).unwrap();
+        if is_settled {
+            original.settle(&mut bank, sent).unwrap();
+        }
+        assert_eq!(original.pay(&mut bank, &invoice).unwrap(), token);
+    }
+}

@@ -104,6 +104,21 @@ fn an_offer_expires_only_if_no_copy_was_paid_in_time() {
 }
 
 #[test]
+fn a_backup_does_not_call_a_sale_unpaid_that_the_bank_has_forgotten() {
+    let (mut bank, _, mut lost) = world(0);
+    let (key, token) = (Key::In(sell(&mut lost, 10, None).unwrap().id()), bank.issue(21));
+    let disk = lost.copy_of_disk();
+    assert!(matches!(receive(&mut bank, &mut lost, &token).unwrap(), Ending::Cleared { .. }));
+    bank.now += 2 * 365 * 86_400;
+    bank.sales.clear();
+    bank.rotate();
+    let mut shop = User::open(&mut bank, disk);
+    shop.catch_up(&mut bank);
+    assert_eq!(shop.wallet.standing(key).unwrap(), Some(Standing::Ended(Ending::Unproven)));
+    assert_eq!(kinds(&mut shop), []);
+}
+
+#[test]
 fn an_offer_stays_unpayable_when_the_banks_time_goes_back() {
     let (mut bank, _, mut shop) = world(0);
     let (key, token) = (Key::In(sell(&mut shop, 10, None).unwrap().id()), bank.issue(21));
@@ -209,4 +224,20 @@ fn a_copy_calls_an_order_paid_only_at_the_price_that_was_paid_and_counts_that_on
             assert!(matches!(refund(&mut bank, &mut copy, "x", 500), Err(Error::Refund { left }) if left == paid));
         }
     }
+}
+
+/// sale-12
+#[test]
+fn a_restored_shop_refunds_a_sale_whose_token_it_first_took_without_its_order() {
+    let (mut bank, mut payer, mut lost) = world(0);
+    let invoice = lost.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
+    let Standing::Handed(token) = payer.order(&mut bank, |shop| shop.pay(&invoice)).unwrap() else {
+        panic!("no token")
+    };
+    receive(&mut bank, &mut lost, &token).unwrap();
+    let mut shop = User::restore(&mut bank, 2, tallow_wallet::Origin::Current, 300);
+    shop.order(&mut bank, |shop| shop.receive(&token, For::Anything)).unwrap();
+    assert!(matches!(receive(&mut bank, &mut shop, &token), Ok(Ending::Cleared { amount: 21, .. })));
+    assert!(matches!(refund(&mut bank, &mut shop, "x", 21), Ok(Standing::Handed(_))));
+    assert!(matches!(refund(&mut bank, &mut shop, "y", 1), Err(Error::Refund { left: 0 })));
 }

@@ -27,7 +27,7 @@ fn a_deposit_is_minted_once_it_is_paid_and_not_if_it_is_cancelled() {
     let [(paid, quote), (cancelled, other)] = [(); 2].map(|()| ask_for_deposit(&mut bank, &mut user, 100));
     assert_eq!(check_all(&mut user, &mut bank).unwrap(), 0);
     bank.pay_in(quote);
-    bank.deposits.insert(other.to_string(), Some(Vec::new()));
+    bank.deposits.insert(other.request().to_string(), Some(Vec::new()));
     assert_eq!(check_all(&mut user, &mut bank).unwrap(), 100);
     assert_eq!(
         [paid, cancelled].map(|key| closed(user.finish(&mut bank, key).unwrap())),
@@ -204,5 +204,53 @@ fn the_words_know_a_withdrawal_and_take_its_refund_after_its_keyset_is_archived(
         let kinds: Vec<_> = user.wallet.history().iter().map(|event| event.0).collect();
         assert_eq!(kinds, [EventKind::Withdrawn, EventKind::Returned]);
         assert_eq!((user.available(), bank.payouts.len()), (1000, 1));
+    }
+}
+
+/// withdraw-4
+#[test]
+fn a_melt_that_the_bank_has_lost_is_sent_again_under_the_same_quote() {
+    for is_repeated in [false, true] {
+        let (mut bank, mut user, _) = world(0);
+        let key = user.wallet.shop(withdraw(600, "here")).unwrap();
+        assert_eq!(user.finish(&mut bank, key).unwrap(), Standing::Melted);
+        let (first, order) = (bank.payouts.clone(), user.wallet.shop(|shop| shop.order(key)).unwrap().unwrap());
+        let tallow_wallet::Task::Pay(payment) = order.task else { panic!("it is no payment") };
+        bank.lose_melt(&payment.token);
+        if is_repeated {
+            assert_eq!(user.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
+        } else {
+            check_all(&mut user, &mut bank).unwrap();
+        }
+        assert_eq!(bank.payouts, first);
+        assert_eq!((check_all(&mut user, &mut bank).unwrap(), bank.payouts.len()), (400, 1));
+    }
+}
+
+/// withdraw-5
+#[test]
+fn the_words_take_a_refund_whenever_in_its_tokens_life_they_were_restored() {
+    for (restored_at, is_archived) in
+        [LIFE - 200, LIFE - 20, LIFE + 2].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut bank, mut lost, _) = world(0);
+        lost.order(&mut bank, withdraw(600, "here")).unwrap();
+        bank.now = LIFE - 200;
+        bank.rotate();
+        lost.catch_up(&mut bank);
+        bank.now = restored_at;
+        let mut user = User::start(&mut bank, tallow_disk::SimDisk::new(1), |disk, bank| {
+            let mut wallet = user::Driver::restore(disk, bank, 1, Origin::Current, 300);
+            wallet.refresh();
+            wallet
+        });
+        if is_archived {
+            (bank.now, bank.archived) = (LIFE + 2, 1);
+        }
+        user.catch_up(&mut bank);
+        bank.reject(0);
+        let standing = user.order(&mut bank, withdraw(600, "here"));
+        let held = check_all(&mut user, &mut bank).unwrap();
+        assert_eq!((held, bank.payouts.len()), (1000, 1), "{restored_at}, {is_archived}: {standing:?}");
     }
 }

@@ -13,19 +13,23 @@ mod deposits;
 mod mark;
 mod payouts;
 mod quote;
+mod refund;
 mod rejection;
 mod request;
 mod statement;
+mod text;
 
 pub use deposits::{
     Cancellation, Deposit, DepositPage, DepositQuery, DepositSums, Gap, PAYMENT_BYTES_MAX, RecordedDeposit,
 };
 pub use mark::{MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
-pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion, Unreadable};
-pub use rejection::{RefundQuery, Rejected, Rejection};
+pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion};
+pub use refund::PasswordSource;
+pub use rejection::{Rejected, Rejection};
 pub use request::DepositRequest;
 pub use statement::Statement;
+pub use text::Unreadable;
 
 use crate::{BlindedMessage, Code, Digest, Hex, Point, Proof, Refusal, Signature};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -77,8 +81,6 @@ pub enum Call {
         /// The last to add up.
         through: u64,
     },
-    /// `POST /v1/melt/refund/treasury`
-    Refund(RefundQuery),
     /// Asks for the statements of some days, which are counted from 1970. Like [`Call::SumDeposits`], it has no path.
     Statements(std::ops::Range<u64>),
 }

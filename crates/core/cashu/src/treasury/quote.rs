@@ -1,5 +1,6 @@
 //! Quotes. A quote's id spells out its terms, so the bank stores nothing for a quote that is never paid.
 
+use super::text::{Unreadable, decode, encode, serde_as_text};
 use super::{DepositRequest, digest};
 use crate::{BlindedMessage, Digest, Hex, Point, side_digest};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -31,8 +32,13 @@ pub enum QuoteVersion {
     V1,
     /// Every new quote is one of these.
     V2,
-    /// The answer to a melt has one of these. Only the rejection of that payout pays it.
-    Refund,
+    /// Only the rejection of a payout pays it. Its nonce is a [password](super::PasswordSource), which its request does not cover.
+    Refund {
+        /// The nonce of the melt's quote.
+        melt: Hex<16>,
+        /// The hash of the payout's destination.
+        destination: Digest,
+    },
 }
 
 /// An offer to pay an amount out.
@@ -47,23 +53,14 @@ pub struct MeltQuote {
     pub destination: String,
 }
 
-/// Some text is not the quote id or deposit request that it should be.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Unreadable {
-    /// It does not have the form of one.
-    #[error("not a {0} of this bank")]
-    NotA(&'static str),
-    /// It has the form of a deposit request, but not the right checksum.
-    #[error("the deposit request is mistyped: its checksum is wrong")]
-    Mistyped,
-}
+const REFUND_PREFIX: &str = "refund1-";
 
 impl QuoteVersion {
     fn prefix(self) -> &'static str {
         match self {
             Self::V1 => "mint1-",
             Self::V2 => "mint2-",
-            Self::Refund => "refund1-",
+            Self::Refund { .. } => REFUND_PREFIX,
         }
     }
 }
@@ -75,7 +72,9 @@ impl MintQuote {
         match self.version {
             QuoteVersion::V1 => DepositRequest { amount, quote: digest("Tallow_MintQuote_v1", &terms) },
             QuoteVersion::V2 => DepositRequest::with_checksum(amount, &digest("Tallow_MintQuote_v2", &terms).0),
-            QuoteVersion::Refund => DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v1", &terms).0),
+            QuoteVersion::Refund { melt, destination } => {
+                DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v1", &(amount, melt, destination)).0)
+            }
         }
     }
 
@@ -103,7 +102,11 @@ impl MeltQuote {
 
 impl fmt::Display for MintQuote {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&encode(self.version.prefix(), &self.terms()))
+        let prefix = self.version.prefix();
+        f.write_str(&match self.version {
+            QuoteVersion::Refund { melt, destination } => encode(prefix, &(self.amount, melt, destination, self.nonce)),
+            _ => encode(prefix, &self.terms()),
+        })
     }
 }
 
@@ -114,9 +117,16 @@ impl FromStr for MintQuote {
         let read = |version: QuoteVersion| {
             decode(version.prefix(), text).map(|(amount, nonce, pubkey)| Self { version, amount, nonce, pubkey })
         };
-        [QuoteVersion::V2, QuoteVersion::Refund, QuoteVersion::V1]
+        let refund = |(amount, melt, destination, nonce)| Self {
+            version: QuoteVersion::Refund { melt, destination },
+            amount,
+            nonce,
+            pubkey: None,
+        };
+        [QuoteVersion::V2, QuoteVersion::V1]
             .into_iter()
             .find_map(read)
+            .or_else(|| decode(REFUND_PREFIX, text).map(refund))
             .ok_or(Unreadable::NotA("mint quote"))
     }
 }
@@ -137,44 +147,8 @@ impl FromStr for MeltQuote {
     }
 }
 
-/// Lets serde read and write a type as its text.
-macro_rules! serde_as_text {
-    ($type:ty) => {
-        impl TryFrom<String> for $type {
-            type Error = Unreadable;
-
-            fn try_from(text: String) -> Result<Self, Unreadable> {
-                text.parse()
-            }
-        }
-
-        impl From<$type> for String {
-            fn from(value: $type) -> Self {
-                value.to_string()
-            }
-        }
-    };
-}
-pub(super) use serde_as_text;
-
 serde_as_text!(MintQuote);
 serde_as_text!(MeltQuote);
-
-/// The text of a value whose first field is an amount: a prefix that names its kind and version, the amount in decimal, a
-/// dash, and the rest of its Borsh encoding in hex.
-pub(super) fn encode(prefix: &str, value: &impl BorshSerialize) -> String {
-    let bytes = borsh::to_vec(value).expect("encoding to memory does not fail");
-    let (amount, rest) = bytes.split_first_chunk().expect("the first field is an amount");
-    format!("{prefix}{}-{}", u64::from_le_bytes(*amount), const_hex::encode(rest))
-}
-
-/// Undoes [`encode`]. Wallets sign the text of a quote, so no other spelling is accepted.
-pub(super) fn decode<T: BorshSerialize + BorshDeserialize>(prefix: &str, text: &str) -> Option<T> {
-    let (amount, rest) = text.strip_prefix(prefix)?.split_once('-')?;
-    let amount = amount.parse::<u64>().ok()?.to_le_bytes();
-    let value = borsh::from_slice(&[&amount[..], &const_hex::decode(rest).ok()?].concat()).ok()?;
-    (encode(prefix, &value) == text).then_some(value)
-}
 
 #[cfg(test)]
 mod tests {
@@ -193,7 +167,7 @@ mod tests {
         }
 
         #[test]
-        fn any_text_that_parses_prints_the_same(text in "(mint[12]|refund1)-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?") {
+        fn any_text_that_parses_prints_the_same(text in "(mint[12]|refund1)-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66}|[0-9a-f]{94})?") {
             if let Ok(quote) = text.parse::<MintQuote>() {
                 assert_eq!(quote.to_string(), text);
             }

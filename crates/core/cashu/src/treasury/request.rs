@@ -4,7 +4,7 @@
 //! the 32 bytes: 8 of a fixed marker, 20 of the quote's hash, and 4 of checksum. In a request that release 0.1.0 handed
 //! out, all 32 are the quote's hash. A refund's has another marker and 24 bytes of hash, and nobody types it.
 
-use super::quote::{decode, encode, serde_as_text};
+use super::text::{decode, encode, serde_as_text};
 use super::{Unreadable, digest};
 use crate::{Digest, Hex};
 use borsh::{BorshDeserialize, BorshSerialize};

@@ -1,6 +1,6 @@
 //! The bank's signed account of one day.
 
-use crate::{Digest, Hex, Point, Signature};
+use crate::{Digest, Hex, Point, Signature, Successor};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -32,7 +32,7 @@ macro_rules! statement {
 }
 
 statement! {
-    /// The bank's key, which `/v1/info` gives as `pubkey`.
+    /// The key that signs it: `pubkey` in `/v1/info`, or the last of its successors.
     bank: Point,
     /// The unit of every amount.
     unit: String,
@@ -68,12 +68,28 @@ statement! {
     payouts_owed: i128,
     /// How many losses of unknown size had been accepted by then. The figures lack whatever those took.
     unknown_losses: i128,
+    /// The keys that have replaced the bank's first, as [`Statement::write_successors`] spells them.
+    successors: String,
 }
 
 impl Statement {
     /// What the bank signs.
     pub fn digest(&self) -> Digest {
         Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(self.signed_text()).finalize().into())
+    }
+
+    /// Each as `KEY:SIGNATURE`, with spaces between them.
+    pub fn write_successors(successors: &[Successor]) -> String {
+        Vec::from_iter(successors.iter().map(|it| format!("{}:{}", it.key, it.signature))).join(" ")
+    }
+
+    /// Undoes [`Statement::write_successors`].
+    pub fn read_successors(&self) -> Option<Vec<Successor>> {
+        let read = |text: &str| {
+            let (key, signature) = text.split_once(':')?;
+            Some(Successor { key: key.parse().ok()?, signature: signature.parse().ok()? })
+        };
+        self.successors.split_whitespace().map(read).collect()
     }
 
     /// Its line of CSV.

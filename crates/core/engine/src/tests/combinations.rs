@@ -161,7 +161,8 @@ fn takes_claims_that_cannot_be_added_in_affine_form<F: Field>(cpu: Cpu<F>) {
 
 /// Scalars whose digits are zero or carry all the way, and those whose halves are as large as they can be.
 fn combines_with_every_kind_of_scalar<F: Field>(cpu: Cpu<F>) {
-    use crate::lanes::{all_lanes, load, scalars};
+    use crate::lanes::{all_lanes, scalars};
+    use crate::points::load;
     let (Workspace { mut combiner, mut space, .. }, base) = (workspace::<F>(cpu), multiple(bytes("base", 0)));
     let (bases, once) = (load::<F, _>(cpu, &[base], |p| p).unwrap(), [Term { position: 0, unit: 0, owner: 0 }]);
     for factors in edge_scalars().chunks(F::LANES) {

@@ -125,7 +125,7 @@ pub enum Doubt {
     #[error("the bank cannot answer now: it has no leader")]
     NoLeader,
     /// Lost history may have opened the keyset, which log time has yet to do again. No other signer would do better.
-    #[error("the bank cannot answer now: the keyset is not known, but the bank's time may not have reached it")]
+    #[error("the bank cannot answer now: the keyset or quote is not known, but the bank may not have reached it yet")]
     Behind,
     /// Log time must reach this second before the locks of the swap open.
     #[error("not yet: a locktime has not passed, and until then this witness does not open the lock")]

@@ -1,6 +1,7 @@
 //! Which of the commands' four certificates each message takes.
 
 use super::Message;
+use super::recover::Inspect;
 use super::sequencer_admin::Action;
 use super::view::Seen;
 use crate::{Command, Role};
@@ -14,6 +15,7 @@ impl Message {
             Self::ViewQuery(_) | Self::Ping(_) | Self::Requests(_) | Self::StoreQuery(_) | Self::Recount(_) => {
                 Role::Auditor
             }
+            Self::Inspect(Inspect { fence: None, wants_tail: false, .. }) => Role::Operator,
             Self::Order(order) => order.action.least_role(),
             _ => Role::Admin,
         }
@@ -25,7 +27,9 @@ impl Action {
         match self {
             Self::Status | Self::Audit(_) => Role::Auditor,
             Self::ReplaceVoter { .. } | Self::ConfirmTime(_) | Self::HandOver => Role::Operator,
-            Self::Recover(_) | Self::ConfirmDisks(_) => Role::Admin,
+            // It lets the logs go on as they are, and brings in nothing.
+            Self::ConfirmDisks(_) => Role::Operator,
+            Self::Recover(_) => Role::Admin,
             // The leader checks the treasury's signature.
             Self::ProposeWithConsent { command: Command::TreasuryKeys(_) | Command::FeedKeys(_), .. } => Role::Operator,
             Self::Propose { command, .. } | Self::ProposeWithConsent { command, .. } => command.least_role(),
@@ -47,6 +51,7 @@ impl Command {
             | Self::Operators(_)
             | Self::Authorities(_)
             | Self::Reseed(_)
+            | Self::GiveUpSeed(_)
             | Self::Revoke { .. } => Role::Vault,
             _ => Role::Operator,
         }
@@ -56,7 +61,7 @@ impl Command {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::recover::{Delivery, Inspect};
+    use crate::message::recover::{Delivery, Fence};
     use crate::message::sequencer_admin::Order;
     use crate::message::view::ViewQuery;
     use tallow_cashu::Hex;
@@ -67,6 +72,8 @@ mod tests {
         let propose = |command| order(Action::Propose { version: 0, command });
         let consented = |command| order(Action::ProposeWithConsent { version: 0, command, consent: Hex([0; 64]) });
         let seen = Seen { marks: vec![Default::default()], ..Seen::default() };
+        let inspect = |fence, wants_tail| Message::from(Inspect { id: 0, fence, marks: Vec::new(), wants_tail });
+        let fence = Fence { generation: Default::default(), incarnations: Default::default() };
         for (message, least) in [
             (order(Action::Status), Role::Auditor),
             (propose(Command::Audit), Role::Auditor),
@@ -76,7 +83,10 @@ mod tests {
             (propose(Command::Freeze { epoch: 1, frozen: true }), Role::Operator),
             (consented(Command::TreasuryKeys(Vec::new())), Role::Operator),
             (consented(Command::AcceptLoss { sum: 1, hold: Hex([0; 8]) }), Role::Admin),
-            (Inspect { id: 0, fence: None, marks: Vec::new(), wants_tail: false }.into(), Role::Admin),
+            (inspect(None, false), Role::Operator),
+            (order(Action::ConfirmDisks(Default::default())), Role::Operator),
+            (inspect(None, true), Role::Admin),
+            (inspect(Some(fence), false), Role::Admin),
             (Delivery { id: 0, parcel: None }.into(), Role::Admin),
             (propose(Command::TreasuryKeys(Vec::new())), Role::Vault),
             (propose(Command::FeedKeys(Vec::new())), Role::Vault),

@@ -1,7 +1,6 @@
 //! What an unknown loss does to the feeds' numbers.
 
-use super::{Numbers, Payouts};
-use crate::Ledger;
+use super::Numbers;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::treasury::MeltQuote;
 
@@ -34,6 +33,10 @@ pub struct Doubtful {
     /// Those of the latter that come from a ledger's list, and that the leader has yet to file.
     pub(crate) unfiled: Vec<(u64, MeltQuote)>,
     pub(crate) count: u64,
+    /// The most that another history's books owed, until the recount shows how much of it these books lacked.
+    pub(crate) owed_at_most: u128,
+    /// That much. Like this history's own, it is owed until an acknowledgement passes its numbers.
+    pub(crate) owed: u128,
 }
 
 impl Doubtful {
@@ -54,36 +57,11 @@ impl Doubtful {
         all
     }
 
-    pub(crate) fn add(&mut self, Self { own, foreign, unfiled, count }: Self) {
+    pub(crate) fn add(&mut self, Self { own, foreign, unfiled, count, owed_at_most, owed }: Self) {
         self.own.insert_all(&own);
         self.foreign.insert_all(&foreign);
         self.unfiled.extend(unfiled);
         self.count += count;
-    }
-}
-
-impl Ledger {
-    /// The payouts that an unknown loss would make doubtful, if the lost history surely had the same up to `shared`.
-    ///
-    /// `forks` are the books of the other histories whose records are kept. The coins that were melted there may stay spent,
-    /// so what those books have not settled is owed here too.
-    pub fn newly_doubtful_payouts(&self, shared: u64, forks: &[Payouts]) -> Doubtful {
-        let (payouts, mut new) = (&self.payouts, Doubtful::default());
-        new.own = payouts.given().after(shared.min(payouts.acknowledged).max(payouts.settled()));
-        for fork in forks {
-            new.foreign.insert_all(&fork.given().after(fork.settled()));
-            new.foreign.insert_all(&fork.doubtful.numbers());
-            new.unfiled.extend(fork.unfiled.iter().chain(&fork.doubtful.unfiled).cloned());
-        }
-        new.unfiled.sort_by_cached_key(|(number, quote)| (*number, quote.digest()));
-        new.unfiled.dedup();
-        let added = |before: &Numbers, new: &Numbers| {
-            let mut all = before.clone();
-            all.insert_all(new);
-            all.count() - before.count()
-        };
-        new.count =
-            added(&payouts.doubtful.own, &new.own) + added(&payouts.doubtful.foreign, &new.foreign.after(shared));
-        new
+        (self.owed_at_most, self.owed) = (self.owed_at_most.max(owed_at_most), self.owed + owed);
     }
 }

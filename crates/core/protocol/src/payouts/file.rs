@@ -6,7 +6,7 @@
 //!
 //! Each is filed twice, in the first slot and in the last, so that it outlasts the loss of either range.
 
-use super::PayoutStep;
+use super::step::PayoutStep;
 use crate::message::read::{Lookup, Scope};
 use crate::{Claim, History, Key, Kind, Ledger, PAYOUT_FEED, Position, Record, Shelf, Table, Term, Timestamp, Write};
 use borsh::{BorshDeserialize, BorshSerialize};

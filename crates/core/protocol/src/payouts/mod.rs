@@ -4,56 +4,19 @@ mod doubtful;
 pub mod file;
 mod numbers;
 mod rejected;
+mod step;
 #[cfg(test)]
 mod tests;
 
 pub use doubtful::{Doubtful, FeedGap};
 pub use numbers::Numbers;
 pub use rejected::EarlyRejections;
+pub use step::PayoutStep;
 
 use crate::Claim;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use tallow_cashu::treasury::MeltQuote;
-
-/// What a claim does to the payouts. Logs hold these, so a new rule needs a new kind, at the end.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum PayoutStep {
-    /// What a signer asks for. The leader [turns it](crate::Ledger::file_payout) into [`Self::Add`]. In an old log, it adds
-    /// the payout to a list in the ledger.
-    Owe(MeltQuote),
-    /// Only in old logs: acknowledges those up to this number, and drops them from that list.
-    Forget(u64),
-    /// Only in old logs: acknowledges those up to the first number, and drops those up to the second.
-    AcknowledgeListed(u64, u64),
-    /// Gives the next number to a payout of this amount, which the claim files.
-    Add(u64),
-    /// Some are owed no more. They stay on file.
-    Acknowledge {
-        /// The last of them.
-        through: u64,
-        /// The last that was acknowledged when the treasury last showed a mark of the leader's term. The leader fills it in.
-        settled: u64,
-        /// The [sum](file::FiledPayout::sum) of the last of them, unless its record is lost.
-        sum: Option<u128>,
-    },
-    /// Takes the next payout off the ledger's lists, since the claim [files](crate::Ledger::file_listed_payout) it.
-    File,
-    /// The claim deposits a payout's amount for whoever melted.
-    Reject {
-        /// The payout's number, or zero if this history did not give it one.
-        number: u64,
-        /// Its amount.
-        amount: u64,
-    },
-    /// A payout is owed no more, since a pooled history rejected it and the stores already list its refund.
-    RejectedElsewhere {
-        /// The payout's number.
-        number: u64,
-        /// Its amount.
-        amount: u64,
-    },
-}
 
 /// The ledger's part of the payout feed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -122,7 +85,7 @@ impl Payouts {
     pub fn owed_value(&self) -> u128 {
         let unfiled = self.unfiled.iter().filter(|(number, _)| *number > self.acknowledged);
         let unfiled: u128 = unfiled.map(|(_, quote)| u128::from(quote.amount)).sum();
-        (self.sum - self.acknowledged_sum + unfiled).saturating_sub(self.rejected_early.value())
+        (self.sum - self.acknowledged_sum + unfiled).saturating_sub(self.rejected_early.value()) + self.doubtful.owed
     }
 
     /// The value of those that were given back.
@@ -160,6 +123,7 @@ impl Payouts {
             },
             PayoutStep::Reject { number, amount } => {
                 self.rejected += u128::from(amount);
+                self.doubtful.owed = self.doubtful.owed.saturating_sub(if number == 0 { amount.into() } else { 0 });
                 self.note_rejected(number, amount);
             }
             PayoutStep::RejectedElsewhere { number, amount } => self.note_rejected(number, amount),
@@ -167,6 +131,12 @@ impl Payouts {
                 crate::old::payouts::replay(self, step);
             }
         }
+    }
+
+    /// Counts payouts that a recovery has pooled. Those are their history's latest, so they are the first to be owed.
+    pub(crate) fn add_pooled(&mut self, value: u128) {
+        self.total += value;
+        self.doubtful.owed += value.min(std::mem::take(&mut self.doubtful.owed_at_most));
     }
 
     fn note_rejected(&mut self, number: u64, amount: u64) {
@@ -193,5 +163,8 @@ impl Payouts {
         let oldest = self.filed.through(through).iter().nth_back(Self::UNSETTLED_MAX).unwrap_or(0);
         self.settled = self.settled.max(oldest.max(settled).min(before));
         self.rejected_early.acknowledge(through);
+        if self.doubtful.foreign.after(through).count() == 0 {
+            self.doubtful.owed = 0;
+        }
     }
 }

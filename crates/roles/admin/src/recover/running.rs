@@ -59,9 +59,9 @@ pub(super) fn lacking(bank: &Survey, view: &View, (generation, position): (Gener
         return Some(format!("waiting for a store of each range ({behind} entries behind, {copied} kB copied)"));
     }
     let pongs = || view.members_with(Role::Signer).filter_map(|member| bank.signer(member.id));
-    let seeded = || pongs().filter(|pong| view.epochs.iter().all(|epoch| pong.seeds.contains(&epoch.seed)));
+    let seeded = || pongs().filter(|pong| view.needed_epochs().all(|epoch| pong.seeds.contains(&epoch.seed)));
     if pongs().count() > 0 && seeded().count() == 0 {
-        return Some("waiting for a signer that has every seed (copy machines/ to the machines, after `tallow import-seeds` if the vault lacks one)".into());
+        return Some("waiting for a signer that has every seed (copy machines/ to the machines, after `tallow import-seeds` if the vault lacks one; if it is lost for good, see `tallow rotate seed --help`)".into());
     }
     let is_ready = seeded().any(|pong| pong.ready && pong.stoppage != Some(Stoppage::NoStore));
     (!is_ready).then(|| "waiting for a signer".into())

@@ -14,7 +14,7 @@ use crate::{EpochStatus, Error, Money, Procedure, Progress, Step, Survey};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::Standing;
-use tallow_protocol::{Context, EpochState, Ledger, Member, NoJob, NodeId, Position, Role, Stoppage, View};
+use tallow_protocol::{Context, Ledger, Member, NoJob, NodeId, Position, Role, Stoppage, View};
 
 /// How long a leader may have entries waiting and commit none, before that counts as a stoppage.
 const STALL: Duration = Duration::from_secs(5);
@@ -180,9 +180,8 @@ impl Look<'_> {
             }
             Role::Signer => {
                 let pong = self.bank.signer(member.id)?;
-                let mut live = self.view.epochs.iter().filter(|epoch| epoch.state != EpochState::Archived);
-                match live.find(|epoch| !pong.seeds.contains(&epoch.seed)) {
-                    Some(epoch) => (false, None, format!("lacks the seed of epoch {}", epoch.number)),
+                match self.view.needed_epochs().find(|epoch| !pong.seeds.contains(&epoch.seed)) {
+                    Some(epoch) => (false, None, format!("lacks the seed of epoch {}, {}", epoch.number, epoch.seed)),
                     None if pong.stoppage == Some(Stoppage::StuckDisk) => {
                         (false, None, Stoppage::StuckDisk.to_string())
                     }

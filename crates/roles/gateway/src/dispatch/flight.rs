@@ -1,7 +1,6 @@
 //! One operation on its way to an outcome.
 
 use super::lane::Size;
-use super::signers::Signers;
 use crate::Caller;
 use crate::fair::Place;
 use crate::screen::Fingerprint;
@@ -42,30 +41,4 @@ pub(super) enum Stage {
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
     Again,
-}
-
-impl Flight {
-    pub(super) fn queued(
-        operation: Arc<Operation>,
-        lane: Lane,
-        origin: Origin,
-        size: Size,
-        place: Option<Place>,
-    ) -> Self {
-        Self { operation, lane, origin, size, stage: Stage::Queued(place), tried: SmallVec::new(), rebuffs: 0 }
-    }
-
-    /// Whether this signer is working on it.
-    pub(super) fn is_with(&self, signer: NodeId) -> bool {
-        matches!(self.stage, Stage::Sent { .. }) && self.tried.last() == Some(&signer)
-    }
-
-    /// Moves it to another stage, and out of its window if it was in one.
-    pub(super) fn enter(&mut self, stage: Stage, signers: &mut Signers) {
-        if let Stage::Sent { .. } = std::mem::replace(&mut self.stage, stage)
-            && let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id))
-        {
-            signer.windows[self.lane as usize].release(self.size.work);
-        }
-    }
 }

@@ -3,7 +3,6 @@
 //! The signer cannot see that queue, and goes on offering room. Once its answers are late, the gateway sends their work again,
 //! over the same full link. Pings stand in the queue too, so they show it.
 
-use super::signers::ROUND_BUSY;
 use std::collections::VecDeque;
 use std::time::Duration;
 
@@ -45,6 +44,9 @@ impl Link {
         self.usual = Some(usual);
     }
 }
+
+/// The time between rounds while the gateway has work, or is waiting for a signer that can take it.
+pub(super) const ROUND_BUSY: Duration = Duration::from_millis(25);
 
 #[cfg(test)]
 mod tests {

@@ -319,4 +319,6 @@ fn a_signer_has_one_full_status_query_at_a_time_and_any_number_of_small_ones() {
     };
     assert_eq!(most_at_once(1000, 2), 1);
     assert!(most_at_once(1, 1000) > 500);
+    // status-2.
+    assert!(most_at_once(5, 1000) > 500, "queries about one payment were held back");
 }

@@ -213,6 +213,7 @@ impl Group {
     /// Puts an entry in the log. One that we have appended as the leader is hashed onto the chain here.
     fn take_entry(&mut self, entry: Entry) {
         let (term, after) = (entry.term, entry.index - 1);
+        assert!(after >= self.state.position(), "a committed entry is never replaced");
         let entry = match wire::entry_from_raft(entry) {
             (payload, Some(hash)) => LogEntry { term, payload, hash },
             (payload, None) => {

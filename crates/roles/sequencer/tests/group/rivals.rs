@@ -157,3 +157,33 @@ fn a_sequencer_tells_a_recovery_how_far_a_rival_reaches() {
     });
     assert_eq!(rivals.unwrap(), [(NodeId(6), LastSeen { mark, lineage: lineage(2, &[]) })]);
 }
+
+/// unsent-1
+#[test]
+fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_the_recovery_had_no_proof() {
+    for (has_claim, has_proof) in [(true, false), (true, true), (false, false)] {
+        let mut rig = Rig::new(1);
+        rig.commit(0..1);
+        rig.settle();
+        let [old, one, two] = rig.roles();
+        [one, two].into_iter().for_each(|id| rig.kill(id));
+        if has_claim {
+            let read_at = rig.status(old).committed;
+            rig.send_claim(old, read_at, deposit(1, 1));
+        }
+        rig.run(ms(50));
+        rig.cut_power(old);
+        [one, two].into_iter().for_each(|id| rig.start(id));
+        let leader = rig.leader();
+        // The rig accepts an unknown loss whenever it overrules a generation.
+        rig.recover_into(&lineage(2, if has_proof { &[] } else { &[1] }), leader, [one, two]);
+        rig.commit(2..3);
+        rig.start(old);
+        rig.run(ms(10_000));
+        let stays_out = rig.status(old).stoppage.is_some_and(|it| it.contains("keeps spends"));
+        assert_eq!(stays_out, has_claim && !has_proof);
+        if !stays_out {
+            assert_eq!(rig.status(old).ledger.totals, rig.status(leader).ledger.totals);
+        }
+    }
+}

@@ -8,14 +8,14 @@
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
-use super::Known;
+use super::{Known, Stop, refund};
 use crate::work::Check;
 use tallow_cashu::treasury::{
     Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
-use tallow_protocol::message::operation::{Operation, Outcome};
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
 use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, Write, is_sales};
 
@@ -130,6 +130,17 @@ impl<'a> Deal<'a> {
         Some(mint.quote.request())
     }
 
+    /// Stops the mint of a refund without its password, and a melt whose answer this signer could not give.
+    pub(super) fn check_refund(self, known: &Known) -> Result<(), Stop> {
+        match self {
+            Self::Mint(mint) if !refund::is_entitled(&mint.quote, known)? => {
+                Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)))
+            }
+            Self::Melt(melt) => refund::quote(&melt.quote, known).map(drop),
+            _ => Ok(()),
+        }
+    }
+
     pub(super) fn payout(self) -> Option<Box<PayoutStep>> {
         let Self::Melt(melt) = self else { return None };
         Some(Box::new(PayoutStep::Owe(melt.quote.clone())))
@@ -193,14 +204,14 @@ impl<'a> Deal<'a> {
         }
     }
 
-    pub(super) fn success(self, signatures: Vec<BlindSignature>, known: &Known) -> Outcome {
-        Outcome::Treasury(Box::new(match self {
-            Self::Swap(_) | Self::Mint(_) => return Outcome::Swapped(SwapResponse { signatures }),
+    pub(super) fn success(self, signatures: Vec<BlindSignature>, known: &Known) -> Result<Outcome, Stop> {
+        Ok(Outcome::Treasury(Box::new(match self {
+            Self::Swap(_) | Self::Mint(_) => return Ok(Outcome::Swapped(SwapResponse { signatures })),
             Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
                 change: signatures,
-                refund: Some(known.secrets.refund(&melt.quote)),
+                refund: refund::quote(&melt.quote, known)?,
                 ..MeltQuoteResponse::new(melt.quote.clone(), &known.view.charter.unit, QuoteState::Paid)
             }),
-        }))
+        })))
     }
 }

@@ -14,6 +14,7 @@ mod paging;
 mod payout_feed;
 mod payout_search;
 mod recoup;
+mod refund;
 mod reject;
 mod restore;
 mod sales;
@@ -40,7 +41,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
-use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote, RefundQuery};
+use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote};
 use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList, Statement};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
@@ -372,7 +373,6 @@ pub(crate) fn size(operation: &Operation) -> usize {
             // The books hold a record for each power of two of an amount.
             Call::MintQuote(MintQuote { amount, .. })
             | Call::MeltQuote(MeltQuote { amount, .. })
-            | Call::Refund(RefundQuery { quote: MeltQuote { amount, .. }, .. })
             | Call::Deposit(Deposit { request: DepositRequest { amount, .. }, .. })
             | Call::Cancel(Cancellation { request: DepositRequest { amount, .. }, .. }) => amount.count_ones() as usize,
             _ => 1,

@@ -1,6 +1,6 @@
 //! A rejection: the core system cannot pay a payout, and gives it back to whoever melted.
 //!
-//! It is a deposit for the payout's [refund quote](crate::Secrets::refund), which only the melt's answer shows. That deposit's
+//! It is a deposit that only the holder of the payout's [password](super::refund) can mint. That deposit's
 //! keys follow from the melt's quote, so the leader commits it once, however the payout is numbered. The melt's records stay.
 //!
 //! As with a report, one that is sent again after a loss writes only the listing if any of its money is left.
@@ -50,7 +50,7 @@ impl Reject {
     pub fn start(order: &Rejection, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(order.quote.amount)?;
         let confirmed = setting.refreshed.expect("a rejection begins with a refresh");
-        let refund = setting.known.secrets.refund(&order.quote).request();
+        let refund = order.quote.refund_request();
         let (search, may_count_unlisted, survey, trace_count, checked_at) = Default::default();
         let task = Self {
             refund,

@@ -56,6 +56,7 @@ enum Verified {
 impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
         sales::check_names(deal)?;
+        deal.check_refund(setting.known)?;
         let (change, inputs) = (Change::of(deal, setting.known)?, deal.inputs());
         let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
         names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
@@ -118,14 +119,17 @@ impl Spend {
                 }
                 held => held.and_then(|()| self.check_locks_or_claim(deal, setting)),
             },
-            Progress::Claimed(Claimed::Committed) => Ok(Need::Sign(self.to_sign(deal))),
+            Progress::Claimed(Claimed::Committed) => {
+                self.assert_paid_for(deal);
+                Ok(Need::Sign(self.to_sign(deal)))
+            }
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             Progress::Signed(signed) => {
                 let change = self.change.as_ref().map(|change| change.outputs(deal));
                 let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
-                Ok(Need::Reply(deal.success(signatures.collect(), setting.known)))
+                deal.success(signatures.collect(), setting.known).map(Need::Reply)
             }
             Progress::Refreshed(_)
             | Progress::Unrefreshed
@@ -362,6 +366,17 @@ impl Spend {
         }
         self.verified = Verified::Everything;
         Ok(Need::Claim(self.absent_at, self.claim.clone()))
+    }
+
+    /// Stops the node rather than sign what the committed claim did not pay for.
+    fn assert_paid_for(&self, deal: Deal) {
+        assert!(self.are_coins_genuine && self.verified == Verified::Everything, "only a verified spend is claimed");
+        let mut written = self.claim.writes.iter().filter(|write| write.kind == Kind::Output);
+        let is_written = |(name, point): (&KeyName, &Decoded)| {
+            written.any(|it| (it.epoch, it.denomination, it.key) == (name.epoch, name.denomination, point.key))
+        };
+        let mut outputs = self.names.iter().zip(&self.points).skip(deal.inputs().len());
+        assert!(outputs.all(is_written), "each output to sign has its record in the claim");
     }
 
     /// Only for a spend that is known to be committed.

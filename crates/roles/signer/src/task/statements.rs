@@ -17,7 +17,8 @@ impl Statements {
             Progress::Statements(none) if none.is_empty() => treasury::reply(Answer::Statements(none)),
             Progress::Statements(days) if days[0].bank != known.receipt_key() => return Err(Doubt::Unavailable.into()),
             Progress::Statements(unsigned) => {
-                self.0 = unsigned;
+                let successors = Statement::write_successors(&known.keyring.successors);
+                self.0 = unsigned.into_iter().map(|day| Statement { successors: successors.clone(), ..day }).collect();
                 Need::Attest(self.0.iter().map(Statement::digest).collect())
             }
             Progress::Attested(_) if self.0[0].bank != known.receipt_key() => return Err(Doubt::Unavailable.into()),

@@ -4,10 +4,10 @@ use super::deal::Booking;
 use super::payout_search::PayoutSearch;
 use super::survey::Survey;
 use super::traces::Traces;
-use super::{Claimed, Known, Need, Progress, Stop, terms, unexpected};
+use super::{Claimed, Known, Need, Progress, Stop, refund, terms, unexpected};
 use crate::work::{Check, Checked};
 use smallvec::smallvec;
-use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote, RefundQuery};
+use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
 use tallow_cashu::treasury::{MintQuoteResponse, QuoteState, QuoteVersion};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -47,18 +47,18 @@ impl Treasury {
                 quotable(request.amount, &request.unit, unit)?;
                 terms::destination(&request.request)?;
                 known.view.allows(Service::Payouts, request.amount.into()).map_err(Doubt::from)?;
-                let nonce = known.secrets.nonce(unique);
-                let quote = MeltQuote { amount: request.amount, nonce, destination: request.request.clone() };
+                let (seed, unique) = (known.view.active_epoch().seed, known.secrets.nonce(unique));
+                let quote = MeltQuote::with_seed(request.amount, request.request.clone(), seed, unique);
                 reply(Answer::MeltQuote(MeltQuoteResponse::new(quote, unit, QuoteState::Unpaid)))
             }
-            Call::MintQuote(quote) => survey(Traces::lookups(&quote.request(), known)),
-            Call::Refund(query) if !query.is_owners() => {
-                return Err(Refusal::new(Code::Malformed, "the quote's nonce was not made from this secret").into());
+            Call::MintQuote(quote) if !refund::is_entitled(quote, known)? => {
+                reply(Answer::MintQuote(MintQuoteResponse::new(*quote, unit, QuoteState::Unpaid)))
             }
-            Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }) => {
+            Call::MintQuote(quote) => survey(Traces::lookups(&quote.request(), known)),
+            Call::MeltQuote(quote) => {
                 // An amount of zero has no records to look up, and is never booked.
                 let payout = Booking { amount: quote.amount.max(1), ..Booking::payout(quote) };
-                let refund = Traces::lookups(&known.secrets.refund(quote).request(), known);
+                let refund = Traces::lookups(&quote.refund_request(), known);
                 survey(refund.into_iter().chain(payout.lookups(known)).collect())
             }
             // It is judged by the treasury keys as they are now.
@@ -79,16 +79,15 @@ impl Treasury {
                 let answer = Answer::MintQuote(MintQuoteResponse { cancelled: traces.is_cancelled, ..response });
                 Ok(need.filter(|_| traces.state() != QuoteState::Issued).unwrap_or_else(|| reply(answer)))
             }
-            (Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }), progress) => {
+            (Call::MeltQuote(quote), progress) => {
                 let need = self.survey.advance(progress);
-                let refund = known.secrets.refund(quote).request();
+                let refund = quote.refund_request();
                 let (traces, payout) = self.survey.answers.split_at(Traces::lookups(&refund, known).len());
                 let is_paid = payout.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
                 let rejected = Traces::read(&refund, traces).is_paid;
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
                 let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);
-                let refund = (is_paid && matches!(call, Call::Refund(_))).then(|| known.secrets.refund(quote));
-                let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, refund, ..response });
+                let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, ..response });
                 Ok(need.filter(|_| !(is_paid && rejected)).unwrap_or_else(|| reply(answer)))
             }
 

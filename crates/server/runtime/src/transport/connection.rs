@@ -195,7 +195,7 @@ impl Connection<'_> {
     }
 
     fn deliver(&mut self) -> Result<(), LinkError> {
-        self.link.heard.store(true, std::sync::atomic::Ordering::Relaxed);
+        self.link.heard.note();
         let (from, to) = (self.identity.role, self.transport.credentials.identity().role);
         let is_witness = self.transport.directory.borrow().is_witness(self.identity);
         let used = frame::decode(&self.incoming, from, |message| {

@@ -9,25 +9,15 @@ mod topology;
 pub use archive::{PlannedArchive, PlannedS3};
 
 use crate::PublicTls;
-use crate::error::{At, Error};
+use crate::error::{At, Error, Mistake};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
-use std::net::IpAddr;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use tallow_admin::Applicant;
 use tallow_protocol::{Role, Schedule, Terms};
 use toml::Spanned;
-
-/// Something wrong in a plan.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Mistake {
-    /// Counted from one.
-    pub line: usize,
-    /// What is wrong, and how to mend it.
-    pub cause: String,
-}
 
 /// What a bank is to be like.
 #[derive(Clone, Debug, PartialEq)]

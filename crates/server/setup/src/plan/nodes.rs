@@ -1,6 +1,7 @@
 //! Checks each machine and node, and fills in their defaults.
 
-use super::{Checker, Mistake, PlannedNode, syntax};
+use super::{Checker, PlannedNode, syntax};
+use crate::error::Mistake;
 use crate::roster::node_role;
 use bytesize::{ByteSize, GIB, MIB};
 use rustls::pki_types::DnsName;

@@ -4,8 +4,8 @@
 //! stopped following the log, or took it up again.
 
 use super::Engine;
+use super::part::Part;
 use super::planner::Planner;
-use super::shelves::Part;
 use crate::Config;
 use crate::rows::Place;
 use std::collections::BTreeMap;

@@ -1,7 +1,7 @@
 //! Decides which runs keep their filters in memory.
 
+use super::part::Part;
 use super::planner::{MERGES_MAX, Planner, URGENT_MERGES_MAX};
-use super::shelves::Part;
 use super::stacks::Stacks;
 use crate::format::{Filter, RunId};
 use crate::rows::Place;

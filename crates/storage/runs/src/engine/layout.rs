@@ -2,7 +2,7 @@
 //!
 //! A change copies only the list of places, and the [band](super::stacks) that it is in.
 
-use super::shelves::Part;
+use super::part::Part;
 use super::stacks::{BandId, Stacks};
 use crate::epochs::Stages;
 use crate::rows::Place;

@@ -1,7 +1,7 @@
 //! What goes into a manifest. It lists every run, so a task puts it together.
 
 use super::layout::Layout;
-use super::shelves::Part;
+use super::part::Part;
 use crate::format::{Coverage, Manifest, RunId, Settled};
 use std::sync::Arc;
 

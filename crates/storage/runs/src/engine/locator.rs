@@ -7,9 +7,9 @@
 //! the runs of an epoch that has just retired, imports, and the files of format version 1, which are read once for it.
 
 use super::Engine;
+use super::part::Part;
 use super::plan::{self, FAN_IN_MAX, Merge};
 use super::planner::Planner;
-use super::shelves::Part;
 use crate::format::{Run, RunId};
 use crate::rows::Place;
 use std::collections::BTreeMap;

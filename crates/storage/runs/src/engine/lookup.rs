@@ -4,8 +4,8 @@
 
 use super::Engine;
 use super::layout::{Layout, Serials};
+use super::part::Part;
 use super::report::Effort;
-use super::shelves::Part;
 use crate::Damage;
 use crate::format::{Filter, Line, Pattern, Run};
 use crate::memtable::Memtable;

@@ -11,6 +11,7 @@ mod listing;
 mod locator;
 mod lookup;
 mod open;
+mod part;
 mod plan;
 mod planner;
 mod pooling;
@@ -22,12 +23,13 @@ mod shelves;
 mod stacks;
 mod task;
 mod upkeep;
+mod usage;
 
 pub use lookup::{ColdAnswer, ColdRead, Probe};
 pub use plan::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
-pub use report::Usage;
 pub use search::{Findings, Origin, Search};
 pub use task::{Done, Task};
+pub use usage::Usage;
 
 use crate::folder::Folder;
 use crate::format::{RunId, Settled};

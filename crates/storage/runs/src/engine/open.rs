@@ -1,8 +1,9 @@
 //! Starting from the last durable checkpoint.
 
 use super::budget::Need;
+use super::part::Part;
 use super::report::Counters;
-use super::shelves::{Part, Shelves};
+use super::shelves::Shelves;
 use super::{Engine, upkeep};
 use crate::folder::{Folder, set_aside_if};
 use crate::format::{Manifest, Run, RunId, Summary};

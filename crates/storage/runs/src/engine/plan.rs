@@ -5,7 +5,7 @@
 //! so that it costs one read without them. Tombstones and sales outgrow any memory, so nearly all of them are kept
 //! in one run, which costs one read, and only the small runs on top of it need filters.
 
-use super::shelves::Part;
+use super::part::Part;
 use super::stacks::Stacks;
 use crate::Config;
 use crate::format::{Run, RunId, Summary};

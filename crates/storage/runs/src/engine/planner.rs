@@ -1,8 +1,8 @@
 //! Decides what to merge and which filters to keep. That takes a look at every run, so it is a task, on a copy of the facts.
 
 use super::layout::Layout;
+use super::part::Part;
 use super::plan::{self, Family, Merge};
-use super::shelves::Part;
 use crate::Config;
 use crate::format::{RunId, Settled};
 use crate::rows::Place;

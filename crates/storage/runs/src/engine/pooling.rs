@@ -4,7 +4,7 @@
 //! every key that is in use here. So the owner must run one such import at a time for a slot, and insert nothing meanwhile.
 
 use super::Engine;
-use super::shelves::Part;
+use super::part::Part;
 use crate::copy::{Extent, Imported, Sound};
 use crate::format::Run;
 use crate::memtable::Memtable;

@@ -4,50 +4,16 @@
 //! giving up a range and cutting out a damaged block all only take slots away. A run with none left is deleted.
 
 use super::layout::Layout;
-use super::report::Usage;
+use super::part::Part;
 use super::stacks::{BandId, Stacks, band_of};
-use crate::copy::Extent;
+use super::usage::Usage;
 use crate::epochs::Stages;
 use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tallow_protocol::{Position, Positions, Shelf, Slots};
-
-/// A stretch of slots in which a run is live.
-#[derive(Clone, Debug)]
-pub(super) struct Part {
-    pub slots: Slots,
-    pub filter: Option<Arc<Filter>>,
-    pub run: Arc<Run>,
-    /// For a part imported since the start, the checkpoint that saves it. Otherwise zero.
-    pub since: u64,
-    /// These entries wrote all of its records.
-    pub written: Positions,
-    /// Whether the locator has a row for each live serial of the run.
-    pub is_located: bool,
-}
-
-impl Part {
-    /// All of a run, without its filter.
-    pub fn whole(run: Arc<Run>, since: u64, written: Positions) -> Self {
-        Self { slots: run.summary.slots, filter: None, run, since, written, is_located: false }
-    }
-
-    /// It does not touch the run, so that thousands of parts can be asked without a cache miss for each.
-    fn is_of(&self, run: &Arc<Run>) -> bool {
-        Arc::ptr_eq(&self.run, run)
-    }
-
-    pub fn extent(&self) -> Extent {
-        Extent { run: self.run.clone(), slots: self.slots, written: self.written }
-    }
-
-    pub fn shelf(&self) -> Option<Shelf> {
-        self.run.summary.place.shelf()
-    }
-}
+use tallow_protocol::{Position, Positions, Slots};
 
 /// A run that has not been handed over for deletion, live or not.
 #[derive(Clone, Debug)]

@@ -4,7 +4,7 @@
 //! into 256 equal stretches. Each has a band for the runs that lie within it, and one more band has all wider runs.
 //! Whatever follows from a list is worked out when first needed.
 
-use super::shelves::Part;
+use super::part::Part;
 use crate::copy::{Extent, Extents};
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};

@@ -1,9 +1,10 @@
 //! Hands out tasks and takes in their results.
 
 use super::listing::Listing;
+use super::part::Part;
 use super::plan::Merge;
 use super::planner::{MergeClass, Plan, Planner};
-use super::shelves::{Owned, Part};
+use super::shelves::Owned;
 use super::task::{Done, Litter, Outcome, Task, Work};
 use super::{Engine, Pending};
 use crate::format::{Filter, NewRun, Run, RunId};

@@ -2,6 +2,7 @@
 //!
 //! Losing it would lose the whole store, so its file holds it twice, each half under its own checksum.
 
+use super::census::Census;
 use super::run::Summary;
 use super::{MANIFEST_VERSION, RunId};
 use crate::Error;
@@ -11,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::{Disk, is_damage};
-use tallow_protocol::{EpochNumber, Positions, SlotSet, Slots};
+use tallow_protocol::{Positions, SlotSet, Slots};
 
 pub(crate) const MANIFEST: &str = "manifest";
 const MAGIC: [u8; 8] = *b"TallowMf";
@@ -31,9 +32,6 @@ impl Default for Settled {
         Self { note: None, stages: Arc::default(), held: Slots::ALL.into() }
     }
 }
-
-/// How many rows a run of the locator has for each epoch.
-pub(crate) type Census = BTreeMap<EpochNumber, u64>;
 
 /// What the locator holds.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

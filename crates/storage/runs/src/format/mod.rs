@@ -1,6 +1,7 @@
 //! The bytes on disk. `docs/formats.md` describes them.
 
 mod block;
+mod census;
 mod filter;
 mod manifest;
 mod old_block;
@@ -8,9 +9,11 @@ mod packed;
 mod run;
 mod writer;
 
+pub(crate) use crate::ids::RunId;
+pub(crate) use census::Census;
 pub(crate) use filter::{Filter, Line, Pattern};
-pub(crate) use manifest::{Census, Coverage, MANIFEST, Manifest, Settled};
-pub(crate) use run::{Blocks, Run, RunId, Summary};
+pub(crate) use manifest::{Coverage, MANIFEST, Manifest, Settled};
+pub(crate) use run::{Blocks, Run, Summary};
 pub(crate) use writer::{NewRun, RunWriter};
 
 /// The version of the manifest, and of the runs that it lists.

@@ -283,6 +283,30 @@ fn the_feed_has_each_melt_once() {
 }
 
 #[test]
+fn the_doubtful_list_stands_in_for_the_feed_only_for_a_melt_that_was_unanswered_at_a_loss() {
+    let quoted = allows(&funded(), |it| it.quote("melt", "UNPAID"));
+    let melt = |it: &mut Story| {
+        let page = json!({ "quote": "melt", "request": "somewhere", "amount": 2, "state": "PAID" });
+        it.ok("/v1/melt/treasury", json!({ "quote": "melt", "inputs": [A.input()] }), page);
+    };
+    let close = |it: &mut Story, amount: u64| {
+        let payout = json!({ "number": 1, "amount": amount, "destination": "somewhere", "quote": "melt" });
+        it.ok("/v1/treasury/doubtful", json!({ "after": 1 }), json!({ "payouts": [payout] }));
+        it.events.push(Event::Closing(it.now));
+        it.feed(&[], 0);
+    };
+    let doubt = |it: &mut Story| it.events.push(Event::Doubt(it.now));
+    let answered = allows(&quoted, melt);
+    breaks(Rule::Treasury, &allows(&answered, doubt), |it| close(it, 2));
+    let unanswered = allows(&answered, |it| {
+        let Some(Event::Call(call)) = it.events.last() else { unreachable!() };
+        it.events.push(Event::Doubt(call.done - 1));
+    });
+    allows(&unanswered, |it| close(it, 2));
+    breaks(Rule::Treasury, &unanswered, |it| close(it, 4));
+}
+
+#[test]
 fn responses_keep_to_the_protocol() {
     for (status, code) in [(429, None), (400, None), (503, Some(11001)), (503, None)] {
         let problem = json!({ "code": code, "detail": "" });

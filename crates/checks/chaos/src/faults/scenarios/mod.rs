@@ -9,6 +9,7 @@ mod operator;
 mod processes;
 mod recovery;
 mod rollback;
+mod silent_zone;
 mod steps;
 mod upgrade;
 mod zones;
@@ -140,12 +141,13 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("false-vouch", "After a power cut, brings back an old log and one that is behind", |stage| {
         rollback::vouch_after_power_cut(stage, false)
     }),
-    plain("zone-and-reboot", "Reboots a zone while another is down", |stage| {
-        rollback::two_zones_in_doubt(stage, false)
-    }),
-    plain("two-zones-back", "Brings back only two zones after a power cut", |stage| {
-        rollback::two_zones_in_doubt(stage, true)
-    }),
+    plain("zone-and-reboot", "Reboots a zone while another is down", silent_zone::after_reboot),
+    plain("two-zones-back", "Brings back only two zones after a power cut", silent_zone::after_power_cut),
+    plain(
+        "leader-back-last",
+        "Recovers without a leader that has claims which it never sent",
+        silent_zone::with_unsent_claims,
+    ),
     plain("recover-needless", "Runs `tallow recover` on a bank that is serving", recovery::needless),
     lossy(proxied("short-range", "Loses spends from the logs and from some ranges", recovery::short_range)),
     lossy(proxied("empty-range", "Empties every replica of some ranges", recovery::empty_range)),

@@ -16,6 +16,9 @@ const UNKNOWN_LOSS: u64 = 1 << 40;
 /// What `tallow recover` says if its only doubt is whether the disks are backups.
 const POWER_CUT: &str = "as after a power cut";
 
+/// What `tallow status` says of a node that stays out until its records are pooled.
+pub const UNPOOLED: &str = "that the bank may lack";
+
 /// What `tallow recover` says that it would lose.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Finding {

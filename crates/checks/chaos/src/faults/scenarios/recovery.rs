@@ -15,9 +15,6 @@ use std::slice::from_ref;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
-/// What a store says while it keeps records that the bank gave up.
-const UNPOOLED: &str = "that the bank may lack";
-
 pub fn killed(stage: &mut Stage) -> Result<()> {
     // A whole run is timed first, so that the kills fall within a run on a machine of any speed.
     roll_back_every_log(stage)?;
@@ -190,7 +187,7 @@ pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
     // It keeps those records, and says so, until a recovery has pooled them. Nothing of this record is lost by that.
     operator::expect_advice(stage, "a stray zone")?;
     wait_for("`tallow status` to blame the stray's records", || {
-        Ok(text(&stage.bank.output(&["status"])?).contains(UNPOOLED).then_some(()))
+        Ok(text(&stage.bank.output(&["status"])?).contains(operator::UNPOOLED).then_some(()))
     })?;
     ensure!(stage.recorder.count_spent(&held_back)? == 0, "the first recovery lost nothing, so nothing is pooled");
     operator::recover_in_doubt(stage)?;

@@ -161,29 +161,6 @@ pub fn vouch_after_power_cut(stage: &mut Stage, is_damaged: bool) -> Result<()> 
     stage.heal(Service::Some)
 }
 
-/// Two voters are left and one or both have rebooted, which looks just like a rollback.
-pub fn two_zones_in_doubt(stage: &mut Stage, is_power_cut: bool) -> Result<()> {
-    let [first, second, third] = stage.bank.shuffled_sequencers()?;
-    let survivors = if is_power_cut {
-        stage.phase("spend", Service::Some);
-        spend_at_risk(stage)?;
-        power_cut(stage)?;
-        [zone_of(stage, &first), zone_of(stage, &second)].concat()
-    } else {
-        spend_without(stage, &third)?;
-        stage.phase("reboot a second zone", Service::None);
-        stage.bank.kill(&zone_of(stage, &second))?;
-        reboot(stage, &second)?;
-        zone_of(stage, &second)
-    };
-    stage.bank.start_all(&survivors)?;
-    expect_stop(stage, "two zones are up")?;
-    operator::recover_in_doubt(stage)?;
-    stage.phase("  two zones serve", Service::Some);
-    spend_at_risk(stage)?;
-    stage.heal(Service::Some)
-}
-
 /// A copy of a sequencer's disk is started on another machine, and one zone talks to it instead of the original.
 pub fn copied_disk(stage: &mut Stage) -> Result<()> {
     let [_, original, third] = stage.bank.shuffled_sequencers()?;

@@ -5,7 +5,7 @@ use super::selling::Given;
 use crate::Invoice;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_REFUSED, describe};
-use crate::orders::{Ending, Key, OrderId, Standing, Task};
+use crate::orders::{Ending, Error, Key, OrderId, Shop, Standing, Task};
 use anyhow::{Result, bail, ensure};
 use std::path::Path;
 use std::process::ExitCode;
@@ -64,12 +64,18 @@ impl Session {
     }
 
     pub fn settle(&mut self, payment: &Given, wait: Duration, evidence: Option<&Path>) -> Result<ExitCode> {
-        let key = match payment {
-            Given::Id(id) => Key::Out(*id),
-            Given::Whole(invoice) => {
-                self.online.shop(|shop| shop.payment_for(invoice))?.unwrap_or(Key::Out(invoice.id()))
-            }
+        let find = |shop: &mut Shop| {
+            let key = match payment {
+                Given::Id(id) => Key::Out(*id),
+                Given::Whole(invoice) => shop.payment_for(invoice)?.unwrap_or(Key::Out(invoice.id())),
+            };
+            // The scan may yet find a payment that another copy of the wallet made.
+            if shop.order(key)?.is_none() && shop.scan_gap().is_some() { Err(Error::NotReady) } else { Ok(key) }
         };
+        self.order(find, |session, key| session.settle_found(key, wait, evidence))
+    }
+
+    fn settle_found(&mut self, key: Key, wait: Duration, evidence: Option<&Path>) -> Result<ExitCode> {
         self.online.wait_for_payee(key, wait)?;
         self.order(
             |shop| shop.settle(key),

@@ -66,6 +66,8 @@ pub(super) enum Doubt {
     Damaged(Position),
     /// Two logs are lost or have gone back, so their last commits may have reached no other node.
     Unseen,
+    /// Two logs have entered a generation whose first entry no copy has. That erased what their disks showed of any damage.
+    Abandoned,
     /// A silent node may know of more.
     Silence,
     /// Some of the records that are kept are not those that the books count.
@@ -135,7 +137,10 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let awaits_voter = awaited(&silent, Role::Sequencer).any(is_voter);
     match proof {
         Proof::ByWord if !awaits_voter && !inventory.are_disks_current => doubts.push(Doubt::Outage),
-        Proof::None if !awaits_voter && doubts.is_empty() => doubts.push(Doubt::Unseen),
+        Proof::None if !awaits_voter && doubts.is_empty() => {
+            let entered = inventory.sequencers().filter(|(_, log)| log.report.lineage.generation > lineage.generation);
+            doubts.push(if entered.count() > 1 { Doubt::Abandoned } else { Doubt::Unseen });
+        }
         _ => {}
     }
     doubts.extend((!silent.is_empty() && !has_proof).then_some(Doubt::Silence));

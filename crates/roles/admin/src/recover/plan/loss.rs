@@ -3,14 +3,11 @@
 //! Records only accumulate, so what a complete replica lacks is bounded by what the books have counted since its position.
 
 use super::Plan;
-use super::sources::Replica;
+use super::sources::{Books, Replica};
 use crate::recover::choose::Doubt;
 use serde::Serialize;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
 use tallow_protocol::{EpochNumber, FeedGap, Generation, Loss, Position, SlotSet, Slots, Summary, Timestamp, Totals};
-
-pub(in crate::recover) type Books = BTreeMap<EpochNumber, Totals>;
 
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -99,8 +96,9 @@ impl Plan {
 
     /// Whether nothing shows a loss, even if nothing rules one out.
     pub fn may_be_whole(&self) -> bool {
-        let is_mere =
-            |doubt: &Doubt| matches!(doubt, Doubt::Unseen | Doubt::Outage | Doubt::Silence | Doubt::Undone(_));
+        let is_mere = |doubt: &Doubt| {
+            matches!(doubt, Doubt::Unseen | Doubt::Abandoned | Doubt::Outage | Doubt::Silence | Doubt::Undone(_))
+        };
         // Another run's loss hides the marks that it gave up, but may have rested on no more than such a doubt.
         let shows_nothing =
             |loss: &Loss| self.choice.has_every_mark && loss.unrecorded.is_empty() && loss.uncounted_through.is_none();

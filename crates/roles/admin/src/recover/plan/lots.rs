@@ -171,7 +171,8 @@ impl<'r, 'a> Reading<'r, 'a> {
             open = open.without(&slots);
         }
         for (slots, lot) in lots {
-            if self.add(&slots, lot) {
+            // In a term that was written twice, only standing at the log's very end shows that nothing is left to read.
+            if lot.after.is_some_and(|after| after.position == lot.head.position) || self.add(&slots, lot) {
                 self.assurances.push(assurance(slots));
             }
         }

@@ -12,15 +12,17 @@ mod sources;
 pub use amend::LostKeyset;
 pub(super) use amend::{describe, later_stages};
 pub use loss::Exposure;
-pub(super) use loss::{Books, Numbering};
+pub(super) use loss::Numbering;
+pub(super) use sources::Books;
 
 use super::choose::{Choice, Doubt, choose};
 use super::survey::{Holder, Inventory, Silent, awaited};
 use sources::{Replica, Shares};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::peer::LogId;
-use tallow_protocol::{Amendment, Bequest, EpochNumber, Lot, Mark, NodeId, Payouts, Position, Role, SlotSet, Slots};
-use tallow_protocol::{Source, View};
+use tallow_protocol::{
+    Amendment, Bequest, EpochNumber, Lot, Mark, NodeId, Payouts, Position, Role, SlotSet, Slots, Source, View,
+};
 
 #[derive(Debug)]
 pub(super) struct Plan {

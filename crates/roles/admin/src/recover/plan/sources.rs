@@ -3,12 +3,12 @@
 //! Any listed store would do, since it reads all that the others have beyond it. The fullest has the least to read. Slots
 //! of which it is not a complete replica are its *orphans*, and count as complete once it has read every donor.
 
-use super::Books;
 use crate::recover::choose::Choice;
 use crate::recover::survey::Inventory;
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
-use tallow_protocol::{Mark, NodeId, Position, Retention, SlotSet, Slots, Source, View};
+use tallow_protocol::{EpochNumber, Mark, NodeId, Position, Retention, SlotSet, Slots, Source, Totals, View};
 
 /// A store or a store's folder, as it will be once it has replayed what it can.
 pub(super) struct Replica<'a> {
@@ -165,3 +165,5 @@ pub(super) fn reaches_every_slot(log: &LogHoldings, view: &View, listed: &[&Repl
     };
     listed.iter().fold(SlotSet::default(), |slots, replica| slots.union(&reached(replica))).covers(Slots::ALL)
 }
+
+pub(in crate::recover) type Books = BTreeMap<EpochNumber, Totals>;

@@ -138,6 +138,9 @@ impl RecoveryReport {
             Doubt::Unseen => {
                 "two logs are lost or old, and what they committed last may have reached no other node".into()
             }
+            Doubt::Abandoned => {
+                "a recovery was interrupted, and two logs can no longer show that they were current".into()
+            }
             Doubt::Silence => "a node that is not answering may know of later spends".into(),
             Doubt::Uncounted => "the books do not count all of the records that are kept".into(),
             Doubt::Empty => "every disk is empty, so every coin that was ever spent could be spent again".into(),

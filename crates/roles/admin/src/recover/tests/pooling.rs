@@ -321,3 +321,25 @@ fn after_a_term_was_written_twice_every_source_takes_the_chosen_logs_spends() {
     bank.log(1, 11, 12).after_min = 6;
     assert_eq!(bank.lots(), [(10, 12, None, 9), (10, 1, Some(6), 11), (13, 1, Some(6), 11)]);
 }
+
+/// sim-41212011
+#[test]
+fn a_source_that_stands_at_the_end_of_a_log_reads_nothing_of_it_though_the_term_was_written_twice() {
+    let (mut bank, mut other) = (Bank::new(8, 10), summary(1, 8, 9));
+    other.history.push(None, [99; 16]);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    bank.answer(4, vec![other.history.head().forked()], Holdings::Nothing);
+    assert!(matches!(bank.plan().unwrap().base, Base::Stores(_)));
+    assert_eq!(bank.lots(), []);
+}
+
+/// sim-41204003
+#[test]
+fn a_fork_brings_back_no_freeze_that_the_bank_has_seen_and_ended() {
+    for (frozen_at, is_kept) in [(9, false), (11, true)] {
+        let mut bank = Bank::new(20, 10);
+        bank.recover_with_loss(10);
+        bank.log(3, 11, 12).ledger.apply_command(frozen_at, &Command::Freeze { epoch: 1, frozen: true });
+        assert_eq!(bank.plan().unwrap().view().epochs[0].frozen, is_kept);
+    }
+}

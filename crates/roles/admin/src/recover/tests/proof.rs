@@ -173,3 +173,29 @@ fn the_word_makes_up_for_no_silent_voter_beside_an_empty_log() {
         assert_eq!(give_word(bank, &fixture::view(2).members, Duration::ZERO).loss, loss);
     }
 }
+
+/// sim-41000080
+#[test]
+fn logs_that_an_interrupted_recovery_left_without_its_first_entry_are_not_called_lost() {
+    let mut bank = bank_on([Disk::Old, Disk::Old, Disk::Current]);
+    for id in 1..=2 {
+        let report = &mut bank.log(id, 10, 10).report;
+        (report.lineage.generation, report.fence) = (FIRST, FIRST);
+    }
+    let report = dry_run(bank, false);
+    assert!(report.may_be_whole && report.loss == Exposure::Unknown);
+    assert!(matches!(&report.reasons[..], [only] if only.starts_with("a recovery was interrupted")), "{report}");
+}
+
+#[test]
+#[ignore = "known bug: sim-41350066"]
+#[should_panic(expected = "an interruption alone has made the loss unknown")]
+fn a_recovery_that_reached_only_the_two_shorter_logs_loses_no_proof() {
+    let mut bank = bank_on([Disk::Current; 3]);
+    bank.log(3, 20, 22).report.is_proven = true;
+    for id in 1..=2 {
+        let report = &mut bank.log(id, 20, 20).report;
+        (report.lineage.generation, report.fence, report.is_proven) = (FIRST, FIRST, true);
+    }
+    assert_eq!(dry_run(bank, false).loss, Exposure::Nothing, "an interruption alone has made the loss unknown");
+}

@@ -178,13 +178,20 @@ fn a_long_feed_of_version_2_is_read_once_by_one_report_at_a_time() {
     assert!(size(&start(&rig).1) < 20);
 }
 
+/// pool-7
 #[test]
-#[ignore = "known bug: pool-7"]
-#[should_panic(expected = "one lost seed stops every keyset")]
-fn a_signer_serves_the_other_keysets_when_a_retired_ones_seed_is_lost() {
-    let mut rig = Rig::new();
-    rig.apply(1, &Command::Reseed(Hex([9; 16])));
-    rig.apply(2, &Command::Reseed(seed_fingerprint(&[3; 32])));
-    assert_eq!(rig.view.active_epoch().seed, seed_fingerprint(&[3; 32]));
-    assert!(rig.tools.keyring.id_of(rig.view.active_epoch().number).is_some(), "one lost seed stops every keyset");
+fn a_signer_serves_the_other_keysets_once_a_retired_ones_seed_is_given_up() {
+    let (lost, next) = (Command::GiveUpSeed(Hex([9; 16])), Command::Reseed(seed_fingerprint(&[3; 32])));
+    for [first, second] in [[&lost, &next], [&next, &lost]] {
+        let mut rig = Rig::new();
+        let catalogue = |rig: &Rig| rig.tools.keyring.catalogue(&rig.view, &Default::default(), false);
+        rig.apply(1, &Command::Reseed(Hex([9; 16])));
+        rig.apply(2, first);
+        assert!(catalogue(&rig).is_none(), "the seed is active, or may only be late");
+        rig.apply(3, second);
+        assert_eq!(catalogue(&rig).unwrap().keysets.len(), rig.view.epochs.len() - 2);
+        assert!(
+            rig.tools.keyring.id_of(rig.view.active_epoch().number).is_some() && !rig.tools.keyring.covers(&rig.view)
+        );
+    }
 }

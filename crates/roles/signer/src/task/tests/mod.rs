@@ -6,6 +6,7 @@ mod losses;
 mod payouts;
 mod queries;
 mod recoups;
+mod refunds;
 mod sales;
 mod spends;
 mod treasury;

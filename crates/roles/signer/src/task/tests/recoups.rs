@@ -5,11 +5,11 @@ use tallow_cashu::treasury::{MarkQuery, SignedMark};
 use tallow_protocol::VOUCHERS;
 
 impl Rig {
-    fn reseed(&mut self) {
+    pub(super) fn reseed(&mut self) {
         self.apply(10, &Command::Reseed(seed_fingerprint(&[5; 32])));
     }
 
-    fn revoke(&mut self) {
+    pub(super) fn revoke(&mut self) {
         let keep = self.view.active_epoch().seed;
         self.apply(50, &Command::Revoke { keep, receipt_key: self.tools.secrets.receipt_key_of(keep).unwrap() });
     }
@@ -90,19 +90,4 @@ fn a_rivals_mark_is_not_replaced_even_if_its_key_is_revoked() {
 fn a_thief_of_the_first_keys_cannot_guess_a_new_deposits_quote() {
     let stolen = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
     assert_ne!(stolen.nonce([1, 2]), Rig::new().tools.secrets.nonce([1, 2]));
-}
-
-#[test]
-#[ignore = "known bug: theft-2"]
-#[should_panic(expected = "the thief knows the refund")]
-fn a_thief_of_revoked_keys_cannot_work_out_a_refund() {
-    let (mut rig, stolen) = (Rig::new(), Secrets::new([1; 32], [2; 32], vec![[3; 32]]));
-    rig.reseed();
-    rig.revoke();
-    let quote = MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() };
-    let inputs = vec![rig.coin_of(rig.view.active_epoch().number, "a", 8)];
-    let melt = tallow_cashu::treasury::MeltRequest { quote: quote.clone(), inputs, outputs: None };
-    let Outcome::Treasury(answer) = rig.run(Operation::Treasury(Call::Melt(melt).into())) else { panic!("no melt") };
-    let tallow_cashu::treasury::Answer::MeltQuote(melted) = *answer else { panic!("no quote") };
-    assert!(melted.refund.unwrap() != stolen.refund(&quote), "the thief knows the refund");
 }

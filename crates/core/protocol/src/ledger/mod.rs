@@ -1,66 +1,25 @@
 //! The books: how much each keyset has issued and taken back.
 
+mod correction;
+pub(crate) mod daybook;
+mod deposits;
+mod doubtful;
+pub(crate) mod figures;
+mod limits;
+mod raise;
+mod revocation;
+mod sales;
+mod timekeeping;
+
 use crate::{
     BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Daybook, Entry, Epoch, EpochNumber, EpochState,
-    FeedGap, Fingerprint, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction,
-    Timekeeping, Timestamp, Turnover, VOUCHERS, View, Write, day_of, is_money, is_sales,
+    FeedGap, Fingerprint, HoldId, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction,
+    Timekeeping, Timestamp, Totals, Turnover, VOUCHERS, View, Write, day_of, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::treasury::{DepositSums, Gap, MeltQuote};
-use tallow_cashu::{Denomination, Hex};
-
-/// The value of an epoch's records, by kind.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Totals {
-    /// Outputs signed.
-    pub issued: u128,
-    /// Coins spent.
-    pub spent: u128,
-    /// Treasury notes spent.
-    pub notes: u128,
-}
-
-impl Totals {
-    /// Counts one record.
-    #[inline]
-    pub fn add(&mut self, kind: Kind, denomination: Denomination) {
-        let total = match kind {
-            Kind::Coin => &mut self.spent,
-            Kind::Note => &mut self.notes,
-            Kind::Output => &mut self.issued,
-        };
-        *total += u128::from(denomination.amount());
-    }
-
-    /// What was counted since `earlier`.
-    pub fn since(&self, earlier: &Self) -> Self {
-        Self {
-            issued: self.issued.saturating_sub(earlier.issued),
-            spent: self.spent.saturating_sub(earlier.spent),
-            notes: self.notes.saturating_sub(earlier.notes),
-        }
-    }
-
-    /// The value of the inputs.
-    pub fn inputs(&self) -> u128 {
-        self.spent + self.notes
-    }
-
-    /// The value of the inputs of all epochs.
-    pub fn spent_in(books: &BTreeMap<EpochNumber, Self>) -> u128 {
-        books.iter().filter(|(epoch, _)| is_money(**epoch)).map(|(_, totals)| totals.inputs()).sum()
-    }
-}
-
-impl std::ops::AddAssign for Totals {
-    fn add_assign(&mut self, Self { issued, spent, notes }: Self) {
-        self.issued += issued;
-        self.spent += spent;
-        self.notes += notes;
-    }
-}
 
 /// Why a claim may not be appended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -90,9 +49,6 @@ pub enum Objection {
     #[error(transparent)]
     Restricted(#[from] Restriction),
 }
-
-/// Names one hold on mints. It is random, so that a resumption ends only the hold that it was meant for.
-pub type HoldId = Hex<8>;
 
 /// Everything that the log determines, apart from the records.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -303,6 +259,9 @@ impl Ledger {
             self.add_loss(loss.clone());
             self.forget_refusals(loss.accepted);
         }
+        if let Some(attribution) = recovery.attribution.clone() {
+            self.changes.record(position, self.view.time, attribution);
+        }
         recovery.mint_hold.into_iter().for_each(|hold| self.hold_mints(hold));
     }
 
@@ -427,6 +386,7 @@ mod tests {
     use super::*;
     use crate::fixture::{self, START, claim, write};
     use Kind::*;
+    use tallow_cashu::Hex;
 
     /// A bank that has issued one coin of 8 in epoch 1.
     fn funded() -> Ledger {

@@ -171,6 +171,7 @@ impl Ledger {
                 deposits_owed: closing[Figure::DepositsOwed],
                 payouts_owed: closing[Figure::PayoutsOwed],
                 unknown_losses: closing[Figure::UnknownLosses],
+                successors: String::new(),
                 signature: Hex([0; 64]),
             }
         };

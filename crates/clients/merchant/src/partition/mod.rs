@@ -2,15 +2,19 @@
 //!
 //! Whatever arrives while a turn commits goes into the next, so a busy server syncs once for many sales.
 
-use crate::bank::{Bank, Courier};
+mod courier;
+
+use crate::bank::Bank;
 use crate::chores::Chores;
 use crate::metrics::METRICS;
 use crate::profile::Profile;
 use crate::watchers::{Watcher, Watchers};
 use anyhow::{Context, Result};
+use courier::Courier;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;

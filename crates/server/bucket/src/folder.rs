@@ -1,0 +1,57 @@
+//! Creating an object in a folder.
+//!
+//! `object_store` makes every missing parent of a file, the bucket's own folder too. So if that folder were moved or
+//! unmounted during a write, the archive would carry on in a new one on the local disk.
+
+use bytes::Bytes;
+use std::fs::{self, File};
+use std::hash::{BuildHasher, RandomState};
+use std::io::{self, ErrorKind, Write};
+use std::path::Path;
+
+/// Creates a whole, synced object under `root`, which must exist. Returns false if the name is taken.
+pub fn create(root: &Path, name: &str, bytes: &Bytes) -> io::Result<bool> {
+    let (parents, file) = name.rsplit_once('/').unwrap_or(("", name));
+    let mut folder = root.to_owned();
+    for part in parents.split_terminator('/') {
+        if is_new(fs::create_dir(folder.join(part)))? {
+            File::open(&folder)?.sync_all()?;
+        }
+        folder.push(part);
+    }
+    // `object_store` leaves a name that ends like this out of its listings.
+    let staged = folder.join(format!("{file}#{}", RandomState::new().hash_one(name)));
+    let mut writer = File::create_new(&staged)?;
+    let written = writer.write_all(bytes).and_then(|()| writer.sync_all());
+    let linked = written.and_then(|()| is_new(fs::hard_link(&staged, folder.join(file))));
+    _ = fs::remove_file(&staged);
+    File::open(&folder)?.sync_all()?;
+    linked
+}
+
+fn is_new(result: io::Result<()>) -> io::Result<bool> {
+    match result {
+        Err(error) if error.kind() == ErrorKind::AlreadyExists => Ok(false),
+        result => result.map(|()| true),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// mount-1
+    #[test]
+    fn it_makes_the_folders_below_the_root_but_never_the_root() {
+        let (parent, bytes) = (tempfile::tempdir().unwrap(), Bytes::from("first"));
+        let root = parent.path().join("bucket");
+        assert_eq!(create(&root, "bank/log/1", &bytes).unwrap_err().kind(), ErrorKind::NotFound);
+        assert!(!root.exists());
+
+        fs::create_dir(&root).unwrap();
+        assert!(create(&root, "bank/log/1", &bytes).unwrap() && create(&root, "top", &bytes).unwrap());
+        assert!(!create(&root, "bank/log/1", &"second".into()).unwrap());
+        assert_eq!(fs::read(root.join("bank/log/1")).unwrap(), bytes);
+        assert_eq!(fs::read_dir(root.join("bank/log")).unwrap().count(), 1);
+    }
+}

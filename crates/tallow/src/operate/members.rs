@@ -1,0 +1,177 @@
+//! The changes of members that a plan asks for: which are refused, and in what order the rest are made.
+
+use super::{Operator, print, status};
+use anyhow::{Result, anyhow, ensure};
+use tallow_admin::{
+    ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport,
+};
+use tallow_protocol::{Member, NodeId, Role, View};
+use tallow_setup::{PlannedNode, Vault, admin_settings};
+
+/// From the members that the bank has to those of its plan.
+pub struct Changes {
+    /// New members, and those with a new address.
+    add: Vec<Member>,
+    remove: Vec<Member>,
+    wanted: Vec<Member>,
+    /// Each old sequencer, and its zone's new one.
+    sequencers: Vec<(NodeId, Member)>,
+    /// The sequencers that keep their ids at new addresses.
+    moved: Vec<Member>,
+}
+
+impl Changes {
+    pub fn new(view: &View, wanted: &[Member], is_dev: bool) -> Result<Self> {
+        let mut add: Vec<_> = wanted.iter().filter(|member| !view.members.contains(member)).cloned().collect();
+        let remove = view.members.iter().filter(|member| wanted.iter().all(|kept| kept.id != member.id));
+        let remove: Vec<_> = remove.cloned().collect();
+        let mut sequencers = Vec::new();
+        for old in with(&remove, &[Role::Sequencer]) {
+            let new = with(wanted, &[Role::Sequencer]).into_iter().find(|new| new.zone == old.zone);
+            ensure!(new.is_some(), "{} must be replaced by a sequencer in its own zone, {}", old.name, old.zone);
+            sequencers.extend(new.map(|new| (old.id, new)));
+        }
+        let mut moved = with(&add, &[Role::Sequencer]);
+        moved.retain(|node| sequencers.iter().all(|(_, new)| new.id != node.id));
+        // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
+        if is_dev {
+            add.retain(|node| !moved.contains(node));
+            moved.clear();
+        }
+        Ok(Self { add, remove, wanted: wanted.into(), sequencers, moved })
+    }
+
+    /// Refuses the changes that can never be made. It asks no node, so the view may be one from the folder.
+    pub fn allowed(operator: &Operator, view: &View) -> Result<Self> {
+        let applicants = operator.plan.nodes.iter().map(PlannedNode::applicant).collect();
+        let (wanted, _) = Enrol { applicants, call_off: Vec::new(), last_id_on_file: NodeId(0) }.work_out(view)?;
+        let changes = Self::new(view, &wanted, operator.plan.dev)?;
+        changes.refuse_to_change_machines(operator, view).map(|()| changes)
+    }
+
+    /// Refuses the new addresses that the nodes, as they run now, do not allow.
+    pub fn refuse_unsafe_moves(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        self.refuse_to_move_running_nodes(operator, vault, view)?;
+        self.refuse_to_move_absent_sequencers(operator, vault, view)
+    }
+
+    /// The log takes a sequencer's new address only once the bank runs with it there, which the bundles' routes allow.
+    fn refuse_to_move_absent_sequencers(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        if self.moved.is_empty() {
+            return Ok(());
+        }
+        let settings =
+            admin_settings(&operator.plan, vault.admin_credentials(&vault.authorities)?, view.members.clone());
+        let report = operator.run_as(settings, Status::new())?;
+        for member @ Member { name, .. } in &self.moved {
+            ensure!(
+                view.member(member.id).is_some() && health(&report, member) == Health::Up,
+                "a sequencer cannot change its address; give {name} a new name, and it will be replaced. After a restore on \
+                 new machines, start it at its new address first"
+            );
+        }
+        Ok(())
+    }
+
+    /// A node with a `name` of its own keeps it when its machine is replaced. It would keep its id too, so nothing would
+    /// be copied to it, and the old machine's certificate would go on working.
+    fn refuse_to_change_machines(&self, Operator { folder, plan, .. }: &Operator, view: &View) -> Result<()> {
+        let bundles = if folder.path().join("machines").exists() { folder.bundle_paths()? } else { Vec::new() };
+        let moved = self.add.iter().filter(|member| view.member(member.id).is_some());
+        for node @ PlannedNode { name, machine, .. } in moved.filter_map(|member| plan.node(&member.name)) {
+            ensure!(
+                bundles.iter().all(|path| !path.ends_with(name) || *path == folder.bundle_path(node)),
+                "{name} cannot move to another machine, {machine}, and nothing was changed. Give it a new `name` too, and it \
+                 will be replaced."
+            );
+        }
+        Ok(())
+    }
+
+    /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.
+    fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        let moved = with(&self.add, &[Role::Store, Role::Signer]);
+        let moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
+        if moved.is_empty() {
+            return Ok(());
+        }
+        // The vault's certificate, since admin/ may not have been written yet.
+        let credentials = vault.admin_credentials(&vault.authorities)?;
+        let planned = admin_settings(&operator.plan, credentials, view.members.clone());
+        let mut listed = planned.clone();
+        listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
+        let (at_old, at_new) = (operator.run_as(listed, Status::new())?, operator.run_as(planned, Status::new())?);
+        for member @ Member { name, address, .. } in moved {
+            ensure!(
+                health(&at_old, member) == Health::Down || health(&at_new, member) != Health::Down,
+                "{name} is running at {address}, and does not answer at its new address; nothing was changed.\nGive it a \
+                 new name, and it will be replaced. Or stop it, run this again, copy its bundle and start it, one zone at a time."
+            );
+        }
+        Ok(())
+    }
+
+    pub fn describe(&self) -> Result<()> {
+        for (verb, members) in [("add", &self.add), ("remove", &self.remove)] {
+            for Member { name, role, zone, address, .. } in members {
+                print(format_args!("{verb:6} {name}: a {} in zone {zone}, at {address}", role.name()))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Sequencers come first, since a bank that has lost one has no more to spare.
+    pub fn carry_out(self, operator: &Operator, view: &View) -> Result<()> {
+        let ids = |roles| with(&self.remove, roles).iter().map(|member| member.id).collect();
+        let stateless = &[Role::Signer, Role::Gateway];
+        operator.run(MoveSequencers(self.moved.clone()))?;
+        // An interrupted run can leave two to remove from one zone, and the one with the vote must go first.
+        let mut later = Vec::new();
+        for (old, new) in self.sequencers.iter().cloned() {
+            match operator.run(ReplaceSequencer::new(old, new.clone())) {
+                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => later.push((old, new)),
+                outcome => outcome?,
+            }
+        }
+        later.into_iter().try_for_each(|(old, new)| operator.run(ReplaceSequencer::new(old, new)))?;
+        operator.run(ChangeMembers { add: with(&self.add, stateless), remove: Vec::new() })?;
+        operator.run(ChangeStores::new(self.stores_to_even_out(view), ids(&[Role::Store])))?;
+        let old = with(&self.remove, stateless);
+        if !old.is_empty() {
+            let obstacle = |report: &StatusReport| old.iter().find_map(|old| self.obstacle_to_removing(old, report));
+            let report = status::look_until(operator, operator.patience, |report| obstacle(report).is_none())?;
+            obstacle(&report).map_or(Ok(()), |cause| Err(anyhow!(cause)))?;
+            operator.run(ChangeMembers { add: Vec::new(), remove: ids(stateless) })?;
+        }
+        Ok(())
+    }
+
+    /// The stores that are to be listed, or whose move has not begun or not ended. Other zones are left as they are.
+    fn stores_to_even_out(&self, view: &View) -> Vec<Member> {
+        let mut stores = with(&self.wanted, &[Role::Store]);
+        let is_incoming = |id| view.placement.ranges.iter().any(|range| range.incoming.contains(&id));
+        stores.retain(|it| self.add.contains(it) || view.placement.owned_by(it.id).is_empty() || is_incoming(it.id));
+        stores
+    }
+
+    /// Why a signer or gateway must stay for now. Its removal revokes it for good.
+    ///
+    /// The log does not say which nodes are new, so one that runs waits for all that the plan has in its zone.
+    fn obstacle_to_removing(&self, old: &Member, report: &StatusReport) -> Option<String> {
+        let all = with(&self.wanted, &[old.role]);
+        let near: Vec<_> = all.iter().filter(|member| member.zone == old.zone).cloned().collect();
+        let needs_each = !near.is_empty() && health(report, old) != Health::Down;
+        let heirs = if near.is_empty() { all } else { near };
+        let (up, missing): (Vec<_>, Vec<_>) = heirs.iter().partition(|heir| health(report, heir) == Health::Up);
+        let name = &missing.first().filter(|_| needs_each || up.is_empty())?.name;
+        Some(format!("{name} is not up, so {} was not removed; start it, and run this again", old.name))
+    }
+}
+
+fn health(report: &StatusReport, member: &Member) -> Health {
+    report.nodes.iter().find(|node| node.id == member.id.0).map_or(Health::Down, |node| node.health)
+}
+
+fn with(members: &[Member], roles: &[Role]) -> Vec<Member> {
+    members.iter().filter(|member| roles.contains(&member.role)).cloned().collect()
+}
