@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallow
-  version: 0.4.0
+  version: 0.5.0
   description: >-
     A clearing bank for anonymous digital cash. It speaks Cashu, with spend ids, receipts and treasury notes added.
     protocol.md gives the limits, the error codes and the hashes, and treasury.md how money goes in and out.
@@ -348,25 +348,6 @@ paths:
       summary: Get the state of a melt quote.
       parameters:
         - { name: quote, in: path, required: true, schema: { type: string } }
-      responses:
-        "200": { $ref: "#/components/responses/MeltQuote" }
-        "400": { $ref: "#/components/responses/Refused" }
-        "503": { $ref: "#/components/responses/Unknown" }
-
-  /v1/melt/refund/treasury:
-    post:
-      operationId: meltRefund
-      summary: Get the state of a melt quote that the wallet made itself, and its refund's quote if it is paid.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [quote, secret]
-              properties:
-                quote: { type: string }
-                secret: { type: string, description: "The 32 bytes that the quote's nonce was made from.", pattern: "^[0-9a-fA-F]{64}$" }
       responses:
         "200": { $ref: "#/components/responses/MeltQuote" }
         "400": { $ref: "#/components/responses/Refused" }
