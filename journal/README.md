@@ -138,7 +138,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Batches, status queries and real traffic](real-traffic.md), and [checking locks in batches](locks-in-batches.md)
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
-- [Cheaper stores](cheaper-stores.md), and [a real bank with 880 million records](a-large-real-bank.md)
+- [Cheaper stores](cheaper-stores.md), and [a real bank with a billion records](a-large-real-bank.md)
 - [A field of doubles](floating-point-field.md), and [one combination for coins, locks and the audit](shared-doublings.md)
 - What [signers](signer-speed.md), [gateways](cold-memory.md) and [the merchant](merchant-speed.md) can gain outside the curve
 - [Timing syncs](timing-syncs.md), [asking less of busy sequencers](asking-less.md), and [the leader's beat](leaders-beat.md)
@@ -148,5 +148,9 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The first outside test of pooling, the archive and orders](first-test-of-0.5.md)
 - [The first outside test of the merchant, batches and `at_risk`](second-test-of-0.5.md)
 - [The first outside test of limits, statements, upgrades and revocation](third-test-of-0.5.md)
+- [The outside test of wallets, shops and operators together](fourth-test-of-0.5.md), and [the last searches](last-searches-of-0.5.md)
+- [The rate within 50 ms](rate-within-50-ms.md), [overload on one machine](overload-on-one-machine.md), and [many machines](many-machines.md)
+- [Upgrading four releases, and installing](upgrading-to-0.5.md)
+- [Circles of imports, and assertions](import-circles.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
 - [Measurements of earlier releases](past-measurements.md)

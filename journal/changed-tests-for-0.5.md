@@ -172,3 +172,17 @@ The archived store's bound, `catch_up.py`'s excuse and `lead.py`'s 5 s are resto
 - The merchant's `insist` repeats a 408 or 429. No test reaches `Unproven` for a sale. Load trials share coins across seeds.
 - In `suspects.rs` the flood is longer, but a forgery has 200 coins where it had 1,000. The old test now runs beside it.
 - `bench/starve.py` starves a link at 30 Mbit/s where it did at 50, and its loads scale with that.
+
+## Tests that could fail on a busy machine
+
+Their author lists these changes. Nobody else had read them when this was written.
+
+| Test | Change |
+|---|---|
+| An upgrade fails no request; a power cut ends within 10 s | The same assertions run alone at the end of CI. `cargo test` keeps each scenario, with retries or without the time limit. |
+| The status page and Prometheus | Their payments may be retried. A new test without a browser demands that the page's server fails none. |
+| Swaps in keysets of a few seconds | The swap is made again after 12002, if the active keyset has changed and the old one expires within an hour. Waiting for a fresh keyset only made the race rarer. |
+| A signer's new port; a wallet's proxy | Commands that must succeed wait 2 minutes, not 3 or 5 s. |
+| The example shops; a wallet's closed port | No port is freed and then relied on. |
+
+Two looser tests are restored. The merchant's `insist` fails on a 408 or 429 that comes within the server's 8 s, except in its trial under faults, and a new test reaches `Unproven` for a sale.

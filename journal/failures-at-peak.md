@@ -163,7 +163,7 @@ node dead, and under 250 with slow syncs. On the virtual machines the generator 
 | Syncs take 100 ms more at both followers | 185, 202 | | **583, 1,024** | |
 | At the leader and a follower | 181, **420** | | 245, **578** | |
 
-Those runs of slow syncs predate today's [flow control](storms.md#slow-syncs-and-lossy-links), which has not been timed on these machines. A leader whose machine was
+Those runs of slow syncs predate today's [flow control](rooms.md), which has not been timed on these machines. A leader whose machine was
 given 60 ms of delay handed over after 1.2 to 1.3 s, in three tries at 5,000 a second.
 
 ### Saturation

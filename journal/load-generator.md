@@ -67,3 +67,19 @@ The budget is a tenth of the answers, so an overloaded bank is offered at most a
 
 A coin's amount used to follow from its place in a payment. Coins now carry their denomination and wait in a purse, and a payment takes what it
 needs from there or has it issued. That also merged the phases of funding and building.
+
+## Its own speed
+
+On four cores of an AMD EPYC virtual machine, over HTTP/1.1 on loopback, against a server on four other cores that gives
+a canned reply (`run --duration 5s` or `8s`; ranges are over two or three runs, and the last row is one):
+
+| Offered | Sent | Processor time for a request | Send delay, p99 |
+|---|---|---|---|
+| 50,000 one-coin a second | all | 34 to 37 µs | 0.2 to 3.9 ms |
+| 150,000 | all | 23 to 24 µs | 2.8 to 4.1 ms |
+| 300,000 | 257,000 to 281,000 | 14 to 15 µs | saturated |
+| 80,000 wallet-shaped | all | 35 µs | 0.7 ms |
+
+So allow one core for 40,000 requests a second. Checking takes about 15 µs of a core for each coin with AVX-512 IFMA and 40 with AVX2,
+and a soak does that while it sends. A TLS handshake takes 0.5 ms. A run needs about 300 bytes of memory for each coin.
+A five-minute soak at 20,000 a second, through 30 rotations, took 111 MB at first and 126 MB in its last two minutes.

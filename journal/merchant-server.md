@@ -63,5 +63,3 @@ A version of 1,000 sales runs with the other tests. It showed neither fault.
   so while the bank is overloaded, a server with more forgeries than sales waits in the slow lane there. This was not measured.
 - Shops are dealt to partitions by number and not by size, and never move.
 - Nothing is ever deleted but refused tokens.
-- `tallow-sim 53 --market`, shortly before 6821064c, ended as Burned: after the fee had gone from 2,000 to 0, a closing `send` needed 862 and had 852. We guess that the wallet still took
-  the dearer keyset for the active one, which the judge did not allow for. That was not confirmed.

@@ -58,7 +58,7 @@ We had hoped for 1.5 times 0.4.0's rate, and **the gateway cannot give that.** I
 | HTTP/1.1 | 55 | | 18 | 9 | 5 | 10 |
 | HTTP/2 | 10 | 25 | 15 | 24 | 9 | 13 |
 
-[Release builds at the ceiling](../docs/performance.md#against-release-040), without IFMA, cleared no more than 0.4.0 over either version. Their gateways took 26, 21 and 25 µs against 29, 27 and 25 over HTTP/1.1, and 14, 14 and 15 against
+[Release builds at the ceiling](past-measurements.md#commit-4b31276b-against-040), without IFMA, cleared no more than 0.4.0 over either version. Their gateways took 26, 21 and 25 µs against 29, 27 and 25 over HTTP/1.1, and 14, 14 and 15 against
 14, 14 and 13 over HTTP/2. So the gains are mostly below the ceiling.
 
 With nothing left but the kernel, the profiled bank would gain 1.2 and 1.35. The profile is flat, and we read it as cache misses over thousands of connections. Batches are the way past it.

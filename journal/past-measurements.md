@@ -425,3 +425,19 @@ So these do not replace the manual's table. Rates are ceilings, in thousands a s
 | Invoices | 9.0 (7.7) | 14.9 | 20.9 |
 | Stock wallets' locks | 12.1 (12.0) | 14.3 | 19.9 |
 | Status of 5 coins | 81 (81) | 79 | 109 |
+
+## Commit 4b31276b against 0.4.0
+
+These are ceilings. All twelve processes of the bank ran on 8 cores of an AMD EPYC without AVX-512 IFMA, and the generator on the other 24. The two release builds took
+turns for three runs of 4 s, each on a new bank. Only the new one has an archive. Rates are medians, with the worst run in brackets.
+
+| | 0.4.0, thousands a second | Commit `4b31276b` | µs of CPU for each, then and now | Of which cryptography, now | Times 0.4.0's single requests |
+|---|--:|--:|--:|--:|--:|
+| One-coin, HTTP/1.1 | 73.9 (67.3) | 72.0 (69.4) | 102, 105 | 61 | 1.0 |
+| Over HTTP/2 | 89.0 (85.6) | 89.6 (85.0) | 86, 85 | 54 | 1.0 |
+| In binary batches of 64, HTTP/1.1 | | 108 (103) | 71 | 51 | 1.5 |
+| Wallet-shaped | 20.9 (20.5) | 21.4 (21.2) | 371, 361 | 261 | 1.0 |
+| In binary batches of 32 | | 24.8 (24.0) | 316 | 244 | 1.2 |
+| Invoices | 9.6 (9.0) | 17.0 (16.6) | 797, 445 | 295 | 1.8 |
+| Stock wallets' locks | 13.3 (12.6) | 16.8 (15.2) | 566, 443 | 297 | 1.3 |
+| Status of 5 coins, to the nearest 10 | 80 (80) | 100 (100) | 80, 67 | 9 | 1.2 |

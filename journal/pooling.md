@@ -45,6 +45,19 @@ Each is a module of `admin/src/recover`, and the middle two are pure functions.
 - A sequencer's seal is only in memory. If it restarts before it rejoins, `recover` must be run again.
 - After a recovery that may have lost records, a refusal reads every input.
 
+## Times
+
+One run of `bench/aged_bank.py --records 100000000 --memory '1 GiB' --rates 1000 --steps recover`, with the release build of 6da1c039. Each store had 105 million records in 4.3 GB, dropped from the page cache twice a second.
+All nodes shared one disk that wrote 290 MB/s, and 32 cores with other work at a load of about 40. No payments were offered during the recoveries.
+
+| From the command's start to its exit | Seconds |
+|---|--:|
+| Every log is lost | 2.1, 2.4, 2.4 |
+| Two zones are restored, and one is silent, which it awaits for 3 s | 4.4 |
+| That zone's fork is pooled, and the books recounted for at most 30 s | 80.6 |
+
+Payments resume before the recount. How much of the 80.6 s they waited was not measured.
+
 ## The judge
 
 It reads the disks of stores as they are sealed or join a later generation, and demands each committed record that any node in reach held. The simulated operator gives the folders of removed nodes.

@@ -45,3 +45,12 @@ A recovery is not in that list: its entry is made by the command, not the leader
 
 The simulator found a mistake before this landed, in seeds 30, 45 and 62. The leader took an attribution for a change of configuration, and before a command that leaves the view's version alone,
 such as `resume-mints`, that made every later change of members stale for good.
+
+## Should a recovery take the vault?
+
+| Rule | Verdict |
+|---|---|
+| Only a recovery that begins a generation takes the vault | It would not close the hole. `admin/` has the archive's key, so its thief can forge objects, stop the bank, and let the vault's holder restore them. It would also break the runbooks of 0.4.0, and put the signing keys on a laptop in every emergency. |
+| **A named operator may end a power cut** | Chosen. That was the one routine need for `admin/`, which can now be locked away. Confirming the disks brings in no record, ledger or key. |
+
+A stolen `admin/` can still forge a recovery. An operator who wrongly calls restored disks current can let coins clear twice, unless the leader reaches an archive that shows it.

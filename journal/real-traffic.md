@@ -1,7 +1,7 @@
 # Batches, status queries and real traffic
 
 We had tuned plain swaps, and real payments are locked, name a sale, and bring status queries. `tallow load` now makes those, and `bench/capacity.py` times any build with them.
-[Locks](locks-in-batches.md) have their own entry, and [the manual](../docs/performance.md#against-release-040) has the table.
+[Locks](locks-in-batches.md) have their own entry, and [an older measurement](past-measurements.md#commit-4b31276b-against-040) has the table.
 
 ## A batch is many requests
 

@@ -9,7 +9,7 @@ The options were weighed on paper.
 | The melt's quote | Every reader of the feed has it. |
 | A quote with a secret half, of which the feed shows a hash | Every wallet keeps its quote, so this is the sturdiest. But the feed's `quote` would no longer be the wallet's, as 0.4.0 documents, and older melts have no such half. |
 | The blank outputs of NUT-08 | A stock wallet drops them once the melt is answered, and their keyset may have retired before a transfer bounces. |
-| **A mint quote in the melt's answer** | Chosen. Its nonce is a keyed hash of the melt's quote, so nothing is stored, and a retry gives it for any melt ever made. Only a retry with the same inputs is answered. |
+| **A mint quote in the melt's answer** | Chosen. Its nonce is a keyed hash of the melt's quote, so nothing is stored, and a retry gives it for any melt ever made. [theft-2](bugs/theft-2-refunds-outlive-a-revocation.md) changed which key. Only a retry with the same inputs is answered. |
 
 It goes in `payment_preimage`, the one field of that answer that stock wallets keep. Its request has a marker of its own, or a customer could pay it by transfer and make a payout read as rejected.
 

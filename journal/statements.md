@@ -38,4 +38,4 @@ language can check it without Borsh, and any range of days is only a list of lin
 ## Found later
 
 - A bank that was off for days booked an expiry on the day that it came back. Each skipped day now gets its own.
-- Seed 1063 at commit 14e0dc2a read one page before midnight and the next after it, and printed two open days. An open day is now read again if another follows.
+- Seed 1063 at commit 14e0dc2a read one page before midnight and the next after it, and printed two open days. Since 51a14a5c an open day is read again if another follows. `a_day_that_ends_while_it_is_read_is_read_again` does not guard that: it also passes without the fix.

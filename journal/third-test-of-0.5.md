@@ -23,10 +23,10 @@ No record broke a promise about money. The recorded accepted losses lost nothing
 
 ## Loose ends
 
-- A real bank takes `dev = true` by `apply`, which does not list that change. The retry window is now guarded all the same.
-- After a revocation, `verify-statement` needs the successor key, since a statement carries no chain of keys.
-- `changes` lacks recoveries, and the changes that a recovery kept from a lost history.
+- A real bank took `dev = true` by `apply`. Now the roster notes that bundles were once written without it, and commands refuse it.
+- Fixed: after a revocation, `verify-statement` needed the successor key. A statement now carries the chain of keys.
+- Fixed: `changes` lacked recoveries. Each is now one line, with the changes that it kept from a lost history, but not who made those.
 - Pooling a fork by `--store-backup` into a running bank made the folder lead, against the manual. An unread payout of the running history then showed as paid out in the audit,
-  and was missing from the statement's `payouts_owed`. It was on the doubtful list. Nobody has traced this.
+  and was missing from the statement's `payouts_owed`. It was on the doubtful list. That is [pool-8](bugs/pool-8-a-pooled-payout-counted-as-paid.md), which is fixed.
 
 It did not try S3, real power cuts, overload, stock wallets, webhooks, proxies, systemd, or an upgrade to a different build.

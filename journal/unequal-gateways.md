@@ -21,7 +21,7 @@ A full signer already has a queue of 20 ms at each step, so the choice must come
 ## On one machine it gains nothing
 
 With real processes on eight shared cores without IFMA, 15,000 bursty payments a second of which three fifths came to one gateway had p99 of 59, 52 and 59 ms before, and 50, 68 and 35 after. An even 20,000 cost the same:
-331 to 339 µs a payment before and 327 to 337 after, with the same median. **It has not been run on many machines,** where the gain should be, and where more packets between zones could cost something.
+331 to 339 µs a payment before and 327 to 337 after, with the same median. On [many machines](many-machines.md#detours) with an even load, its packets turned out to cost much.
 
 ## What it uncovered
 

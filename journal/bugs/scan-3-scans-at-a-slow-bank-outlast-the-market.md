@@ -2,7 +2,7 @@
 
 **Found by** `tallow-sim 138 --market` at 939d792a, and traced at df8bf16b. The other 99 seeds of `100..200` passed.
 
-**How it shows.** Stuck: a user who restored its words is still scanning at the run's limit. No money is at risk.
+**How it shows.** Stuck: a user who restored its words is still scanning at the run's limit. With coins that last seconds, the same overload can let one expire.
 
 **Causes.** The bank is 16 times slower than usual, and clients wait 0.1 to 1 s for an answer.
 1. A gateway's status queue had room for at least 256 units of work, which was 2 s here. Clients left before their turn: from 10 s to 60 s, under 3% of state checks were answered.
@@ -22,5 +22,18 @@
 From the start of the run, either change alone passes seed 138, and both together do not. It passes since the fix of scan-4, which made those searches cheaper. That may have ended this bug, or only moved the seed.
 
 **Seen again** in `tallow-sim 83 --market` at 14e0dc2a, one of `0..100`, with the same slowness and schedule. A user restored its words at 102 s, and was still walking at 130 s. It was not traced, and later commits moved the seed.
+
+**And as Burned** in `tallow-sim 41000086 --market` at 6da1c039, where coins last 36 s. The bank, 16 times as slow, was all but stopped from 15 s to 29 s, and had not worked off its wallets' queries at 66 s.
+A token expired while its payer waited. From 45 s to 60 s a swap took 57 ms at a signer, but a status query 409 ms, and clients left 62% of those that were admitted.
+We guess that queries wait behind restores for the signers' background threads.
+
+| From 20 s, in the gateway's queues of queries | A coin expires, or a first token is refused, at |
+|---|---|
+| No change | 66 s |
+| Less room | 45 s |
+| Newest first under overload | 47 s |
+| Both | 51 s |
+
+From the start of the run either change passes, which shows only that it moves the seed. Neither was adopted. Next we would let small queries go before restores at the signer.
 
 **Test.** No sure test: any change moves the seed.

@@ -1,6 +1,6 @@
 # stub-3: a shop that 0.3.0 restored twice refuses the first token for an open invoice
 
-**Found by** a tester of the record of sales (a model), on real processes. It is a limit, which [the manual](../../docs/wallets.md#folders-of-earlier-releases) states.
+**Found by** a tester of the record of sales (a model), on real processes. It is a limit, which [the manual](../../CHANGELOG.md#limits-of-data-from-earlier-releases) states.
 
 **How it showed.** 0.3.0 wrote a locked invoice, was restored, made a payment on the invoice's counters, and was restored again. After the upgrade the invoice's only token got 3. Its payer kept the money.
 

@@ -13,4 +13,6 @@ Showing the refund in the quote's state would have given it to every reader of t
 
 **Cost.** One more call in the API. Other terms for such an old order still give 3, as "untraced": the bank cannot tell them from a token that expired unmelted.
 
-**Tests.** `the_words_know_a_withdrawal_and_take_its_refund_after_its_keyset_is_archived`, `only_the_secret_of_a_paid_melt_quote_shows_its_refund`.
+**Since [theft-2](theft-2-refunds-outlive-a-revocation.md)** the wallet derives the refund itself, and that call is gone.
+
+**Tests.** `the_words_know_a_withdrawal_and_take_its_refund_after_its_keyset_is_archived`, `only_its_owner_mints_the_refund_of_a_quote_with_a_password_even_before_a_revocation`.

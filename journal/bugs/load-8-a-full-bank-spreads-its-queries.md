@@ -1,0 +1,11 @@
+# load-8: a nearly full bank spreads its work, and pays for the packets
+
+**Open. Found by** the target's peak [on many machines](../many-machines.md#detours), where the network took nearly half of the processor time that signing machines used.
+
+**How it shows.** With regions 30 ms apart and one down, the bank cleared 37,000 to 47,500 of 50,000 payments a second. Status queries queued at gateways, and payments waited behind them for the client's HTTP/2 streams.
+
+**Likely cause.** Work that has waited may go to any signer. When all are equally full that gains nothing, and each gateway then writes to every signer. Such links carried three fifths of one machine's packets.
+
+**Tried.** [Three rules](../../experiments/detours/README.md), each of which fails a test of unequal load.
+
+**Test.** None is sure. `bench/across.py` shows it with the shape `peak` and `zone-down`.
