@@ -4,13 +4,14 @@ use crate::Config;
 use crate::replica::Trail;
 use crate::summaries::Summaries;
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::old::{v1, v4};
+use tallow_protocol::old::{v1, v4, v5};
 use tallow_protocol::{
     Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, Positions, SlotSet, Slots,
 };
 
-const VERSION: u16 = 5;
+const VERSION: u16 = 6;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -92,6 +93,24 @@ impl Note {
         Self { sealed, ..Self::from_v3(head) }
     }
 
+    fn read_v5(reader: &mut impl io::Read) -> io::Result<Self> {
+        Ok(Self {
+            store: v5::read(reader)?,
+            history: v5::read(reader)?,
+            ledger: v5::ledger(reader)?,
+            has_books: v5::read(reader)?,
+            held: v5::read(reader)?,
+            has_foreign_withdrawn: v5::read(reader)?,
+            pooled: v5::option(reader, v5::pooled)?,
+            written: v5::read(reader)?,
+            sealed: v5::read(reader)?,
+            has_outgrown_seal: v5::read(reader)?,
+            missed: v5::read(reader)?,
+            trail: v5::read(reader)?,
+            summaries: v5::read(reader)?,
+        })
+    }
+
     fn new(store: NodeId, history: History, ledger: Ledger, has_books: bool, held: SlotSet) -> Self {
         let written = history.head();
         Self {
@@ -133,6 +152,7 @@ impl Note {
             2 => borsh::from_slice(body).map(Self::from_v2).ok(),
             3 => borsh::from_slice(body).map(Self::from_v3).ok(),
             4 => borsh::from_slice(body).map(Self::from_v4).ok(),
+            5 => v5::whole(body, Self::read_v5).ok(),
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };

@@ -8,7 +8,7 @@ use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 use tallow_protocol::{
     Member, Role, View,
-    old::{v1, v4},
+    old::{v1, v4, v5},
 };
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
 
@@ -17,6 +17,7 @@ pub(crate) const AUTHORITIES: &str = "authorities.pem";
 /// A certificate and its key share a file, so that they are replaced together.
 pub(crate) const IDENTITY: &str = "identity.pem";
 const GENESIS: &str = "genesis";
+/// It stays at that of release 0.5.0, because an installed program reads its bundle before it hands over to a staged one.
 const GENESIS_VERSION: u32 = 3;
 const GENESIS_MAGIC: &[u8; 8] = b"TALLOWGN";
 
@@ -182,7 +183,7 @@ pub(crate) fn write_keyed(path: &Path, keyed: &KeyedCertificate) -> Result<(), E
 }
 
 pub(crate) fn write_genesis(folder: &Path, genesis: &View) -> Result<(), Error> {
-    files::write_hashed(&folder.join(GENESIS), GENESIS_MAGIC, GENESIS_VERSION, genesis)
+    files::write_hashed(&folder.join(GENESIS), GENESIS_MAGIC, GENESIS_VERSION, &v5::genesis(genesis))
 }
 
 pub(crate) fn read_genesis(folder: &Path) -> Result<View, Error> {
@@ -190,6 +191,6 @@ pub(crate) fn read_genesis(folder: &Path) -> Result<View, Error> {
     match files::read_hashed(&path, GENESIS_MAGIC, GENESIS_VERSION)? {
         (1, view) => borsh::from_slice::<v1::View>(&view).map(View::from).at(&path),
         (2, view) => borsh::from_slice::<v4::View>(&view).map(View::from).at(&path),
-        (_, view) => borsh::from_slice(&view).at(&path),
+        (_, view) => v5::whole(&view, v5::view).at(&path),
     }
 }

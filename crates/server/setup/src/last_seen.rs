@@ -5,15 +5,15 @@
 
 use crate::error::{At, Error};
 use crate::{bundle, files};
-use borsh::{BorshDeserialize, BorshSerialize};
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use tallow_cashu::Hex;
-use tallow_protocol::old::v4;
+use tallow_protocol::old::{v4, v5};
 use tallow_protocol::{Fingerprint, Generation, LastSeen, Lineage, Mark, Member, Term, View};
 
 const NAME: &str = "seen.json";
-const VIEW_FORMAT: u32 = 5;
+const VIEW_FORMAT: u32 = 6;
 
 #[derive(Serialize, Deserialize)]
 struct Saved {
@@ -58,10 +58,10 @@ fn encode(value: &impl BorshSerialize) -> String {
     const_hex::encode([&bytes[..], blake3::hash(&bytes).as_bytes()].concat())
 }
 
-fn decode<T: BorshDeserialize>(text: &str) -> Option<T> {
+fn decode<T>(text: &str, read: impl FnOnce(&[u8]) -> std::io::Result<T>) -> Option<T> {
     let bytes = const_hex::decode(text).ok()?;
     let (value, hash) = bytes.split_last_chunk::<32>()?;
-    borsh::from_slice(value).ok().filter(|_| blake3::hash(value) == *hash)
+    read(value).ok().filter(|_| blake3::hash(value) == *hash)
 }
 
 /// One that a bank which was in this folder before has left counts for nothing.
@@ -89,10 +89,11 @@ pub(crate) fn read(admin: &Path) -> Result<Option<Kept>, Error> {
     let lineage = Lineage::new(generation, overruled.into_iter().map(|(number, nonce)| Generation { number, nonce }));
     let seen = LastSeen { mark: Mark { term, position, hash: hash.0 }, lineage };
     let decode_view = |text: String| match view_format {
-        None => decode::<v4::View>(&text).map(View::from),
-        Some(format) => decode(&text).filter(|_| format == VIEW_FORMAT),
+        None => decode(&text, borsh::from_slice::<v4::View>).map(View::from),
+        Some(5) => decode(&text, |bytes| v5::whole(bytes, v5::view)),
+        Some(format) => decode(&text, borsh::from_slice).filter(|_| format == VIEW_FORMAT),
     };
-    let (view, former) = (view.map(decode_view), former.map(|text| decode(&text)));
+    let (view, former) = (view.map(decode_view), former.map(|text| decode(&text, borsh::from_slice)));
     if checksum.is_some_and(|checksum| checksum != checksum_of(bank, &seen))
         || view == Some(None)
         || former == Some(None)

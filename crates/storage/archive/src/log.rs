@@ -3,7 +3,9 @@
 use crate::{Archive, Error, if_sound, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use std::io;
 use tallow_protocol::message::peer::{LogEntry, Payload};
+use tallow_protocol::old::v5;
 use tallow_protocol::{Entry, Generation, Lineage, Mark, Summary, Timestamp};
 
 pub(crate) const LOG: &str = "log";
@@ -66,6 +68,31 @@ pub struct LogObject {
     pub entries: Vec<LogEntry>,
     /// As of its last entry. Those that a leader writes while it catches up have none.
     pub summary: Option<Summary>,
+}
+
+impl seal::Body for LogObject {
+    /// It follows the rules of [`v5`].
+    fn from_v1(bytes: &[u8]) -> io::Result<Self> {
+        v5::whole(bytes, |reader| {
+            let state = TipState {
+                mark: v5::read(reader)?,
+                lineage: v5::read(reader)?,
+                time: v5::read(reader)?,
+                spent: v5::read(reader)?,
+                fence: v5::read(reader)?,
+                chain: v5::read(reader)?,
+                is_abandoned: v5::read(reader)?,
+                at_risk: v5::read(reader)?,
+            };
+            Ok(Self {
+                state,
+                previous: v5::read(reader)?,
+                after: v5::read(reader)?,
+                entries: v5::read(reader)?,
+                summary: v5::option(reader, v5::summary)?,
+            })
+        })
+    }
 }
 
 impl LogObject {

@@ -10,13 +10,26 @@ use crate::Error;
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use std::fmt;
+use std::{fmt, io};
 use tallow_cashu::Hex;
 use tallow_protocol::Fingerprint;
 
 const MAGIC: &[u8; 8] = b"TALLOWAR";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + NONCE_LEN;
+
+/// What an object holds.
+pub(crate) trait Body: BorshDeserialize {
+    /// Reads it as release 0.5.0 wrote it.
+    fn from_v1(bytes: &[u8]) -> io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
+}
+
+/// A base's count of pieces.
+impl Body for u64 {}
+/// A piece of a base.
+impl Body for Bytes {}
 
 /// The key of an archive. Whoever has it and can write to the bucket can forge a restore.
 pub struct Key {
@@ -65,7 +78,7 @@ impl Key {
         bytes.into()
     }
 
-    pub(crate) fn open<T: BorshDeserialize>(&self, name: &str, sealed: &[u8]) -> Result<T, Error> {
+    pub(crate) fn open<T: Body>(&self, name: &str, sealed: &[u8]) -> Result<T, Error> {
         let damaged = || Error::Damaged(name.into());
         let (version, rest) = sealed.strip_prefix(MAGIC).and_then(<[u8]>::split_first_chunk).ok_or_else(damaged)?;
         let (nonce, body) = rest.split_first_chunk().ok_or_else(damaged)?;
@@ -75,6 +88,7 @@ impl Key {
         // The version is believed only once it is authentic, so damage to it is never taken for a later release.
         match body.map_err(|_| damaged())? {
             body if version == VERSION => borsh::from_slice(body).map_err(|_| damaged()),
+            body if version == 1 => T::from_v1(body).map_err(|_| damaged()),
             _ => Err(Error::Version(name.into(), version)),
         }
     }
@@ -96,9 +110,9 @@ mod tests {
             (at, flip) in (any::<prop::sample::Index>(), 1..=255u8),
         ) {
             let key = Key::new(&[1; 32]);
-            let is_damaged = |key: &Key, name, bytes: &[u8]| matches!(key.open::<Vec<u8>>(name, bytes), Err(Error::Damaged(_)));
+            let is_damaged = |key: &Key, name, bytes: &[u8]| matches!(key.open::<Bytes>(name, bytes), Err(Error::Damaged(_)));
             let mut sealed = key.seal("a", &body).to_vec();
-            prop_assert_eq!(key.open::<Vec<u8>>("a", &sealed).unwrap(), body);
+            prop_assert_eq!(key.open::<Bytes>("a", &sealed).unwrap(), body);
             prop_assert!(is_damaged(&key, "b", &sealed) && is_damaged(&Key::new(&[2; 32]), "a", &sealed));
             prop_assert!(is_damaged(&key, "a", &sealed[..at.index(sealed.len())]));
             *at.get_mut(&mut sealed) ^= flip;
@@ -118,6 +132,6 @@ mod tests {
     #[test]
     fn an_object_of_a_later_release_is_not_taken_for_damage() {
         let key = Key::new(&[1; 32]);
-        assert!(matches!(key.open::<()>("a", &key.seal_as(2, "a", &())), Err(Error::Version(_, 2))));
+        assert!(matches!(key.open::<u64>("a", &key.seal_as(3, "a", &())), Err(Error::Version(_, 3))));
     }
 }

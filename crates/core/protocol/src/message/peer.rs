@@ -261,7 +261,7 @@ pub enum Payload {
     Recovery(Box<LoggedRecovery>),
 }
 
-/// As Borsh would derive it, but that a recovery has two tags: 4 for its older encoding, and 5.
+/// As Borsh would derive it, but that a recovery has three tags: 4 and 5 for its older encodings, and 6.
 impl BorshSerialize for Payload {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
@@ -270,8 +270,8 @@ impl BorshSerialize for Payload {
             Self::Membership(membership) => (2u8, membership).serialize(writer),
             Self::Opening(term) => (3u8, term).serialize(writer),
             Self::Recovery(logged) => match &logged.original {
-                Some(bytes) => writer.write_all(&[4]).and_then(|()| writer.write_all(bytes)),
-                None => (5u8, &logged.recovery).serialize(writer),
+                Some(bytes) => writer.write_all(bytes),
+                None => (6u8, &logged.recovery).serialize(writer),
             },
         }
     }
@@ -284,11 +284,8 @@ impl BorshDeserialize for Payload {
             1 => Self::Entry(BorshDeserialize::deserialize_reader(reader)?),
             2 => Self::Membership(BorshDeserialize::deserialize_reader(reader)?),
             3 => Self::Opening(BorshDeserialize::deserialize_reader(reader)?),
-            4 => {
-                let (recovery, bytes) = old::v4::read_recovery(reader)?;
-                Self::Recovery(Box::new(LoggedRecovery { recovery, original: Some(bytes) }))
-            }
-            5 => Self::Recovery(Recovery::deserialize_reader(reader)?.into()),
+            tag @ (4 | 5) => Self::Recovery(Box::new(old::recovery::read(tag, reader)?)),
+            6 => Self::Recovery(Recovery::deserialize_reader(reader)?.into()),
             _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a log entry is of an unknown kind")),
         })
     }

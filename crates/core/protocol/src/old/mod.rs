@@ -5,6 +5,8 @@
 //! effect, because old log entries are replayed.
 
 pub(crate) mod payouts;
+pub(crate) mod recovery;
 pub mod v1;
 pub mod v4;
+pub mod v5;
 mod view;

@@ -3,6 +3,7 @@
 //! Each of those releases added fields behind a bit that the one before never set, so one reader serves all three.
 
 use super::payouts::{self, Payouts};
+use super::v5::read;
 use super::view::Epoch;
 pub use super::view::V4 as View;
 use crate::{Amendment, EpochNumber, FeedGap, Generation, History, HoldId, Mark, Member, NodeId, Placement};
@@ -12,10 +13,6 @@ use std::collections::BTreeMap;
 use std::io;
 use tallow_cashu::treasury::Gap;
 use tallow_cashu::{Hex, Point};
-
-fn read<T: BorshDeserialize>(reader: &mut impl io::Read) -> io::Result<T> {
-    T::deserialize_reader(reader)
-}
 
 fn read_if<T: BorshDeserialize>(follows: bool, reader: &mut impl io::Read) -> io::Result<Option<T>> {
     follows.then(|| read(reader)).transpose()
@@ -117,19 +114,18 @@ fn read_feed_gap(reader: &mut impl io::Read) -> io::Result<FeedGap> {
 
 type AmendmentFields = (Vec<Point>, Vec<Epoch>, Vec<Member>, Placement);
 
-/// Reads a [`Recovery`](crate::Recovery), and also returns its bytes, which the log's hashes cover.
-pub(crate) fn read_recovery(reader: &mut impl io::Read) -> io::Result<(crate::Recovery, Vec<u8>)> {
+/// Reads a [`Recovery`](crate::Recovery).
+pub(super) fn recovery(reader: &mut impl io::Read) -> io::Result<crate::Recovery> {
     const LOSS_FOLLOWS: u8 = 1;
     const AMENDMENT_FOLLOWS: u8 = 2;
     const HOLDS_MINTS: u8 = 4;
-    let reader = &mut Recording { reader, bytes: Vec::new() };
     let (term, voters, sources, follows): (Term, _, Option<Vec<Source>>, u8) = read(reader)?;
     if follows > LOSS_FOLLOWS | AMENDMENT_FOLLOWS | HOLDS_MINTS {
         return Err(io::Error::new(io::ErrorKind::InvalidData, "a recovery has a part of an unknown kind"));
     }
     let loss: Option<Loss> = read_if(follows & LOSS_FOLLOWS != 0, reader)?;
     let amendment: Option<AmendmentFields> = read_if(follows & AMENDMENT_FOLLOWS != 0, reader)?;
-    let recovery = crate::Recovery {
+    Ok(crate::Recovery {
         sources: sources.map(|sources| sources.into_iter().map(Into::into).collect()),
         loss: loss.map(|loss| loss.0),
         amendment: amendment.map(|(treasury_keys, epochs, members, placement)| Amendment {
@@ -144,22 +140,7 @@ pub(crate) fn read_recovery(reader: &mut impl io::Read) -> io::Result<(crate::Re
         }),
         mint_hold: (follows & HOLDS_MINTS != 0).then(|| hold_of(term.generation)),
         ..crate::Recovery::new(term, voters)
-    };
-    Ok((recovery, std::mem::take(&mut reader.bytes)))
-}
-
-/// Keeps a copy of what is read.
-struct Recording<R> {
-    reader: R,
-    bytes: Vec<u8>,
-}
-
-impl<R: io::Read> io::Read for Recording<R> {
-    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.reader.read(buffer)?;
-        self.bytes.extend_from_slice(&buffer[..count]);
-        Ok(count)
-    }
+    })
 }
 
 #[cfg(test)]

@@ -14,6 +14,7 @@ mod terms;
 mod v1;
 mod v2;
 mod v4;
+mod v5;
 mod writer;
 
 pub use folder::Backup;
