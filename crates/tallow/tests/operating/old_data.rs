@@ -1,10 +1,11 @@
 //! Banks that earlier releases wrote must still open, and still keep their promises.
 //!
 //! `fixtures/` holds their folders, keys included. Never remove one. To add a release's, run the ignored tests and copy the
-//! archives that they leave in `target/tmp/`.
+//! archives that they leave in `target/tmp/`, and run `old_data/recovered.sh`.
 
 mod killed;
 mod making;
+mod recovered;
 mod rolled_back;
 mod unpacked;
 

@@ -58,6 +58,11 @@ fn a_bank_of_the_fourth_release_keeps_its_vault_its_authority_and_its_revocation
     keeps_its_vault("0.4.0");
 }
 
+#[test]
+fn a_bank_of_the_fifth_release_keeps_its_vault_its_authority_and_its_revocations() {
+    keeps_its_vault("0.5.0");
+}
+
 fn keeps_its_vault(release: &str) {
     let bank = Bank::start_in(upgraded(release), &[]);
     let token = read_token(&bank.client(), &fs::read_to_string(bank.dir().join("token")).unwrap());
@@ -90,7 +95,7 @@ fn rotate_certificates_from(folder: &Path, bank: &Bank) {
 
 #[test]
 fn an_upgraded_banks_old_bundles_revive_no_authority_and_create_no_bank() {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().for_each(old_bundles_revive_nothing);
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().for_each(old_bundles_revive_nothing);
 }
 
 fn old_bundles_revive_nothing(release: &str) {
