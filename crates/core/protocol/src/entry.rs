@@ -92,6 +92,8 @@ pub enum Command {
     Operators(Vec<NamedOperator>),
     /// Has every node run another program.
     Switch(Switch),
+    /// Like [`Command::Revoke`], but keysets that were revoked before stay frozen. Old logs have it.
+    RevokeKeepingFreezes(Fingerprint, Point),
     /// Revokes the keysets of every seed but one, and the key that signs receipts. Retries are still answered.
     Revoke {
         /// The seed of the active epoch.

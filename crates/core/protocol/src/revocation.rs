@@ -53,11 +53,7 @@ impl View {
     }
 
     pub(crate) fn revoke(&mut self, keep: Fingerprint, receipt_key: Point) {
-        for epoch in self.epochs.iter_mut().filter(|epoch| epoch.seed != keep) {
-            epoch.revoke();
-            // After a second theft, the operator has also frozen those that were revoked already.
-            epoch.frozen = false;
-        }
+        self.epochs.iter_mut().filter(|epoch| epoch.seed != keep).for_each(Epoch::revoke);
         if self.receipt_key() != receipt_key {
             self.later_receipt_keys.push(receipt_key);
         }

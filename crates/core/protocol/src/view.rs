@@ -225,7 +225,12 @@ impl View {
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             // It is kept in the ledger. The new version makes a late copy of it stale.
             Command::SetArchive(_) | Command::SetAtRisk(_) => {}
-            Command::Revoke { keep, receipt_key } => self.revoke(*keep, *receipt_key),
+            Command::RevokeKeepingFreezes(keep, receipt_key) => self.revoke(*keep, *receipt_key),
+            Command::Revoke { keep, receipt_key } => {
+                self.revoke(*keep, *receipt_key);
+                // After a second theft, the operator has also frozen those that were revoked already.
+                self.epochs.iter_mut().filter(|epoch| epoch.seed != *keep).for_each(|epoch| epoch.frozen = false);
+            }
             Command::SetTerms(terms) => self.terms.clone_from(terms),
             Command::Pause { service, paused: true } => _ = self.paused.insert(*service),
             Command::Pause { service, paused: false } => _ = self.paused.remove(service),

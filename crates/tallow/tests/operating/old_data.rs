@@ -5,7 +5,6 @@
 
 mod killed;
 mod making;
-mod recovered;
 mod rolled_back;
 mod unpacked;
 

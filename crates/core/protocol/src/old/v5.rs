@@ -3,7 +3,8 @@
 //! Each reads the fields that version 5 had, in the order of its lines, so never reorder those. A field that a type has gained
 //! since comes last, with the value that old data implies. A field whose type has changed takes that type's reader, not [`read`].
 
-use crate::{Amendment, Bequest, Controls, Epoch, FeedGap, Ledger, Loss, Pooled, Recovery, Source, Summary, View};
+use crate::{Amendment, Bequest, Controls, Doubtful, Epoch, FeedGap, Ledger, Loss};
+use crate::{Payouts, Pooled, Recovery, Source, Summary, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io::{self, Read};
 
@@ -40,7 +41,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         totals: read(reader)?,
         fees: read(reader)?,
         deficit: read(reader)?,
-        payouts: read(reader)?,
+        payouts: payouts(reader)?,
         deposit_gaps: read(reader)?,
         timekeeping: read(reader)?,
         furthest_time: read(reader)?,
@@ -91,11 +92,34 @@ fn epoch(reader: &mut impl Read) -> io::Result<Epoch> {
 }
 
 fn controls(reader: &mut impl Read) -> io::Result<Controls> {
-    Ok(Controls {
-        feed_keys: read(reader)?,
-        operators: read(reader)?,
-        switch: read(reader)?,
-        lost_seeds: read(reader)?,
+    Ok(Controls { feed_keys: read(reader)?, operators: read(reader)?, switch: read(reader)?, lost_seeds: Vec::new() })
+}
+
+fn payouts(reader: &mut impl Read) -> io::Result<Payouts> {
+    Ok(Payouts {
+        acknowledged: read(reader)?,
+        last: read(reader)?,
+        total: read(reader)?,
+        settled: read(reader)?,
+        forgotten: read(reader)?,
+        filed: read(reader)?,
+        sum: read(reader)?,
+        acknowledged_sum: read(reader)?,
+        rejected: read(reader)?,
+        rejected_early: read(reader)?,
+        doubtful: doubtful(reader)?,
+        unfiled: read(reader)?,
+    })
+}
+
+fn doubtful(reader: &mut impl Read) -> io::Result<Doubtful> {
+    Ok(Doubtful {
+        own: read(reader)?,
+        foreign: read(reader)?,
+        unfiled: read(reader)?,
+        count: read(reader)?,
+        owed_at_most: 0,
+        owed: 0,
     })
 }
 
@@ -118,7 +142,7 @@ fn feed_gap(reader: &mut impl Read) -> io::Result<FeedGap> {
         last: read(reader)?,
         last_deposit: read(reader)?,
         moved_deposits: read(reader)?,
-        doubtful: read(reader)?,
+        doubtful: doubtful(reader)?,
     })
 }
 
@@ -130,7 +154,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         loss: option(reader, loss)?,
         amendment: option(reader, amendment)?,
         mint_hold: read(reader)?,
-        attribution: read(reader)?,
+        attribution: None,
     })
 }
 
@@ -157,7 +181,7 @@ pub fn pooled(reader: &mut impl Read) -> io::Result<Pooled> {
 }
 
 fn bequest(reader: &mut impl Read) -> io::Result<Bequest> {
-    Ok(Bequest { epochs: list(reader, epoch)?, payouts: read(reader)? })
+    Ok(Bequest { epochs: list(reader, epoch)?, payouts: list(reader, payouts)? })
 }
 
 /// Reads a list of [`Source`]s.
@@ -178,10 +202,10 @@ pub fn genesis(view: &View) -> impl BorshSerialize {
             it.revoked,
         )
     };
-    let Controls { feed_keys, operators, switch, lost_seeds, .. } = &view.controls;
+    let Controls { feed_keys, operators, switch, .. } = &view.controls;
     (
         (view.generation, view.version, view.time, &view.charter, &view.terms, &view.paused),
         (&view.later_receipt_keys, &view.treasury_keys, Vec::from_iter(view.epochs.iter().map(epoch))),
-        (&view.members, &view.placement, &view.registry, (feed_keys, operators, switch, lost_seeds)),
+        (&view.members, &view.placement, &view.registry, (feed_keys, operators, switch)),
     )
 }

@@ -29,10 +29,10 @@ pub struct Payouts {
     /// The payouts up to this number were dropped before the stores kept any.
     pub(crate) forgotten: u64,
     /// The numbers of those that this history has filed, their value, and how much of that is acknowledged.
-    filed: Numbers,
-    sum: u128,
-    acknowledged_sum: u128,
-    rejected: u128,
+    pub(crate) filed: Numbers,
+    pub(crate) sum: u128,
+    pub(crate) acknowledged_sum: u128,
+    pub(crate) rejected: u128,
     pub(crate) rejected_early: EarlyRejections,
     pub(crate) doubtful: Doubtful,
     /// Those that old log entries listed here, in order of number. A leader files them before it takes any claim.

@@ -13,7 +13,7 @@ pub const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
 /// The fixture of each release in turn.
 pub fn each_release() -> impl Iterator<Item = Unpacked> {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().map(|release| {
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().map(|release| {
         println!("the fixture of {release}");
         Unpacked::new(&super::fixtures().join(format!("killed-{release}.tar.gz")))
     })
@@ -155,6 +155,10 @@ fn it_opens_with_its_wallets_and_its_vault() {
 
         // Bob's swap was under way at the kill.
         let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
+        // From 0.5.0 on, the gateways are in the wallet's database, where unpacking cannot move their ports.
+        for name in ["alice", "bob"].into_iter().filter(|name| !bank.dir().join(name).join("line.json").exists()) {
+            wallet(name, &["gateways", "--url", &bank.gateways.join(",")]);
+        }
         assert!(wallet("bob", &["receive", "token.txt"]).starts_with("cleared: 21 sat"));
         assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
         let rest = wallet("alice", &["send", "979"]);

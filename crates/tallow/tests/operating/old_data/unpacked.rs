@@ -77,9 +77,11 @@ impl Unpacked {
             move |text: String| text.replace(&format!("{before}{old}"), &format!("{before}{}", first / 100))
         };
         edit(&folder.plan_path(), shift("port = "));
-        ["alice", "bob"]
-            .iter()
-            .for_each(|name| edit(&scratch.path().join(name).join("line.json"), shift("127.0.0.1:")));
+        for line in
+            ["alice/line.json", "bob/line.json"].map(|name| scratch.path().join(name)).iter().filter(|it| it.exists())
+        {
+            edit(line, shift("127.0.0.1:"));
+        }
         let Plan { nodes, urls: gateways, .. } = folder.plan().unwrap();
         let routes: BTreeMap<_, _> = nodes.iter().map(|node| (&node.name, &node.address)).collect();
         for node in &nodes {
