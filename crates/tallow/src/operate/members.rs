@@ -89,8 +89,8 @@ impl Changes {
     }
 
     /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.
-    fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
-        let moved = with(&self.add, &[Role::Store, Role::Signer]);
+    pub fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        let moved = with(&self.add, &[Role::Store, Role::Signer, Role::Sequencer]);
         let moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
         if moved.is_empty() {
             return Ok(());
@@ -101,11 +101,15 @@ impl Changes {
         let mut listed = planned.clone();
         listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
         let (at_old, at_new) = (operator.run_as(listed, Status::new())?, operator.run_as(planned, Status::new())?);
-        for member @ Member { name, address, .. } in moved {
+        for member @ Member { name, address, role, .. } in moved {
+            let other_way = match role {
+                Role::Sequencer => "There is no other way: a sequencer cannot change its address.",
+                _ => "Or stop it, run this again, copy its bundle and start it, one zone at a time.",
+            };
             ensure!(
                 health(&at_old, member) == Health::Down || health(&at_new, member) != Health::Down,
                 "{name} is running at {address}, and does not answer at its new address; nothing was changed.\nGive it a \
-                 new name, and it will be replaced. Or stop it, run this again, copy its bundle and start it, one zone at a time."
+                 new name, and it will be replaced. {other_way}"
             );
         }
         Ok(())

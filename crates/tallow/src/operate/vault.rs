@@ -5,6 +5,7 @@
 //! certificate made from the vault itself, since `admin/` may be missing or be as old.
 
 use super::Operator;
+use super::members::Changes;
 use crate::node::KeysReport;
 use crate::probe;
 use crate::terminal::print;
@@ -157,6 +158,12 @@ impl Checked {
         // Only a node can show whether an upgraded bank has gone further in the rotation that this vault is in.
         let may_record = authorities.is_numbered() || authorities.step() == 0 || !running.is_empty();
         vault.authorities = authorities;
+        // Nodes are looked for where the plan puts them, so a plan that moves the leader makes a sound bank seem to be down.
+        if let Some((view, false)) = &answer
+            && let Ok(changes) = Changes::allowed(operator, view)
+        {
+            changes.refuse_to_move_running_nodes(operator, &vault, view)?;
+        }
         let has_heard_log = answer.is_some();
         let view = answer.and_then(|(view, is_current)| is_current.then_some(view));
         Ok(Self { vault, view, known_before, running, has_heard_log, may_record })

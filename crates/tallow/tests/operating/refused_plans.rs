@@ -54,7 +54,10 @@ fn moves_of_running_nodes_and_a_forgotten_archive() {
     unarchived.remove("archive").unwrap();
     bank.run(&["apply"]);
     for (plan, cause) in [
+        // kb-21: one of these is the leader, which the commands then look for at its new address.
         (moved("a-sequencer"), "a sequencer cannot change its address"),
+        (moved("b-sequencer"), "a sequencer cannot change its address"),
+        (moved("c-sequencer"), "a sequencer cannot change its address"),
         (moved("a-store"), "does not answer at its new address"),
         (unarchived.to_string(), "the bank has an archive and bank.toml names none"),
     ] {
