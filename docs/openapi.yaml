@@ -353,6 +353,25 @@ paths:
         "400": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/melt/refund/treasury:
+    post:
+      operationId: meltRefund
+      summary: Get the state of a melt quote that the wallet made itself, and its refund's quote if it is paid.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [quote, secret]
+              properties:
+                quote: { type: string }
+                secret: { type: string, description: "The 32 bytes that the quote's nonce was made from.", pattern: "^[0-9a-fA-F]{64}$" }
+      responses:
+        "200": { $ref: "#/components/responses/MeltQuote" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/melt/treasury:
     post:
       operationId: melt

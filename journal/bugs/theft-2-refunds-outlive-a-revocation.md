@@ -1,7 +1,7 @@
 # theft-2: a revocation did not protect refunds
 
 **Symptom.** The quote that mints a rejected payout was a keyed hash of the melt's quote, under a secret that never changes. A thief of that secret
-who read the payout feed, the log, a store, the archive or a gateway's traffic could mint the refund first, even for a melt after `tallow revoke`. No release has it.
+who read the payout feed, the log, a store, the archive or a gateway's traffic could mint the refund first, even for a melt after `tallow revoke`.
 
 **Why it was hard.** Five callers must agree on one refund for ever, and all that they share is the melt's quote.
 
@@ -33,9 +33,12 @@ the feed and the quote's state need no secret, and every history agrees. The ref
 |---|---|---|---|
 | A marker of 4, and 12 of a hash of amount, destination and password | Our wallet and the teller | The owner's | Never |
 | A marker of 4, 4 of the active seed's fingerprint, and 8 unique | The bank, for stock wallets | From that seed | If the quote is older than the next seed |
-| Anything else | Earlier releases, or a wallet by itself | From the lasting secret | Always |
+| Anything else | Earlier releases, or a wallet by itself | None: the whole quote comes from the lasting secret, as in 0.5.0 | Always |
 
-A wrong password reads as a quote that is never paid. A signer that lacks the named seed gives a 503, before the melt commits. No stored format changes, and `/v1/melt/refund` is deleted.
+A wrong password reads as a quote that is never paid. A signer that lacks the named seed gives a 503, before the melt commits. No stored format changes.
+
+**A wrong first version.** It gave the third kind a password too, changed the text of every refund's quote, and deleted `/v1/melt/refund`. Wallets of 0.5.0 then held quotes that
+no longer parsed. Worse, a payout that 0.5.0 had rejected had another deposit, so it returned to the feed and could be refunded again. `a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection` guards that.
 
 **What remains.** A stock wallet keeps nothing of a melt but its answer, which the thief of that seed can compute. So its refunds from before the new seed go to whoever is first, like its unminted deposits.
 Refusing the passwords of revoked seeds would take them from their owners too, and giving new ones would change a retry's answer.

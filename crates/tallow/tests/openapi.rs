@@ -8,7 +8,8 @@ use std::path::Path;
 use std::time::Duration;
 use tallow::LocalBank;
 use tallow_cashu::treasury::{
-    Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, PayoutQuery, Rejection, SignedMark,
+    Acknowledgement, Cancellation, Deposit, DepositQuery, MarkQuery, MeltQuote, PayoutQuery, RefundQuery, Rejection,
+    SignedMark,
 };
 use tallow_cashu::{Hex, SwapResponse, binary};
 use tallow_setup::BankFolder;
@@ -111,6 +112,9 @@ fn the_bank_does_what_its_description_says() {
     let inputs = Swap::exchange(&coins, id, 8, random).request().inputs;
     api.post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));
     api.get("/v1/melt/quote/treasury/{quote}", quote["quote"].as_str().unwrap());
+    let secret = tallow_cashu::Hex(random());
+    let own = MeltQuote { amount: 8, nonce: RefundQuery::nonce(&secret), destination: "an account".into() };
+    assert_eq!(api.post("/v1/melt/refund/treasury", json!(RefundQuery { quote: own, secret }))["state"], "UNPAID");
     let ys = [serial(&coins[0].secret), serial("unspent")];
     let states = api.post("/v1/checkstate", json!({ "Ys": ys, "keyset": id, "receipts": true }));
     assert!(states["states"][0]["receipt"].is_object());

@@ -307,7 +307,7 @@ fn the_sig_all_message_is_inputs_then_outputs_then_quote() {
 #[test]
 fn sig_all_binds_every_input_output_and_the_quote() {
     let (mut inputs, outputs, quote) = (sig_all_coins(Condition::to_key(public(0))), outputs(), Some("q"));
-    lock::sign(&mut inputs, &outputs, quote, &[&KEYS[0]], None).unwrap();
+    lock::sign(&mut inputs, &outputs, quote, &[&KEYS[0]], None).expect("a sound lock");
     assert_eq!(inputs[1].witness, None);
     let spend = Spend { inputs: &inputs, outputs: &outputs, quote };
     assert_eq!(lock::check(&spend, 0), Unlocked);
@@ -574,5 +574,43 @@ fn every_key_of_the_largest_lock_can_sign() {
                 assert_eq!(lock::witness_to_record(&inputs, 0), inputs[0].witness.as_deref());
             }
         }
+    }
+}
+
+/// The verdict on a SIG_ALL spend that is signed for these amounts and points.
+fn sig_all_verdict(outputs: &[(u64, String)], quote: Option<&str>) -> Verdict {
+    let output =
+        |(amount, b): &(u64, String)| BlindedMessage { id: keyset(), amount: *amount, b: b.parse().expect("hex") };
+    let (mut inputs, outputs) =
+        ([coin(p2pk(json!([["sigflag", "SIG_ALL"]])))], Vec::from_iter(outputs.iter().map(output)));
+    lock::sign(&mut inputs, &outputs, quote, &[&KEYS[0]], None).expect("a sound lock");
+    lock::check(&Spend { inputs: &inputs, outputs: &outputs, quote }, 100)
+}
+
+/// coffer-3
+#[test]
+fn outputs_that_share_their_sig_all_message_with_others_are_refused() {
+    let (plain, middle) = (format!("02{}", "a".repeat(64)), format!("02{}", "b".repeat(61)));
+    let (early, late) = (format!("024{middle}"), format!("{middle}819"));
+    let agreed = [(1, early.clone()), (8192, plain.clone()), (1024, late.clone()), (2, plain.clone())];
+    let other = [(1024, late), (2, plain.clone()), (1, early), (8192, plain)];
+    for outputs in [agreed, other] {
+        assert_eq!(sig_all_verdict(&outputs, None), Refused(Error::Ambiguous));
+        // The other reading of half of them has another sum, which only a melt's blanks may have.
+        assert_eq!(sig_all_verdict(&outputs[..2], None), Unlocked);
+        assert_eq!(sig_all_verdict(&outputs[..2], Some("melt1-")), Refused(Error::Ambiguous));
+    }
+}
+
+/// coffer-3
+#[test]
+fn the_most_outputs_with_ordinary_points_have_one_reading() {
+    let point = |index: usize| format!("0{}{}", 2 + index % 2, Hex::<32>(Sha256::digest(index.to_string()).into()));
+    let outputs = |amount: fn(usize) -> u64| Vec::from_iter((0..ARRAY_ITEMS_MAX).map(|it| (amount(it), point(it))));
+    for amount in [|_| 1, |_| 1024, |index: usize| 1u64 << (index % 40)] {
+        assert_eq!(sig_all_verdict(&outputs(amount), None), Unlocked);
+    }
+    for amount in [|_| 0, |_| 1] {
+        assert_eq!(sig_all_verdict(&outputs(amount), Some("melt1-")), Unlocked);
     }
 }

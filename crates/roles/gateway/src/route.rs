@@ -36,6 +36,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/mint/treasury" => ("POST", Route::Call(treasury::mint)),
         "/v1/melt/quote/treasury" => ("POST", Route::Call(treasury::melt_quote)),
         "/v1/melt/treasury" => ("POST", Route::Call(treasury::melt)),
+        "/v1/melt/refund/treasury" => ("POST", Route::Call(|body| treasury::plain(body, Call::Refund))),
         "/v1/treasury/deposit" => ("POST", Route::Call(|body| treasury::plain(body, Call::Deposit))),
         "/v1/treasury/cancel" => ("POST", Route::Call(|body| treasury::plain(body, Call::Cancel))),
         "/v1/treasury/deposits" => ("POST", Route::Call(|body| treasury::plain(body, Call::Deposits))),

@@ -11,7 +11,11 @@ const BUCKETS_MILLIS: [u64; 13] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 200
 pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
     match operation {
         // A healthy bank gives these 503s too, and any client can earn them, so they must not look like failing payments.
-        _ if matches!(outcome, Outcome::Unknown(Doubt::NotYet(_) | Doubt::NotPaid | Doubt::TooOld | Doubt::Behind)) => {
+        _ if matches!(
+            outcome,
+            Outcome::Unknown(Doubt::NotYet(_) | Doubt::NotPaid | Doubt::TooOld | Doubt::Behind | Doubt::NotActive)
+        ) =>
+        {
             "untimely"
         }
         Operation::Swap(_) => "swap",

@@ -2,7 +2,7 @@
 //!
 //! Stored records and issued coins depend on each derivation here, so none may ever change.
 
-use tallow_cashu::treasury::DepositRequest;
+use tallow_cashu::treasury::{MeltQuote, MintQuote};
 use tallow_cashu::{Denomination, Digest, Hex, Point, SaleId, SpendId};
 use tallow_curve::{SigningKey, schnorr};
 use tallow_protocol::{EpochNumber, Fingerprint, Key, Kind, Table};
@@ -19,8 +19,9 @@ pub struct Secrets {
     payment_hasher: Secret,
     sale_hasher: Secret,
     nonces: Secret,
-    /// The keys for the passwords of refunds, each with the first bytes of the fingerprint of its seed, if it has one.
-    refund_keys: Vec<(Option<[u8; 4]>, Secret)>,
+    /// The keys for the passwords of refunds, each with the first bytes of the fingerprint of its seed.
+    refund_keys: Vec<([u8; 4], Secret)>,
+    refund_nonces: Secret,
     /// The bank's first key for receipts, and then the one that each seed gives, with their public halves.
     receipt_keys: Vec<(Point, schnorr::SecretKey)>,
     seeds: Vec<(Fingerprint, Secret)>,
@@ -39,7 +40,7 @@ impl Secrets {
         let first = first_scalar(&derive("tallow v1 receipt key", &receipt), &[], schnorr::SecretKey::new);
         let later =
             seeds.iter().map(|seed| first_scalar(&derive("tallow v5 receipt key", seed), &[], schnorr::SecretKey::new));
-        let named = seeds.iter().map(|seed| (seed_fingerprint(seed).0.first_chunk().copied(), seed));
+        let name = |seed| *seed_fingerprint(seed).0.first_chunk().expect("a fingerprint is long enough");
         Self {
             bank: Hex(truncate(&derive("tallow v1 bank fingerprint", &index))),
             serial_hasher: derive("tallow v1 serial keys", &index),
@@ -51,10 +52,8 @@ impl Secrets {
             nonces: seeds.iter().fold(derive("tallow v1 quote nonces", &index), |key, seed| {
                 Zeroizing::new(blake3::keyed_hash(&key, seed).into())
             }),
-            refund_keys: named
-                .chain([(None, &*index)])
-                .map(|(name, secret)| (name, derive("tallow v5 refund passwords", secret)))
-                .collect(),
+            refund_keys: seeds.iter().map(|seed| (name(seed), derive("tallow v5 refund passwords", seed))).collect(),
+            refund_nonces: derive("tallow v5 refund nonces", &index),
             receipt_keys: [first].into_iter().chain(later).map(|key| (Hex(key.public()), key)).collect(),
             seeds: seeds.iter().map(|seed| (seed_fingerprint(seed), derive("tallow v1 coin keys", seed))).collect(),
         }
@@ -146,10 +145,17 @@ impl Secrets {
         Hex(truncate(blake3::keyed_hash(&self.nonces, unique.map(u64::to_le_bytes).as_flattened()).as_bytes()))
     }
 
-    /// The password of a refund, unless we lack the seed that its melt's quote names.
-    pub(crate) fn refund_password(&self, seed: Option<[u8; 4]>, refund: &DepositRequest) -> Option<Hex<16>> {
+    /// The password that a refund's quote must have, unless we lack the seed. It covers the quote's key, so that nobody
+    /// can take that off.
+    pub(crate) fn refund_password(&self, seed: [u8; 4], refund: &MintQuote) -> Option<Hex<16>> {
         let (_, key) = self.refund_keys.iter().find(|(name, _)| *name == seed)?;
-        Some(Hex(truncate(blake3::keyed_hash(key, &refund.digest().0).as_bytes())))
+        let label = [&refund.request().digest().0[..], refund.pubkey.as_ref().map_or(&[], |it| &it.0)].concat();
+        Some(Hex(truncate(blake3::keyed_hash(key, &label).as_bytes())))
+    }
+
+    /// The nonce of the refund of a melt whose quote names no source of a password.
+    pub(crate) fn refund_nonce(&self, melted: &MeltQuote) -> Hex<16> {
+        Hex(truncate(blake3::keyed_hash(&self.refund_nonces, &melted.digest().0).as_bytes()))
     }
 
     /// One denomination's key, unless we lack the seed. No key tells anything about another.

@@ -52,8 +52,8 @@ pub(crate) struct Decoded {
 pub(crate) enum Check {
     /// One of these keys signed one of these digests.
     Signature { keys: Vec<tallow_cashu::Point>, digests: Vec<Digest>, signature: Option<Signature> },
-    /// A witness meets its condition now.
-    Lock { attempt: Box<lock::Attempt>, log_time: Timestamp },
+    /// A witness meets its condition now. Only with `names_opener` can the result be [`Checked::OpenedBy`].
+    Lock { attempt: Box<lock::Attempt>, log_time: Timestamp, names_opener: bool },
 }
 
 // Weights follow the time that an item takes in a batch, so that every job is about as long as another.
@@ -106,8 +106,13 @@ impl Check {
                 self.add_claims(&mut claims);
                 if claims.iter().any(verify) { Checked::Holds } else { Checked::Forged }
             }
-            Self::Lock { attempt, log_time } => {
-                attempt.judge_with(*log_time, &|key| !off_curve.contains(key), verify).into()
+            Self::Lock { attempt, log_time, names_opener } => {
+                match attempt.judge_with(*log_time, &|key| !off_curve.contains(key), verify) {
+                    lock::Verdict::Unlocked if *names_opener => {
+                        attempt.opener(verify).map_or(Checked::Holds, Checked::OpenedBy)
+                    }
+                    verdict => verdict.into(),
+                }
             }
         }
     }
@@ -146,6 +151,8 @@ impl Check {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Checked {
     Holds,
+    /// The lock is open, and needed only this key.
+    OpenedBy(tallow_cashu::Point),
     Forged,
     /// The lock opens at this second.
     NotYet(Timestamp),
@@ -295,7 +302,7 @@ mod tests {
         let input =
             Proof { id: KeysetId::V2(Hex([1; 33])), amount: 1, secret, backing: Backing::Coin(public[0]), witness };
         let attempt = lock::attempts(&lock::Spend { inputs: &[input], outputs: &[], quote: None }).unwrap().remove(0);
-        Check::Lock { attempt: Box::new(attempt), log_time: random.u64(5..15) }
+        Check::Lock { attempt: Box::new(attempt), log_time: random.u64(5..15), names_opener: false }
     }
 
     #[test]
@@ -305,7 +312,7 @@ mod tests {
         for count in [1, 3, 5, 40, 400] {
             let items: Vec<_> = (0..count).map(|_| any_lock(&mut random)).collect();
             let alone = |item: &Check| {
-                let Check::Lock { attempt, log_time } = item else { unreachable!() };
+                let Check::Lock { attempt, log_time, .. } = item else { unreachable!() };
                 Checked::from(attempt.judge(*log_time, &schnorr::Claim::holds))
             };
             let expected: Vec<_> = items.iter().map(alone).collect();

@@ -5,7 +5,7 @@ use tallow_cashu::treasury::{
     Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, Rejection, SignedMark,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
-use tallow_cashu::{Sale, SaleState, SpendId, Spent, StatusRequest, lock, side_digest};
+use tallow_cashu::{Sale, SaleState, Signature, SpendId, Spent, StatusRequest, lock, side_digest};
 use tallow_wallet::Refused;
 
 /// A serial or an output: a point within a keyset.
@@ -34,6 +34,8 @@ pub(super) struct Spend {
     pub outputs: Vec<Output>,
     pub sale: Option<Sale>,
     pub standing: Standing,
+    /// For the mint of a locked quote. It covers the order of the outputs.
+    pub signature: Option<Signature>,
     /// Whether it has had a final answer.
     pub settled: bool,
     /// Whether its outputs have been turned into coins.
@@ -84,7 +86,7 @@ pub(super) enum Standing {
 
 #[derive(Clone, Debug)]
 pub(super) enum Question {
-    /// A spend, by index. A spoiled copy has the same spend id, but a bad signature or witness.
+    /// A spend, by index. A spoiled copy has the same spend id, but a bad signature or witness, or an input of another kind.
     Spend {
         spend: usize,
         spoiled: bool,
@@ -213,7 +215,7 @@ impl Spend {
         {
             standing = Standing::Fraud("a lock names another coin");
         }
-        Self { id, form, inputs, outputs, sale: None, standing, settled: false, collected: false }
+        Self { id, form, inputs, outputs, sale: None, standing, signature: None, settled: false, collected: false }
     }
 
     pub fn messages(&self) -> Vec<BlindedMessage> {

@@ -155,7 +155,9 @@ impl Crowd {
             Answer::Refused(refused) => world.coverage.hit(&format!("answer: refused {}", refused.code)),
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
             Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
-            Answer::Cleared(_) => response.iter().try_for_each(|it| self.keep_refund(world, &it.body))?,
+            Answer::Cleared(_) if let Question::Spend { spend, .. } = open.question => {
+                response.iter().try_for_each(|it| self.keep_refund(world, spend, &it.body))?
+            }
             Answer::Mark(mark) => self.keep_mark(&open.question, mark),
             // The last page of deposits is asked for only once the last page of payouts has come.
             Answer::Deposits(page) if open.insist => self.take_deposits(world, page),

@@ -30,7 +30,7 @@ pub(super) enum Move {
     /// Gets two such coins with one secret, under two keysets.
     LockTwins,
     Retry,
-    /// Sends an earlier spend with a bad signature or witness.
+    /// Sends an earlier spend with a bad signature or witness, or an input of another kind.
     Spoil,
     Cheat,
     /// Makes a coin with a stolen key.
@@ -78,6 +78,9 @@ impl Crowd {
             if world.random.percent(35) {
                 self.cancel(world, quote);
             }
+        }
+        if matches!(self.spends[spend].form, Form::Melt(_)) && world.random.bool() {
+            self.spoil(world, spend);
         }
         match world.random.u8(..12) {
             0 | 1 => self.query_status(world, spend),
@@ -199,15 +202,17 @@ impl Crowd {
                 match chosen {
                     Move::Overlap => self.overlap(world, spend)?,
                     Move::Retry => self.send_spend(world, spend, false),
-                    Move::Spoil => {
-                        self.ask(world, Question::Spend { spend, spoiled: true, outputs: Vec::new() }, false)
-                    }
+                    Move::Spoil => self.spoil(world, spend),
                     Move::Status => self.query_status(world, spend),
                     _ => self.query_restore(world, spend),
                 }
             }
         }
         Some(())
+    }
+
+    fn spoil(&mut self, world: &mut World, spend: usize) {
+        self.ask(world, Question::Spend { spend, spoiled: true, outputs: Vec::new() }, false);
     }
 
     pub(super) fn overlap(&mut self, world: &mut World, earlier: usize) -> Option<()> {

@@ -7,8 +7,8 @@ use crate::report::require;
 use crate::{Call, Dice, Violation, World};
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
 use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, QuoteVersion, Rejection, SignedMark};
-use tallow_cashu::treasury::{MeltQuoteResponse, Payout};
-use tallow_cashu::{Denomination, Digest, Hex, Point, Signature};
+use tallow_cashu::treasury::{MeltQuoteResponse, MintRequest, PasswordSource, Payout};
+use tallow_cashu::{Denomination, Digest, Hex, Point, Signature, lock};
 use tallow_protocol::LastSeen;
 
 impl Crowd {
@@ -35,8 +35,8 @@ impl Crowd {
             let order = Deposit { request, payment, challenge: None, signature: Hex(key.sign(&digest.0)) };
             let form = Form::Deposit { quote, order, digest };
             let standing = match version {
-                QuoteVersion::V1 | QuoteVersion::Refund { .. } => Standing::Fraud("its request has no checksum"),
                 QuoteVersion::V2 => Standing::Note(Hex(key.public())),
+                _ => Standing::Fraud("its request has no checksum"),
             };
             self.submit(world, Spend::new(form, Vec::new(), Vec::new(), standing));
         }
@@ -80,10 +80,14 @@ impl Crowd {
     }
 
     pub(super) fn mint(&mut self, world: &mut World, quote: MintQuote) -> Option<()> {
-        let keyset = self.choose_keyset(world)?;
+        let keyset = if quote.pubkey.is_some() { self.keysets.active? } else { self.choose_keyset(world)? };
         let output = |coin: Denomination| Output::new(keyset, coin.amount(), new_secret(world), world.random.bytes());
         let outputs = Denomination::split(quote.amount).map(output).collect();
-        self.submit(world, Spend::new(Form::Mint(quote), Vec::new(), outputs, Standing::Honest));
+        let spend = Spend::new(Form::Mint(quote), Vec::new(), outputs, Standing::Honest);
+        let key = [&self.payee, &self.payer].into_iter().find(|key| quote.pubkey == Some(Hex(key.public())));
+        let digests = || MintRequest { quote, outputs: spend.messages(), signature: None }.digests();
+        let signature = key.map(|key| Hex(key.sign(&digests()[1].0)));
+        self.submit(world, Spend { signature, ..spend });
         Some(())
     }
 
@@ -118,17 +122,30 @@ impl Crowd {
     }
 
     /// Keeps the refund quote from a melt's answer. Sometimes its owner tries it at once, though nothing is rejected.
-    pub(super) fn keep_refund(&mut self, world: &mut World, body: &[u8]) -> Result<(), Violation> {
+    pub(super) fn keep_refund(&mut self, world: &mut World, melt: usize, body: &[u8]) -> Result<(), Violation> {
         let Ok(MeltQuoteResponse { quote, refund, rejected, .. }) = serde_json::from_slice(body) else { return Ok(()) };
+        let is_locked = |spend: &Spend| spend.inputs.iter().any(|input| lock::is_condition(&input.proof.secret));
+        let (melt, source) = (&self.spends[melt], PasswordSource::of(&quote.nonce));
+        // The key of a refund is on record, so a loss can take it, and rival histories can give one quote two.
+        let is_in_doubt = (world.observer.tree.branches.len() > 1 || !world.observer.lost_spends().is_empty())
+            && self.spends.iter().any(|spend| spend.form == melt.form && is_locked(spend));
+        let opener = if matches!(melt.standing, Standing::Refund(_)) { &self.payer } else { &self.payee };
+        let key = is_locked(melt).then(|| Hex(opener.public()));
+        require!(is_in_doubt || refund.is_none_or(|it| it.pubkey == key), WrongAnswer, "{refund:?} has the wrong key");
         // A simulated customer who chooses a password keeps it in the destination.
         let refund = refund.xor(quote.destination.parse().ok().map(|password| quote.refund(password)));
-        let first = self.refunds.insert(quote.digest(), refund);
+        let is_due = key.is_none() || source != PasswordSource::Unnamed;
         require!(
-            refund.is_some() && !rejected,
+            (is_in_doubt || refund.is_some() == is_due) && !rejected,
             RetryDiffers,
             "the melt of {quote} got {refund:?}, or says it is rejected"
         );
-        require!(first.is_none_or(|first| first == refund), RetryDiffers, "the melt of {quote} got two refund quotes");
+        let first = self.refunds.insert(quote.digest(), refund);
+        let is_same = |first: Option<MintQuote>| {
+            first == refund
+                || is_in_doubt && first.zip(refund).is_none_or(|(one, other)| one.request() == other.request())
+        };
+        require!(first.is_none_or(is_same), RetryDiffers, "the melt of {quote} got two refund quotes");
         if self.phase != super::Phase::Healed && first.is_none() && world.random.percent(10) {
             refund.and_then(|refund| self.mint(world, refund));
         }

@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, lock};
-use tallow_cashu::{SalesRequest, SalesResponse};
+use tallow_cashu::{Hex, Sale, SalesRequest, SalesResponse};
 use tallow_gateway::Response;
 use tallow_protocol::message::operation::Doubt;
 use tallow_wallet::Outcome;
@@ -36,26 +36,46 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     if world.random.percent(30) {
         world.random.shuffle(&mut inputs);
         // The order in which a melt commits decides the amounts of its blanks.
-        if !matches!(spend.form, Form::Melt(_)) || spend.collected && world.observer.lost_spends().is_empty() {
+        let is_free =
+            !matches!(spend.form, Form::Melt(_)) || spend.collected && world.observer.lost_spends().is_empty();
+        if is_free && spend.signature.is_none() {
             world.random.shuffle(&mut outputs);
         }
         inputs.iter_mut().filter_map(|input| input.witness.as_mut()).for_each(|witness| witness.push(' '));
     }
     match inputs.first_mut().filter(|_| spoiled) {
+        // The fee depends on an input's kind.
+        Some(Proof { backing, .. }) if world.random.percent(60) => {
+            let (c, is_note) = (spend.inputs[0].y, backing.coin().is_none());
+            *backing = match world.random.u8(..4) {
+                0 => Backing::Recoup { c, r: Hex([1; 32]) },
+                _ if is_note => Backing::Recoup { c, r: Hex([0xff; 32]) },
+                _ => Backing::Note(Hex([0; 64])),
+            };
+        }
         Some(Proof { witness: witness @ Some(_), .. }) => *witness = Some(lock::Witness::default().to_json()),
         Some(Proof { backing: Backing::Coin(c) | Backing::Recoup { c, .. }, .. }) => *c = spend.inputs[0].y,
         Some(Proof { backing: Backing::Note(signature), .. }) => signature.0[63] ^= 1,
         None => {}
     }
     sent.clone_from(&outputs);
+    let sale = if spoiled {
+        world.random.bool().then(|| Sale { name: Hex(world.random.bytes()), expiry: None })
+    } else {
+        spend.sale
+    };
     match spend.form.clone() {
-        Form::Swap => swap_call(&SwapRequest { inputs, outputs, sale: spend.sale.map(Into::into) }),
+        Form::Swap => swap_call(&SwapRequest { inputs, outputs, sale: sale.map(Into::into) }),
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Reject { order, .. } => Call::post("/v1/treasury/reject", &order),
-        Form::Mint(quote) => Call::post("/v1/mint/treasury", &MintRequest { quote, outputs, signature: None }),
+        Form::Mint(quote) => {
+            let signature = spend.signature.or(world.random.percent(20).then_some(Hex([0; 64])));
+            Call::post("/v1/mint/treasury", &MintRequest { quote, outputs, signature })
+        }
         Form::Melt(quote) => {
-            let blanks = outputs.iter().map(|output| BlindedMessage { amount: 0, ..*output });
+            let amount = world.random.pick(&[0, 1, 3, 1 << 63]);
+            let blanks = outputs.iter().map(|output| BlindedMessage { amount, ..*output });
             Call::post("/v1/melt/treasury", &MeltRequest { quote, inputs, outputs: Some(blanks.collect()) })
         }
     }
@@ -127,7 +147,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
     Ok(match outcome {
         Outcome::Cleared(answer) => Some(answer),
         Outcome::Refused(refused) => {
-            // These clients lock no quote, so only the core system can get this code.
+            // These clients sign every locked mint, so only the core system can get this code.
             require!(!refused.is(Code::SignatureInvalid), Contradicted, "bad credentials got a final refusal");
             Some(Answer::Refused(refused))
         }

@@ -128,6 +128,13 @@ impl Condition {
         }
     }
 
+    /// The key with which this witness meets a path, if that path needs just one.
+    pub(super) fn opener(&self, shown: &Shown) -> Option<Point> {
+        let keys =
+            self.payee_signed(self.payee.needed, shown).or_else(|| self.refund.signed(self.refund.needed, shown))?;
+        if let [key] = keys[..] { Some(key) } else { None }
+    }
+
     /// The most signature checks that `opens_at` may need. Looking at a key counts as one.
     ///
     /// A witness does not say which key made which signature, so each pair may have to be tried.

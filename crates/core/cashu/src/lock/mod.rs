@@ -21,6 +21,7 @@
 mod binding;
 mod condition;
 mod object;
+mod readings;
 mod secret;
 mod spend;
 mod witness;
@@ -55,6 +56,9 @@ pub enum Error {
     /// The coins can be spent in separate requests.
     #[error("if one input is SIG_ALL, all must have the same kind, data and tags")]
     MixedSigAll,
+    /// Other outputs will do.
+    #[error("the SIG_ALL message of these outputs also spells other outputs; make new ones")]
+    Ambiguous,
 }
 
 impl From<Error> for Refusal {

@@ -7,7 +7,7 @@ use tallow_curve::schnorr::{Claim, SecretKey};
 use super::condition::{Shown, is_point};
 use super::secret::{Terms, split_at_nonce};
 use super::witness::Spelled;
-use super::{Condition, Error, Verifier, Witness, binding, secret_digest};
+use super::{Condition, Error, Verifier, Witness, binding, readings, secret_digest};
 use crate::{Backing, BlindedMessage, Digest, Hex, Point, Proof};
 
 /// A signer claims no request once log time has moved on by half of this many seconds since its gateway sent it.
@@ -83,6 +83,11 @@ impl Attempt {
         self.condition.check_keys(is_point)?;
         let opens_at = self.condition.opens_at(&Shown { witness: &self.witness, digest: &self.digest, verify });
         opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
+    }
+
+    /// Of a lock that is open, the key that opened it, unless it needed none or several.
+    pub fn opener(&self, verify: Verifier) -> Option<Point> {
+        self.condition.opener(&Shown { witness: &self.witness, digest: &self.digest, verify })
     }
 
     /// Whether the time may be what opens the lock.
@@ -169,6 +174,11 @@ impl Locks {
         self.0.is_empty()
     }
 
+    /// Whether a witness must cover the whole spend. The first lock tells, since a spend that mixes flags never opens.
+    pub fn has_sig_all(&self) -> bool {
+        self.0.first().is_some_and(|input| input.condition.as_ref().is_ok_and(|it| it.sig_all))
+    }
+
     /// The indexes of the locked inputs that are not [bound](super::is_bound), and so may have a twin.
     pub fn unbound(&self) -> impl Iterator<Item = usize> {
         self.0.iter().filter(|input| !input.is_bound).map(|input| input.index)
@@ -183,7 +193,11 @@ impl Locks {
             };
             Attempt { digest: lock.digest(spend), condition: lock.condition, witness, fault }
         };
-        Ok(self.to_open(spend.inputs)?.into_iter().map(attempt).collect())
+        let locks = self.to_open(spend.inputs)?;
+        if self.has_sig_all() && readings::has_another(spend) {
+            return Err(Error::Ambiguous);
+        }
+        Ok(locks.into_iter().map(attempt).collect())
     }
 
     fn to_open(&self, inputs: &[Proof]) -> Result<Vec<Lock>, Error> {

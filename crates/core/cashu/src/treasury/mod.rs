@@ -26,7 +26,7 @@ pub use mark::{MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion};
 pub use refund::PasswordSource;
-pub use rejection::{Rejected, Rejection};
+pub use rejection::{RefundQuery, Rejected, Rejection};
 pub use request::DepositRequest;
 pub use statement::Statement;
 pub use text::Unreadable;
@@ -81,6 +81,8 @@ pub enum Call {
         /// The last to add up.
         through: u64,
     },
+    /// `POST /v1/melt/refund/treasury`
+    Refund(RefundQuery),
     /// Asks for the statements of some days, which are counted from 1970. Like [`Call::SumDeposits`], it has no path.
     Statements(std::ops::Range<u64>),
 }

@@ -32,8 +32,10 @@ pub enum QuoteVersion {
     V1,
     /// Every new quote is one of these.
     V2,
-    /// Only the rejection of a payout pays it. Its nonce is a [password](super::PasswordSource), which its request does not cover.
-    Refund {
+    /// The refund of a melt whose quote names no [source](super::PasswordSource). Only the rejection of that payout pays it.
+    Refund,
+    /// The refund of any other melt. Its nonce is a password. Its request covers neither that nor its key.
+    PasswordRefund {
         /// The nonce of the melt's quote.
         melt: Hex<16>,
         /// The hash of the payout's destination.
@@ -60,7 +62,7 @@ impl QuoteVersion {
         match self {
             Self::V1 => "mint1-",
             Self::V2 => "mint2-",
-            Self::Refund { .. } => REFUND_PREFIX,
+            Self::Refund | Self::PasswordRefund { .. } => REFUND_PREFIX,
         }
     }
 }
@@ -72,8 +74,9 @@ impl MintQuote {
         match self.version {
             QuoteVersion::V1 => DepositRequest { amount, quote: digest("Tallow_MintQuote_v1", &terms) },
             QuoteVersion::V2 => DepositRequest::with_checksum(amount, &digest("Tallow_MintQuote_v2", &terms).0),
-            QuoteVersion::Refund { melt, destination } => {
-                DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v1", &(amount, melt, destination)).0)
+            QuoteVersion::Refund => DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v1", &terms).0),
+            QuoteVersion::PasswordRefund { melt, destination } => {
+                DepositRequest::of_refund(amount, &digest("Tallow_RefundQuote_v2", &(amount, melt, destination)).0)
             }
         }
     }
@@ -104,7 +107,7 @@ impl fmt::Display for MintQuote {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let prefix = self.version.prefix();
         f.write_str(&match self.version {
-            QuoteVersion::Refund { melt, destination } => encode(prefix, &(self.amount, melt, destination, self.nonce)),
+            QuoteVersion::PasswordRefund { melt, destination } => encode(prefix, &(self.terms(), melt, destination)),
             _ => encode(prefix, &self.terms()),
         })
     }
@@ -117,13 +120,13 @@ impl FromStr for MintQuote {
         let read = |version: QuoteVersion| {
             decode(version.prefix(), text).map(|(amount, nonce, pubkey)| Self { version, amount, nonce, pubkey })
         };
-        let refund = |(amount, melt, destination, nonce)| Self {
-            version: QuoteVersion::Refund { melt, destination },
+        let refund = |((amount, nonce, pubkey), melt, destination)| Self {
+            version: QuoteVersion::PasswordRefund { melt, destination },
             amount,
             nonce,
-            pubkey: None,
+            pubkey,
         };
-        [QuoteVersion::V2, QuoteVersion::V1]
+        [QuoteVersion::V2, QuoteVersion::Refund, QuoteVersion::V1]
             .into_iter()
             .find_map(read)
             .or_else(|| decode(REFUND_PREFIX, text).map(refund))
@@ -167,7 +170,7 @@ mod tests {
         }
 
         #[test]
-        fn any_text_that_parses_prints_the_same(text in "(mint[12]|refund1)-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66}|[0-9a-f]{94})?") {
+        fn any_text_that_parses_prints_the_same(text in "(mint[12]|refund1)-[0-9]{0,21}-[0-9a-f]{30,32}0[0-2]([0-9a-f]{66})?([0-9a-f]{96})?") {
             if let Ok(quote) = text.parse::<MintQuote>() {
                 assert_eq!(quote.to_string(), text);
             }

@@ -17,7 +17,8 @@ pub enum PasswordSource {
     Owner,
     /// The bank derives it from the seed whose fingerprint begins like this.
     Seed([u8; 4]),
-    /// The nonce names no source, so the bank derives it from a secret that it never replaces.
+    /// The nonce names no source, like all that release 0.5.0 made. There is no password then: the bank derives the
+    /// [whole quote](QuoteVersion::Refund) from a secret that it never replaces.
     Unnamed,
 }
 
@@ -43,13 +44,13 @@ impl MeltQuote {
         Self { amount, nonce: nonce(&[&SEED_MARKER, &seed.0[..4], &unique.0]), destination }
     }
 
-    /// The quote that mints its refund, if the password is right.
+    /// The quote that mints its refund, if the nonce names a source and the password is right.
     pub fn refund(&self, password: Hex<16>) -> MintQuote {
-        let version = QuoteVersion::Refund { melt: self.nonce, destination: hash(&self.destination) };
+        let version = QuoteVersion::PasswordRefund { melt: self.nonce, destination: hash(&self.destination) };
         MintQuote { version, amount: self.amount, nonce: password, pubkey: None }
     }
 
-    /// The deposit that its rejection makes.
+    /// The deposit that its rejection makes, if the nonce names a source.
     pub fn refund_request(&self) -> DepositRequest {
         self.refund(Hex([0; 16])).request()
     }
@@ -58,7 +59,7 @@ impl MeltQuote {
 impl MintQuote {
     /// Whether it is a refund, with the password that the maker of the melt's quote chose.
     pub fn has_owners_password(&self) -> bool {
-        let QuoteVersion::Refund { melt, destination } = self.version else { return false };
+        let QuoteVersion::PasswordRefund { melt, destination } = self.version else { return false };
         melt == owners_nonce(self.amount, &destination, self.nonce)
     }
 }

@@ -1,7 +1,7 @@
 //! The rejection of a payout that cannot be paid.
 
 use super::{DepositRequest, MeltQuote, digest};
-use crate::{Digest, Point, Signature, SpendId};
+use crate::{Digest, Hex, Point, Signature, SpendId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -29,6 +29,29 @@ pub struct Rejected {
     pub request: DepositRequest,
     /// By the key that signs receipts, over [`Rejection::answer_digest`].
     pub signature: Signature,
+}
+
+/// Asks for a melt's refund quote without the melt's coins, which the bank forgets when their keyset is archived.
+///
+/// Only a wallet that made its own quote, with the hash of a secret for a nonce, can ask.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct RefundQuery {
+    /// The melt's quote.
+    pub quote: MeltQuote,
+    /// What its nonce was made from, by [`RefundQuery::nonce`].
+    pub secret: Hex<32>,
+}
+
+impl RefundQuery {
+    /// The nonce of a melt quote whose refund goes to whoever knows `secret`.
+    pub fn nonce(secret: &Hex<32>) -> Hex<16> {
+        Hex(*digest("Tallow_MeltNonce_v1", secret).0.first_chunk().expect("a hash is long enough"))
+    }
+
+    /// Whether the secret is the quote's.
+    pub fn is_owners(&self) -> bool {
+        Self::nonce(&self.secret) == self.quote.nonce
+    }
 }
 
 impl Rejection {

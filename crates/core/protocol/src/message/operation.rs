@@ -148,6 +148,9 @@ pub enum Doubt {
     /// It meets a limit or a pause, which an operator may lift.
     #[error(transparent)]
     Restricted(#[from] Restriction),
+    /// A signature covers outputs of the next keyset, which is allowed once that is the active one.
+    #[error("not yet: a SIG_ALL spend or a locked mint must use the active keyset")]
+    NotActive,
 }
 
 impl From<Objection> for Doubt {
@@ -160,7 +163,9 @@ impl From<Doubt> for Unanswered {
     fn from(doubt: Doubt) -> Self {
         let reason = match doubt {
             Doubt::Busy => Reason::Overloaded,
-            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived => Reason::Unavailable,
+            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived | Doubt::NotActive => {
+                Reason::Unavailable
+            }
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,
             Doubt::TooOld => Reason::Archived,

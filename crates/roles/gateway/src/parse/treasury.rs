@@ -90,6 +90,7 @@ pub(crate) fn check_lengths(call: &Call, may_be_v1_bank: bool) -> Result<(), Ref
         Call::NewMintQuote(request) => unit(&request.unit),
         Call::NewMeltQuote(request) => unit(&request.unit).and_then(|()| destination(&request.request)),
         Call::MeltQuote(quote) | Call::Melt(MeltRequest { quote, .. }) => destination(&quote.destination),
+        Call::Refund(query) => destination(&query.quote.destination),
         Call::Reject(order) => destination(&order.quote.destination),
         Call::Deposit(_) if may_be_v1_bank => Ok(()),
         Call::Deposit(report) => at_most(&report.payment, PAYMENT_BYTES_MAX, "payment id"),

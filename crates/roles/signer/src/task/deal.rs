@@ -4,11 +4,12 @@
 //! |---|---|---|
 //! | swap | coins or notes | blinded |
 //! | mint | the deposit, in the books | blinded |
-//! | melt | coins | the payout, in the books, and any [change](super::change) |
+//! | melt | coins | the payout, in the books, and any [change](super::allotment) |
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
-use super::{Known, Stop, refund};
+use super::refund::{self, Holder};
+use super::{Known, Stop};
 use crate::work::Check;
 use tallow_cashu::treasury::{
     Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState,
@@ -136,7 +137,7 @@ impl<'a> Deal<'a> {
             Self::Mint(mint) if !refund::is_entitled(&mint.quote, known)? => {
                 Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)))
             }
-            Self::Melt(melt) => refund::quote(&melt.quote, known).map(drop),
+            Self::Melt(melt) => refund::quote(&melt.quote, Holder::Bearer, known).map(drop),
             _ => Ok(()),
         }
     }
@@ -167,6 +168,11 @@ impl<'a> Deal<'a> {
         let Self::Mint(mint) = self else { return None };
         let keys = vec![mint.quote.pubkey?];
         Some(Check::Signature { keys, digests: mint.digests().to_vec(), signature: mint.signature })
+    }
+
+    /// Whether a signature covers its outputs. None of Cashu's messages covers their keysets.
+    pub(super) fn signs_outputs(self, locks: &lock::Locks) -> bool {
+        locks.has_sig_all() || matches!(self, Self::Mint(mint) if mint.quote.pubkey.is_some())
     }
 
     pub(super) fn lock_attempts(self, locks: &lock::Locks) -> Result<Vec<lock::Attempt>, lock::Error> {
@@ -204,12 +210,17 @@ impl<'a> Deal<'a> {
         }
     }
 
-    pub(super) fn success(self, signatures: Vec<BlindSignature>, known: &Known) -> Result<Outcome, Stop> {
+    pub(super) fn success(
+        self,
+        signatures: Vec<BlindSignature>,
+        holder: Holder,
+        known: &Known,
+    ) -> Result<Outcome, Stop> {
         Ok(Outcome::Treasury(Box::new(match self {
             Self::Swap(_) | Self::Mint(_) => return Ok(Outcome::Swapped(SwapResponse { signatures })),
             Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
                 change: signatures,
-                refund: refund::quote(&melt.quote, known)?,
+                refund: refund::quote(&melt.quote, holder, known)?,
                 ..MeltQuoteResponse::new(melt.quote.clone(), &known.view.charter.unit, QuoteState::Paid)
             }),
         })))

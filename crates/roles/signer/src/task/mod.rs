@@ -3,8 +3,8 @@
 //! A task has one [`Need`] at a time. The signer meets it and hands back the [`Progress`], however long that takes
 //! and whichever nodes fail meanwhile, so nothing here deals with timeouts, batches or replicas.
 
+mod allotment;
 mod cancel;
-mod change;
 mod deal;
 mod deposit;
 mod deposit_feed;
@@ -41,7 +41,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
-use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote};
+use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote, RefundQuery};
 use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList, Statement};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
@@ -217,14 +217,16 @@ impl Task {
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
     pub fn input_count(&self) -> usize {
         match &self.state {
-            State::Spend(spend) if !spend.is_looking_up_change() => spend.settling_count(),
+            State::Spend(spend) if !spend.is_looking_up_allotment() => spend.settling_count(),
             _ => 0,
         }
     }
 
     /// The last second of log time in which its claim may be appended, if there is one.
     pub fn deadline(&self) -> Option<Timestamp> {
-        Deal::of(&self.operation)?.sale()?.first.expiry
+        let State::Spend(spend) = &self.state else { return None };
+        let sale = Deal::expect(&self.operation).sale();
+        sale.and_then(|sale| sale.first.expiry).into_iter().chain(spend.deadline).min()
     }
 
     /// Takes the answer to the last need, and gives the next.
@@ -373,6 +375,7 @@ pub(crate) fn size(operation: &Operation) -> usize {
             // The books hold a record for each power of two of an amount.
             Call::MintQuote(MintQuote { amount, .. })
             | Call::MeltQuote(MeltQuote { amount, .. })
+            | Call::Refund(RefundQuery { quote: MeltQuote { amount, .. }, .. })
             | Call::Deposit(Deposit { request: DepositRequest { amount, .. }, .. })
             | Call::Cancel(Cancellation { request: DepositRequest { amount, .. }, .. }) => amount.count_ones() as usize,
             _ => 1,

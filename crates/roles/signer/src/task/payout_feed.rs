@@ -3,7 +3,7 @@
 use super::paging::Paging;
 use super::payout_search::PayoutSearch;
 use super::traces::TraceSearch;
-use super::{Known, Need, Progress, Stop, treasury, unexpected};
+use super::{Known, Need, Progress, Stop, refund, treasury, unexpected};
 use smallvec::smallvec;
 use std::collections::VecDeque;
 use std::mem::take;
@@ -154,7 +154,7 @@ impl PayoutFeed {
     /// Looks for the refunds of the next few. Any trace of one counts, since a loss can take its listing and leave its money.
     fn sift(&mut self, known: &Known) -> Need {
         let count = if self.feed.has_rejections || self.feed.has_loss() { TraceSearch::REQUESTS_MAX } else { 0 };
-        let refunds = self.unsifted.iter().take(count).map(|payout| payout.quote.refund_request());
+        let refunds = self.unsifted.iter().take(count).map(|payout| refund::request(&payout.quote, known));
         let (search, need) = TraceSearch::start(refunds, Some(self.confirmed), known);
         self.stage = Stage::Sifting(search);
         need

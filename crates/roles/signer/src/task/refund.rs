@@ -1,31 +1,61 @@
-//! The password that [a refund](PasswordSource) needs.
+//! The quote that mints [a refund](PasswordSource), and who is given it.
 
 use super::{Known, Stop};
-use tallow_cashu::Hex;
 use tallow_cashu::treasury::{DepositRequest, MeltQuote, MintQuote, PasswordSource, QuoteVersion};
+use tallow_cashu::{Hex, Point};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 
-/// The quote that a melt's answer carries, unless its owner chose the password.
-pub(super) fn quote(melted: &MeltQuote, known: &Known) -> Result<Option<MintQuote>, Stop> {
-    Ok(password(&melted.nonce, &melted.refund_request(), known)?.map(|password| melted.refund(password)))
+/// Who can mint the quote in a melt's answer.
+///
+/// Whoever knows the inputs' secrets gets that answer by a retry, and the payer of a locked coin knows its secret.
+#[derive(Clone, Copy)]
+pub(super) enum Holder {
+    /// No input is locked, so whoever has the secrets has the coins.
+    Bearer,
+    /// This key opened a lock by itself.
+    Key(Point),
+    /// No one key owned a locked input, so the answer has no quote.
+    Nobody,
+}
+
+/// The deposit that the rejection of a payout makes, whoever holds it.
+pub(super) fn request(melted: &MeltQuote, known: &Known) -> DepositRequest {
+    match PasswordSource::of(&melted.nonce) {
+        PasswordSource::Unnamed => unnamed(melted, known).request(),
+        PasswordSource::Owner | PasswordSource::Seed(_) => melted.refund_request(),
+    }
+}
+
+/// The quote that a melt's answer carries, if any.
+pub(super) fn quote(melted: &MeltQuote, holder: Holder, known: &Known) -> Result<Option<MintQuote>, Stop> {
+    let (seed, pubkey) = match (PasswordSource::of(&melted.nonce), holder) {
+        (PasswordSource::Seed(seed), Holder::Bearer) => (seed, None),
+        (PasswordSource::Seed(seed), Holder::Key(key)) => (seed, Some(key)),
+        (PasswordSource::Unnamed, Holder::Bearer) => return Ok(Some(unnamed(melted, known))),
+        // With a key, an unnamed refund would be another deposit.
+        (PasswordSource::Unnamed | PasswordSource::Owner, _) | (_, Holder::Nobody) => return Ok(None),
+    };
+    let quote = MintQuote { pubkey, ..melted.refund(Hex([0; 16])) };
+    Ok(Some(MintQuote { nonce: password(seed, &quote, known)?, ..quote }))
 }
 
 /// Whether the deposit for a quote's request is that quote's to mint. A refund with a wrong password is never paid.
 pub(super) fn is_entitled(quote: &MintQuote, known: &Known) -> Result<bool, Stop> {
-    let QuoteVersion::Refund { melt, .. } = quote.version else { return Ok(true) };
-    Ok(match password(&melt, &quote.request(), known)? {
+    let QuoteVersion::PasswordRefund { melt, .. } = quote.version else { return Ok(true) };
+    Ok(match PasswordSource::of(&melt) {
         // These hashes compare in constant time.
-        Some(password) => blake3::hash(&password.0) == blake3::hash(&quote.nonce.0),
-        None => quote.has_owners_password(),
+        PasswordSource::Seed(seed) => blake3::hash(&password(seed, quote, known)?.0) == blake3::hash(&quote.nonce.0),
+        PasswordSource::Owner => quote.has_owners_password(),
+        PasswordSource::Unnamed => false,
     })
 }
 
-fn password(melt: &Hex<16>, refund: &DepositRequest, known: &Known) -> Result<Option<Hex<16>>, Stop> {
-    let seed = match PasswordSource::of(melt) {
-        PasswordSource::Owner => return Ok(None),
-        PasswordSource::Seed(seed) => Some(seed),
-        PasswordSource::Unnamed => None,
-    };
+fn unnamed(melted: &MeltQuote, known: &Known) -> MintQuote {
+    let nonce = known.secrets.refund_nonce(melted);
+    MintQuote { version: QuoteVersion::Refund, amount: melted.amount, nonce, pubkey: None }
+}
+
+fn password(seed: [u8; 4], refund: &MintQuote, known: &Known) -> Result<Hex<16>, Stop> {
     // Another signer may have the seed, or a vault may bring it back, so this is no refusal.
-    known.secrets.refund_password(seed, refund).map(Some).ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Behind)))
+    known.secrets.refund_password(seed, refund).ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Behind)))
 }

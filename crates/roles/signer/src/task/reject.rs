@@ -9,7 +9,7 @@ use super::deal::Booking;
 use super::payout_search::PayoutSearch;
 use super::survey::Survey;
 use super::traces::{Traces, money};
-use super::{Claimed, Known, Need, Progress, Setting, Stop, terms, treasury};
+use super::{Claimed, Known, Need, Progress, Setting, Stop, refund, terms, treasury};
 use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, DepositRequest, Rejected, Rejection};
 use tallow_protocol::message::operation::Doubt;
@@ -50,7 +50,7 @@ impl Reject {
     pub fn start(order: &Rejection, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(order.quote.amount)?;
         let confirmed = setting.refreshed.expect("a rejection begins with a refresh");
-        let refund = order.quote.refund_request();
+        let refund = refund::request(&order.quote, setting.known);
         let (search, may_count_unlisted, survey, trace_count, checked_at) = Default::default();
         let task = Self {
             refund,

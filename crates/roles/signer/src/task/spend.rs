@@ -1,8 +1,9 @@
 //! A spend: decode and verify, read, check notes and locks, claim, sign.
 
-use super::change::Change;
+use super::allotment::Allotment;
 use super::deal::{self, Deal};
 use super::recoup::{self, Recoup};
+use super::refund::Holder;
 use super::traces::Traces;
 use super::{
     Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
@@ -16,14 +17,14 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, SpendId, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, EpochState, Kind, Position, Table, View, Write};
+use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Table, Timestamp, View, Write};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
     names: Few<KeyName>,
     /// Their points, once decoded, and then those of any spare blanks.
     points: Few<Decoded>,
-    change: Option<Box<Change>>,
+    allotment: Option<Box<Allotment>>,
     recoup: Option<Box<Recoup>>,
     /// What it will write, inputs first. Empty until the points are decoded.
     claim: Claim,
@@ -42,6 +43,8 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
+    /// The last second in which its outputs' keyset is active, if it must be.
+    pub deadline: Option<Timestamp>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
     barred: Option<(Position, Outcome)>,
 }
@@ -57,15 +60,16 @@ impl Spend {
     pub fn start(deal: Deal, setting: &Setting) -> Result<(Self, Need), Stop> {
         sales::check_names(deal)?;
         deal.check_refund(setting.known)?;
-        let (change, inputs) = (Change::of(deal, setting.known)?, deal.inputs());
-        let mut names = terms::key_names(deal, change.as_ref().map_or(0, |change| change.amount), setting.known)?;
-        names.extend(change.iter().flat_map(|change| &change.paid).map(|(_, name)| *name));
-        let outputs = if change.is_some() { deal.blanks() } else { deal.outputs() };
-        let locks = lock::Locks::read(inputs);
+        let locks = lock::Locks::read(deal.inputs());
+        let allotment = Allotment::of(deal, !locks.is_empty(), setting.known)?;
+        let change = allotment.as_ref().map_or(0, |it| it.change);
+        let mut names = terms::key_names(deal, change, setting.known)?;
+        names.extend(allotment.iter().flat_map(|it| &it.paid).map(|(_, name)| *name));
+        let outputs = if change > 0 { deal.blanks() } else { deal.outputs() };
         let spend = Self {
             recoup: Recoup::of(deal, &names),
             names,
-            change,
+            allotment,
             points: Few::new(),
             claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
             absent_at: 0,
@@ -76,6 +80,7 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
+            deadline: None,
             barred: None,
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
@@ -102,9 +107,9 @@ impl Spend {
                 self.draft_claim(deal, setting);
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
             }
-            Progress::Read(_) if let Some(change) = self.change.as_mut().filter(|change| change.is_looking_up()) => {
-                Ok(change
-                    .advance(progress, &self.points[deal.inputs().len()..])?
+            Progress::Read(_) if let Some(allotment) = self.allotment.as_mut().filter(|it| it.is_looking_up()) => {
+                Ok(allotment
+                    .advance(progress, deal, &self.points[deal.inputs().len()..], setting.known)?
                     .unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
             }
             Progress::Read(reading) => self.judge(&reading, deal, setting),
@@ -117,7 +122,10 @@ impl Spend {
                     self.barred = Some((view.version, refusal));
                     Ok(self.read(view.version, deal, setting))
                 }
-                held => held.and_then(|()| self.check_locks_or_claim(deal, setting)),
+                held => {
+                    self.lock_refund(held?, deal, setting);
+                    self.check_locks_or_claim(deal, setting)
+                }
             },
             Progress::Claimed(Claimed::Committed) => {
                 self.assert_paid_for(deal);
@@ -126,10 +134,11 @@ impl Spend {
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             Progress::Signed(signed) => {
-                let change = self.change.as_ref().map(|change| change.outputs(deal));
+                let change = self.allotment.as_ref().map(|it| it.outputs(deal));
                 let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
-                deal.success(signatures.collect(), setting.known).map(Need::Reply)
+                let holder = self.allotment.as_ref().map_or(Holder::Bearer, |it| it.holder);
+                deal.success(signatures.collect(), holder, setting.known).map(Need::Reply)
             }
             Progress::Refreshed(_)
             | Progress::Unrefreshed
@@ -170,17 +179,26 @@ impl Spend {
             self.other_expiries.extend(sales::lookups(&sale, setting.known).filter(|it| *it != deal::lookup(&write)));
             self.claim.writes.push(write);
         }
-        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), self.change.is_some());
+        let has_change = self.allotment.as_ref().is_some_and(|it| it.change > 0);
+        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), has_change);
         if let Some(recoup) = &self.recoup {
             self.claim.writes.extend(recoup.vouchers(deal, &self.names, &self.claim.spend, setting.known));
         }
         let blanks = &self.points[inputs.len()..];
-        self.claim.writes.extend(self.change.as_ref().map(|it| it.allotment(blanks, &self.claim.spend, setting.known)));
+        self.claim.writes.extend(self.allotment.as_ref().map(|it| it.write(blanks, &self.claim.spend, setting.known)));
     }
 
-    /// Whether it is a retry that reads only the allotment of its change.
-    pub fn is_looking_up_change(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.is_looking_up())
+    /// Gives a melt's refund to the key that has opened a lock, if one has.
+    fn lock_refund(&mut self, opener: Option<tallow_cashu::Point>, deal: Deal, setting: &Setting) {
+        let (Some(key), Some(allotment)) = (opener, &mut self.allotment) else { return };
+        allotment.holder = Holder::Key(key);
+        *self.claim.writes.last_mut().expect("the allotment comes last") =
+            allotment.write(&self.points[deal.inputs().len()..], &self.claim.spend, setting.known);
+    }
+
+    /// Whether it is a retry that reads only a melt's allotment.
+    pub fn is_looking_up_allotment(&self) -> bool {
+        self.allotment.as_ref().is_some_and(|it| it.is_looking_up())
     }
 
     fn has_note(&self) -> bool {
@@ -229,9 +247,9 @@ impl Spend {
         let mut records =
             inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
         if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
-            if let Some(change) = &mut self.change {
+            if let Some(allotment) = &mut self.allotment {
                 return Ok(
-                    change.look_up(self.claim.writes.last().expect("the allotment comes last"), reading.found_by)
+                    allotment.look_up(self.claim.writes.last().expect("the allotment comes last"), reading.found_by)
                 );
             }
             // A retry costs its sender nothing, so it must not go ahead of new work.
@@ -303,6 +321,8 @@ impl Spend {
             self.absent_at = self.absent_at.min(setting.known.position);
             self.verified = Verified::Nothing;
         }
+        // Once another keyset is active, a copy may have been refused.
+        self.deadline = deal.signs_outputs(&self.locks).then(|| view.active_epoch().ends_at - 1);
         if self.relies_on_time {
             self.verified = Verified::Nothing;
         }
@@ -315,10 +335,18 @@ impl Spend {
     fn epoch_objection(&self, deal: Deal, view: &View) -> Option<Outcome> {
         // The books have no epoch, and allow anything.
         let epochs = || self.claim.writes.iter().filter_map(|write| Some((write.kind, view.epoch(write.epoch)?)));
+        // Whoever carries a signed request could move its outputs to any keyset that signs, so it may use only one.
+        let is_barred = |epoch: &Epoch| deal.signs_outputs(&self.locks) && epoch.number != view.active_epoch().number;
+        let is_next = |epoch: &Epoch| view.epochs.last().is_some_and(|next| next.number == epoch.number);
+        let is_over = |epoch: &Epoch| epoch.state != EpochState::Issuing || is_barred(epoch) && !is_next(epoch);
         if epochs().any(|(kind, epoch)| kind != Kind::Output && epoch.state >= EpochState::Expired) {
             Some(Outcome::Refused(Refusal::new(Code::KeysetExpired, "an input's keyset has expired")))
-        } else if epochs().any(|(kind, epoch)| kind == Kind::Output && epoch.state != EpochState::Issuing) {
+        } else if epochs().any(|(kind, epoch)| kind == Kind::Output && is_over(epoch)) {
             Some(Outcome::Refused(Refusal::new(Code::KeysetInactive, "an output's keyset is inactive")))
+        } else if deal.signs_outputs(&self.locks)
+            && epochs().any(|(kind, epoch)| kind == Kind::Output && is_next(epoch))
+        {
+            Some(Outcome::Unknown(Doubt::NotActive))
         } else if !epochs().any(|(_, epoch)| epoch.frozen || epoch.revoked) {
             None
         } else if recoup::untraced(deal, &self.names).any(|epoch| view.epoch(epoch).is_some_and(|it| it.revoked)) {
@@ -358,7 +386,8 @@ impl Spend {
             if self.relies_on_time {
                 self.absent_at = self.absent_at.min(setting.known.position);
             }
-            let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time };
+            let names_opener = self.allotment.is_some();
+            let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, names_opener };
             let checks: Few<_> = attempts.into_iter().map(check).collect();
             if !checks.is_empty() {
                 return Ok(Need::Check(checks));
@@ -381,27 +410,29 @@ impl Spend {
 
     /// Only for a spend that is known to be committed.
     fn to_sign(&self, deal: Deal) -> Few<(KeyName, tallow_curve::Point)> {
-        if let Some(change) = &self.change {
+        if let Some(allotment) = &self.allotment {
             let blanks = &self.points[deal.inputs().len()..];
-            return change.paid.iter().map(|&(index, name)| (name, blanks[index].point)).collect();
+            return allotment.paid.iter().map(|&(index, name)| (name, blanks[index].point)).collect();
         }
         let outputs = self.names.iter().zip(&self.points).skip(deal.inputs().len());
         outputs.map(|(&name, b)| (name, b.point)).collect()
     }
 }
 
-fn all_hold(results: &[Checked], deal: Deal) -> Result<(), Stop> {
-    let mut opens_at = None;
+/// Returns the first key that a check names as a lock's opener.
+fn all_hold(results: &[Checked], deal: Deal) -> Result<Option<tallow_cashu::Point>, Stop> {
+    let (mut opens_at, mut opener) = (None, None);
     for result in results {
         match *result {
             Checked::Holds => {}
+            Checked::OpenedBy(key) => opener = opener.or(Some(key)),
             Checked::NotYet(time) => opens_at = opens_at.max(Some(time)),
             Checked::Forged => return Err(Stop::Unsure(Outcome::Refused(deal.forged()))),
             Checked::Locked(error) => return Err(stays_locked(error)),
         }
     }
     // Waiting helps only if no other lock is shut for good.
-    opens_at.map_or(Ok(()), |time| Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet(time)))))
+    opens_at.map_or(Ok(opener), |time| Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet(time)))))
 }
 
 fn stays_locked(error: lock::Error) -> Stop {

@@ -7,7 +7,7 @@ use super::traces::Traces;
 use super::{Claimed, Known, Need, Progress, Stop, refund, terms, unexpected};
 use crate::work::{Check, Checked};
 use smallvec::smallvec;
-use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote};
+use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote, RefundQuery};
 use tallow_cashu::treasury::{MintQuoteResponse, QuoteState, QuoteVersion};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -55,10 +55,13 @@ impl Treasury {
                 reply(Answer::MintQuote(MintQuoteResponse::new(*quote, unit, QuoteState::Unpaid)))
             }
             Call::MintQuote(quote) => survey(Traces::lookups(&quote.request(), known)),
-            Call::MeltQuote(quote) => {
+            Call::Refund(query) if !query.is_owners() => {
+                return Err(Refusal::new(Code::Malformed, "the quote's nonce was not made from this secret").into());
+            }
+            Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }) => {
                 // An amount of zero has no records to look up, and is never booked.
                 let payout = Booking { amount: quote.amount.max(1), ..Booking::payout(quote) };
-                let refund = Traces::lookups(&quote.refund_request(), known);
+                let refund = Traces::lookups(&refund::request(quote, known), known);
                 survey(refund.into_iter().chain(payout.lookups(known)).collect())
             }
             // It is judged by the treasury keys as they are now.
@@ -79,15 +82,17 @@ impl Treasury {
                 let answer = Answer::MintQuote(MintQuoteResponse { cancelled: traces.is_cancelled, ..response });
                 Ok(need.filter(|_| traces.state() != QuoteState::Issued).unwrap_or_else(|| reply(answer)))
             }
-            (Call::MeltQuote(quote), progress) => {
+            (Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }), progress) => {
                 let need = self.survey.advance(progress);
-                let refund = quote.refund_request();
+                let refund = refund::request(quote, known);
                 let (traces, payout) = self.survey.answers.split_at(Traces::lookups(&refund, known).len());
                 let is_paid = payout.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
                 let rejected = Traces::read(&refund, traces).is_paid;
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
                 let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);
-                let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, ..response });
+                let is_owed = is_paid && matches!(call, Call::Refund(_));
+                let refund = if is_owed { refund::quote(quote, refund::Holder::Bearer, known)? } else { None };
+                let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, refund, ..response });
                 Ok(need.filter(|_| !(is_paid && rejected)).unwrap_or_else(|| reply(answer)))
             }
 

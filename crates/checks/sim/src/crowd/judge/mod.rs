@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Digest, KeysetId, Point, SaleId, Spent, StatusRequest, lock};
 use tallow_curve::{Signed, wallet};
-use tallow_protocol::Position;
+use tallow_protocol::{Epoch, Position};
 use tallow_wallet::Refused;
 
 /// Checking a proof costs as much as making it. A wrong signature is also caught when its coin is refused.
@@ -301,7 +301,10 @@ impl Judge<'_> {
         exchange: &Exchange,
     ) -> Result<Option<usize>, Violation> {
         let spend = self.spend(index);
-        if spoiled && refused.is(Code::ProofInvalid) || matches!(spend.standing, Standing::Fraud(_)) {
+        // An input of another kind changes the fee.
+        let is_for_spoiling =
+            refused.is(Code::ProofInvalid) || refused.is(Code::Unbalanced) && self.world.setup.fee_ppk > 0;
+        if spoiled && is_for_spoiling || matches!(spend.standing, Standing::Fraud(_)) {
             return Ok(None);
         }
         let inputs: Vec<_> = spend.inputs.iter().map(|input| input.proof.id).collect();
@@ -344,7 +347,9 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetInactive) {
             let retires_at = |id| {
                 let epochs = view.epochs.iter().filter(|epoch| epoch.expires_at == self.expiry(id));
-                epochs.map(|epoch| epoch.ends_at + epoch.schedule(0).overlap()).min().unwrap_or(u64::MAX)
+                // A locked mint may use only the active keyset.
+                let overlap = |epoch: &Epoch| if spend.signature.is_some() { 0 } else { epoch.schedule(0).overlap() };
+                epochs.map(|epoch| epoch.ends_at + overlap(epoch)).min().unwrap_or(u64::MAX)
             };
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded

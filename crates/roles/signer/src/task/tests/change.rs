@@ -65,8 +65,15 @@ fn a_spare_blank_can_be_used_again_and_changes_no_retry() {
 fn a_retry_gets_its_change_after_the_blanks_keyset_is_archived() {
     let mut rig = Rig::new();
     let first = rig.run(melt(&rig, 11, &["b", "c", "d"]));
+    assert_eq!(retry_with_blanks_archived(&mut rig), first);
+    age_allotment(&mut rig);
+    rig.view.epochs[0].state = tallow_protocol::EpochState::Archived;
+    assert_eq!(retry_with_blanks_archived(&mut rig), first);
+}
+
+fn retry_with_blanks_archived(rig: &mut Rig) -> Outcome {
     let is_blank = |shelf: tallow_protocol::Shelf| (shelf.epoch, shelf.table) == (1, tallow_protocol::Table::Outputs);
-    let (mut task, mut need) = rig.start(melt(&rig, 11, &["b", "c", "d"]));
+    let (mut task, mut need) = rig.start(melt(rig, 11, &["b", "c", "d"]));
     while let Need::Read(lookups, _) = &need {
         let Progress::Read(mut reading) = rig.read(&need, &[]) else { unreachable!() };
         let answers = lookups.iter().zip(&mut reading.answers);
@@ -74,7 +81,7 @@ fn a_retry_gets_its_change_after_the_blanks_keyset_is_archived() {
         archived.for_each(|(_, answer)| *answer = Answer::Archived);
         need = rig.give(&mut task, Progress::Read(reading));
     }
-    assert_eq!(rig.finish(&mut task, need), first);
+    rig.finish(&mut task, need)
 }
 
 #[test]
@@ -104,15 +111,38 @@ fn the_fee_is_no_change_and_without_change_the_blanks_are_no_part_of_the_spend()
     assert_eq!(change(rig.run(melt(&rig, 10, &["b"])))[0].amount, 4);
 }
 
+/// The same melt, with another backing for its input.
+fn backed_by(backing: Backing, mut melt: Operation) -> Operation {
+    let Operation::Treasury(call) = &mut melt else { unreachable!() };
+    let Call::Melt(request) = &mut **call else { unreachable!() };
+    request.inputs[0].backing = backing;
+    melt
+}
+
+/// Leaves only the ranks in the allotment, as release 0.5.0 wrote it.
+fn age_allotment(rig: &mut Rig) {
+    let record = rig.records.iter_mut().find(|record| record.epoch == tallow_protocol::CHANGE).unwrap();
+    let bytes = record.witness.take().unwrap();
+    record.witness = Some(bytes[2 + 8 + 4..bytes.len() - 1].into());
+}
+
 /// coffer-1
 #[test]
-fn a_retry_that_calls_its_coin_a_note_gets_no_other_change() {
-    let mut rig = Rig::new();
-    rig.view.epochs[0].fee_ppk = 1000;
-    let first = rig.run(melt(&rig, 8, &["b", "c", "d"]));
-    let Operation::Treasury(mut call) = melt(&rig, 8, &["b", "c", "d"]) else { unreachable!() };
-    let Call::Melt(request) = &mut *call else { unreachable!() };
-    request.inputs[0].backing = Backing::Note(Hex([0; 64]));
-    let again = rig.run(Operation::Treasury(call));
-    assert!(again == first || matches!(again, Outcome::Refused(_)), "the change was signed anew: {again:?}");
+fn a_retry_that_changes_the_kind_of_its_input_gets_the_change_that_was_committed() {
+    for (is_note, is_old) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut rig = Rig::new();
+        rig.view.epochs[0].fee_ppk = 1000;
+        let y = Hex(rig.tools.backend.hash_to_curve(&[b"a"])[0].to_bytes());
+        let note = Backing::Note(Hex(rig.treasury.sign(&tallow_cashu::note_digest(&rig.keyset(1), 16, &y).0)));
+        let [real, false_kind] =
+            if is_note { [note, Backing::Coin(y)] } else { [rig.coin("a", 16).backing, Backing::Note(Hex([0; 64]))] };
+        let request = melt(&rig, 8, &["b", "c", "d"]);
+        let first = rig.run(backed_by(real, request.clone()));
+        assert_eq!(change(first.clone()).iter().map(|it| it.amount).sum::<u64>(), if is_note { 8 } else { 7 });
+        if is_old {
+            age_allotment(&mut rig);
+        }
+        assert_eq!(rig.run(backed_by(false_kind, request.clone())), first);
+        assert_eq!(rig.run(backed_by(real, request)), first);
+    }
 }

@@ -8,6 +8,7 @@ mod queries;
 mod recoups;
 mod refunds;
 mod sales;
+mod signed_outputs;
 mod spends;
 mod treasury;
 mod twins;

@@ -2,6 +2,7 @@
 
 use super::deposits::call;
 use super::*;
+use tallow_cashu::lock::{self, Condition, Signers, Witness};
 use tallow_cashu::treasury::{self as api, QuoteState};
 
 impl Rig {
@@ -19,7 +20,7 @@ impl Rig {
 
     /// Writes what a rejection does.
     fn pay_refund(&mut self, quote: &MeltQuote) {
-        let writes = traces::money(&quote.refund_request(), &self.known()).collect();
+        let writes = traces::money(&refund::request(quote, &self.known()), &self.known()).collect();
         let claim = Claim { spend: api::Rejection::spend_id(quote), writes, payout: None };
         self.records.extend(claim.into_records());
     }
@@ -36,9 +37,10 @@ impl Rig {
     /// Tries every password that the keys from before the new seed give.
     fn is_stolen(&mut self, quote: &MeltQuote) -> bool {
         let stolen = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
-        [None, seed_fingerprint(&[3; 32]).0.first_chunk().copied()].into_iter().any(|seed| {
-            self.try_refund(quote.refund(stolen.refund_password(seed, &quote.refund_request()).unwrap())) != [false; 2]
-        })
+        let (seed, request) = (*seed_fingerprint(&[3; 32]).0.first_chunk().unwrap(), quote.refund(Hex([0; 16])));
+        let unnamed = MintQuote { version: api::QuoteVersion::Refund, nonce: stolen.refund_nonce(quote), ..request };
+        let guesses = [quote.refund(stolen.refund_password(seed, &request).unwrap()), unnamed];
+        guesses.into_iter().any(|guess| self.try_refund(guess) != [false; 2])
     }
 }
 
@@ -101,4 +103,69 @@ fn a_signer_that_lacks_a_quotes_seed_neither_melts_it_nor_calls_its_refund_unpai
         assert_eq!(rig.run(call(request)), Outcome::Unknown(Doubt::Behind));
     }
     assert!(rig.records.is_empty());
+}
+
+/// A coin of 8 under this condition, and the same with the signatures of these keys.
+fn locked(rig: &Rig, condition: &Condition, keys: &[&schnorr::SecretKey]) -> [Proof; 2] {
+    let coin = rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 8);
+    let witness = Some(Witness::new(&lock::secret_digest(&coin.secret), keys, None).to_json());
+    [coin.clone(), Proof { witness, ..coin }]
+}
+
+/// coffer-2
+#[test]
+fn the_refund_of_a_locked_coin_needs_the_key_that_opened_it() {
+    let [payee, payer] = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let condition = Condition::to_key(Hex(payee.public())).with_refund(9, Hex(payer.public()));
+    for (opener, other) in [(&payee, &payer), (&payer, &payee)] {
+        let mut rig = Rig::new();
+        let (quote, [bare, opened]) = (rig.banks_quote(), locked(&rig, &condition, &[opener]));
+        let first = rig.melt_quote(melt(&quote, opened));
+        let [_, opened_by_other] = locked(&rig, &condition, &[other]);
+        for input in [bare, opened_by_other] {
+            assert_eq!(rig.melt_quote(melt(&quote, input)), first);
+        }
+        rig.pay_refund(&quote);
+        let refund = first.refund.unwrap();
+        assert_eq!(rig.try_refund(refund), [true, false], "a stranger minted the refund");
+        assert_eq!(rig.try_refund(MintQuote { pubkey: None, ..refund }), [false; 2]);
+        for (key, is_owner) in [(other, false), (opener, true)] {
+            let quote = MintQuote { pubkey: Some(Hex(key.public())), ..refund };
+            let mut mint = api::MintRequest { quote, outputs: vec![rig.output("refund", 8)], signature: None };
+            mint.signature = Some(Hex(key.sign(&mint.digests()[0].0)));
+            assert_eq!(matches!(rig.run(call(Call::Mint(mint))), Outcome::Swapped(_)), is_owner);
+        }
+    }
+}
+
+/// coffer-2
+#[test]
+fn a_locked_melt_whose_refund_can_have_no_key_shows_none() {
+    let keys = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let one = Condition::to_key(Hex(keys[0].public()));
+    let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed: 2 };
+    let unnamed = MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() };
+    for (quote, condition) in [(Rig::new().banks_quote(), Condition { payee, ..one.clone() }), (unnamed, one)] {
+        let mut rig = Rig::new();
+        for input in locked(&rig, &condition, &keys.each_ref()).into_iter().rev() {
+            assert_eq!(rig.melt_quote(melt(&quote, input)).refund, None);
+        }
+    }
+}
+
+/// theft-2. The refund is derived here as release 0.5.0 did it, which recorded no allotment for a melt without change.
+#[test]
+fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
+    let (mut rig, quote) = (Rig::new(), MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() });
+    let nonce = blake3::keyed_hash(&blake3::derive_key("tallow v5 refund nonces", &[1; 32]), &quote.digest().0);
+    let refund: MintQuote = format!("refund1-8-{}00", &nonce.to_hex()[..32]).parse().unwrap();
+    let [_, coin] = locked(&rig, &Condition::to_key(Hex(rig.treasury.public())), &[&rig.treasury]);
+    rig.melt_quote(melt(&quote, coin.clone()));
+    rig.records.retain(|record| record.epoch != tallow_protocol::CHANGE);
+    let writes = traces::money(&refund.request(), &rig.known()).collect();
+    rig.records.extend(Claim { spend: api::Rejection::spend_id(&quote), writes, payout: None }.into_records());
+
+    assert_eq!(rig.melt_quote(melt(&quote, coin)).refund, Some(refund));
+    assert!(rig.melt_quote(Call::MeltQuote(quote)).rejected);
+    assert_eq!(rig.try_refund(refund), [true; 2]);
 }

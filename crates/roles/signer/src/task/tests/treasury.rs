@@ -76,3 +76,21 @@ fn a_melt_owes_one_payout_however_often_it_is_sent() {
     assert_eq!(state(rig.run(call(Call::MeltQuote(quote.clone())))), QuoteState::Paid);
     assert_eq!(rig.records.len(), 2);
 }
+
+/// withdraw-2
+#[test]
+fn only_the_secret_of_a_paid_melt_quote_shows_its_refund() {
+    let (mut rig, secret) = (Rig::new(), Hex([1; 32]));
+    let quote = api::MeltQuote { amount: 8, nonce: api::RefundQuery::nonce(&secret), destination: "account 7".into() };
+    let ask = |secret| call(Call::Refund(api::RefundQuery { quote: quote.clone(), secret }));
+    let refund = |outcome| match outcome {
+        Outcome::Treasury(ref answer) if let api::Answer::MeltQuote(response) = &**answer => response.refund,
+        other => panic!("expected a quote, not {other:?}"),
+    };
+    assert_eq!(refund(rig.run(ask(secret))), None);
+    let melt = api::MeltRequest { quote: quote.clone(), inputs: vec![rig.coin("a", 8)], outputs: None };
+    let given = refund(rig.run(call(Call::Melt(melt)))).unwrap();
+    assert_eq!(refund(rig.run(ask(secret))), Some(given));
+    assert_eq!(code(rig.run(ask(Hex([2; 32])))), Code::Malformed);
+    assert_eq!(refund(rig.run(call(Call::MeltQuote(quote.clone())))), None);
+}
