@@ -149,7 +149,7 @@ pub enum Doubt {
     #[error(transparent)]
     Restricted(#[from] Restriction),
     /// A signature covers outputs of the next keyset, which is allowed once that is the active one.
-    #[error("not yet: a SIG_ALL spend or a locked mint must use the active keyset")]
+    #[error("the bank cannot answer now: a SIG_ALL spend or a locked mint must use the active keyset, not the next")]
     NotActive,
 }
 
