@@ -1,7 +1,8 @@
-import { ask, element, onCopy, onSubmit, show, sleep, write } from "./page.js";
+import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
 const CONFIRMING = "Confirming the payment with the bank. Do not pay again.";
 let order;
+let isPaying = false;
 
 function display(news) {
   // An answer that was overtaken must not open the order again.
@@ -12,7 +13,7 @@ function display(news) {
     shop: order.shop,
     price: order.price,
     memo: order.memo,
-    status: order.pending ? CONFIRMING : "",
+    status: order.state === "open" && (order.pending || isPaying) ? CONFIRMING : "",
     expiry: order.expires_at && `Valid until ${expiry}.`,
   });
   document.title = `${order.price} to ${order.shop}`;
@@ -25,9 +26,20 @@ function display(news) {
 onCopy("copy", () => order.request);
 element("qr").addEventListener("error", () => element("qr").removeAttribute("src"));
 
+// The token is kept until its outcome is known, so that a reload asks again.
+async function pay(token) {
+  isPaying = true;
+  stored("sessionStorage", { token });
+  write({ status: CONFIRMING });
+  return ask("", { token }).finally(() => {
+    isPaying = false;
+    stored("sessionStorage", { token: undefined });
+  });
+}
+
 onSubmit("paste", async () => {
   try {
-    display(await ask("", { token: element("token").value }, () => write({ status: CONFIRMING })));
+    display(await pay(element("token").value));
   } catch (refusal) {
     // If somebody else has just paid, the form is about to be hidden, and "Paid" alone would mislead.
     display(await ask("/state"));
@@ -36,9 +48,15 @@ onSubmit("paste", async () => {
   }
 });
 
+const unanswered = stored("sessionStorage").token;
+if (unanswered) {
+  element("token").value = unanswered;
+  element("paste").requestSubmit();
+}
+
 try {
   do {
-    display(await ask("/state", null, () => write({ status: "Reconnecting…" })));
+    display(await ask("/state", null, () => write({ status: isPaying ? CONFIRMING : "Reconnecting…" })));
     await sleep(1);
   } while (order.state === "open");
   write({ status: "" });

@@ -14,7 +14,7 @@ export function show(id) {
   for (const section of document.querySelectorAll("section")) section.hidden = section.id !== id;
 }
 
-// Gives the server's answer, or throws its refusal. Until it has either, it calls `onDoubt` and asks again.
+// Gives the server's answer, or throws its refusal. Until it has either, it calls `onDoubt` with any reason, and asks again.
 export async function ask(path, body, onDoubt = () => {}) {
   const post = body && { method: "POST", headers: { "content-type": "application/json" }, body: JSON.stringify(body) };
   for (;;) {
@@ -22,7 +22,7 @@ export async function ask(path, body, onDoubt = () => {}) {
     const answer = await reply?.json().catch(() => null);
     if (answer && reply.status === 200) return answer;
     if (answer?.detail && reply.status < 500 && ![408, 429].includes(reply.status)) throw new Error(answer.detail);
-    onDoubt();
+    onDoubt(answer?.detail);
     await sleep(2);
   }
 }
@@ -52,4 +52,15 @@ export function onCopy(id, text) {
       prompt("Copy this:", text());
     }
   });
+}
+
+// This page's value in `localStorage` or `sessionStorage`, after any `change`. A browser that keeps no data throws.
+export function stored(storage, change) {
+  try {
+    const value = JSON.parse(window[storage].getItem(location.pathname)) ?? {};
+    if (change) window[storage].setItem(location.pathname, JSON.stringify(Object.assign(value, change)));
+    return value;
+  } catch {
+    return {};
+  }
 }

@@ -5,6 +5,7 @@ use crate::calls::with;
 use crate::money_out::read_token;
 use crate::rig::{Market, after, link, text, until};
 use base64::Engine;
+use rustix::process::Signal;
 use serde_json::{Value, json};
 
 const MARKUP: &str = "2 teas <img src=x> & <b>दूध</b>";
@@ -63,6 +64,12 @@ impl Screen {
             self.browser.call("Input.insertText", json!({ "text": value }));
         }
         self.click(&format!("#{form} button"));
+    }
+
+    fn reload(&mut self) {
+        self.browser.evaluate("window.isOld = true");
+        self.browser.call("Page.reload", json!({}));
+        until("the reload", || self.browser.evaluate("!window.isOld") == true);
     }
 
     fn read(&mut self, id: &str) -> Value {
@@ -151,4 +158,112 @@ fn the_teller_turns_a_transfer_into_a_token_and_that_into_a_payout() {
         assert!(returned.amount() == 2499 && market.take_back(&returned));
     }
     assert_eq!((till.balance(), till.events()), (0, Vec::new()));
+}
+
+/// A bank, a shop and the link of its teller.
+fn with_teller() -> (Market, String) {
+    let (market, till) = Market::with_shop(&[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    (market, format!("{}/teller/cafe", till.address("public")))
+}
+
+fn cash_out(teller: &str, token: &str) -> Screen {
+    let mut screen = Screen::open(teller, SCREENS[1]);
+    screen.browser.shows("Cash out");
+    screen.submit("payout", &[("token", token), ("destination", "account 7")]);
+    screen
+}
+
+fn signal_stores(market: &Market, signal: Signal) {
+    ["a-store", "b-store", "c-store"].iter().for_each(|store| market.bank.signal(store, signal).unwrap());
+}
+
+/// screen-1
+#[test]
+#[ignore = "needs Chromium"]
+fn a_payout_that_is_reloaded_before_its_answer_keeps_its_refund() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64).to_string();
+    signal_stores(&market, Signal::STOP);
+    let mut screen = cash_out(&teller, &token);
+    screen.browser.shows("Waiting for the bank");
+    screen.reload();
+    signal_stores(&market, Signal::CONT);
+    screen.browser.shows("Payout ordered");
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    screen.browser.shows("came back");
+    assert!(market.take_back(&read_token(&market, &screen.read("minted"))));
+}
+
+/// screen-3
+#[test]
+#[ignore = "needs Chromium"]
+fn a_top_up_that_has_left_the_history_is_still_listed() {
+    let (market, teller) = with_teller();
+    let mut screen = Screen::open(&teller, SCREENS[0]);
+    for amount in ["21", "34"] {
+        screen.browser.shows("Get transfer details");
+        screen.submit("top-up", &[("amount", amount)]);
+        screen.browser.shows("With this reference");
+        let reference = screen.read("reference");
+        screen.browser.evaluate("history.back()");
+        screen.reaches("teller-listed", &format!("Top-up of {amount} sat"));
+        market.run(&["treasury", "--dir=bank", "deposit", text(&reference), amount]);
+    }
+    screen.click("#claims li:last-child a");
+    screen.browser.shows("Your token is ready");
+    assert_eq!(read_token(&market, &screen.read("minted")).amount(), 21);
+}
+
+/// screen-4
+#[test]
+#[ignore = "needs Chromium"]
+fn every_link_of_one_payout_gives_the_same_refund() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64).to_string();
+    let mut screens = [cash_out(&teller, &token), cash_out(&teller, &format!("cashu:{token}"))];
+    screens.iter_mut().for_each(|screen| screen.browser.shows("Payout ordered"));
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    screens.iter_mut().for_each(|screen| screen.browser.shows("came back"));
+    assert_eq!(screens[0].read("minted"), screens[1].read("minted"));
+}
+
+/// screen-5
+#[test]
+#[ignore = "needs Chromium"]
+fn a_paused_teller_says_why_and_shows_what_it_will_send() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64).to_string();
+    market.run(&["pause", "--dir=bank", "deposits", "payouts"]);
+    let mut top_up = Screen::open(&teller, SCREENS[1]);
+    top_up.browser.shows("Get transfer details");
+    top_up.submit("top-up", &[("amount", "21")]);
+    top_up.browser.shows("pay nothing yet");
+    assert_eq!(top_up.browser.evaluate("document.getElementById('reference').checkVisibility()"), false);
+
+    let mut payout = cash_out(&teller, &token);
+    payout.reaches("teller-paused", "paused");
+    payout.browser.shows("account 7");
+    assert_eq!(payout.browser.evaluate("document.getElementById('destination').checkVisibility()"), false);
+    market.run(&["resume", "--dir=bank", "payouts"]);
+    payout.browser.shows("Payout ordered");
+}
+
+/// screen-6, screen-7
+#[test]
+#[ignore = "needs Chromium"]
+fn a_pasted_token_is_followed_to_its_outcome_across_a_reload() {
+    let (market, till) = Market::with_shop(&[]);
+    let order = till.ok("PUT", "orders/1", json!({ "amount": 21 }));
+    let spent = market.issue(21);
+    assert!(market.take_back(&spent));
+    let mut screen = Screen::open(text(&order["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("Scan it");
+    signal_stores(&market, Signal::STOP);
+    screen.submit("paste", &[("token", &spent.to_string())]);
+    screen.browser.shows("Do not pay again");
+    screen.reload();
+    screen.browser.shows("Do not pay again");
+    signal_stores(&market, Signal::CONT);
+    screen.browser.shows("spent");
 }

@@ -47,11 +47,11 @@ impl FromRequestParts<Arc<Public>> for Teller {
     }
 }
 
-/// It has an amount, or the refund that a payout gave.
+/// It has an amount and a ticket, or the refund that a payout gave.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TopUp {
-    ticket: Hex<32>,
+    ticket: Option<Hex<32>>,
     amount: Option<u64>,
     refund: Option<MintQuote>,
 }
@@ -98,9 +98,15 @@ pub async fn top_up(
     teller: Teller,
     Input(order): Input<TopUp>,
 ) -> Reply<Json<TopUpView>> {
+    let ticket = match (order.ticket, order.refund) {
+        (Some(ticket), _) => ticket,
+        // Whoever knows a refund can mint it anyway. So every link of one payout leads to the same coins.
+        (None, Some(refund)) => Hex(derive(&refund.nonce.0, "Tallow_TellerRefund_v1")),
+        (None, None) => return Err(Code::InvalidRequest.because("a top-up needs a `ticket`")),
+    };
     let quote = match (order.amount, order.refund) {
         (Some(amount @ 1..0x8000_0000_0000_0000), None) => {
-            let nonce = nonce(&order.ticket.0, &format!("Tallow_TellerQuote_v1 {amount}"));
+            let nonce = nonce(&ticket.0, &format!("Tallow_TellerQuote_v1 {amount}"));
             MintQuote { version: QuoteVersion::V2, amount, nonce, pubkey: None }
         }
         (Some(_), None) => return Err(Error::Amount.into()),
@@ -108,7 +114,7 @@ pub async fn top_up(
         _ => return Err(Code::InvalidRequest.because("give either `amount` or `refund`")),
     };
     let price = show(quote.amount, &teller.unit);
-    let progress = public.admission.teller.run(rest_after(0), move || teller.top_up(order.ticket, quote)).await?;
+    let progress = public.admission.teller.run(rest_after(0), move || teller.top_up(ticket, quote)).await?;
     Ok(Json(TopUpView { price, progress }))
 }
 
@@ -222,6 +228,9 @@ impl Teller {
                 Err(Code::TokenSpent.because("the token is already spent"))
             }
             Err(Failure::Refused(refusal)) => Err(Code::InvalidToken.because(format!("the bank refused: {refusal}"))),
+            _ if let Some(why) = self.client.restriction_on_payout(amount, &self.unit) => {
+                Err(Code::BankUnavailable.because(format!("the bank says {why}")))
+            }
             _ => Err(not_known_yet()),
         }
     }
