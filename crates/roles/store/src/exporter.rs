@@ -1,4 +1,4 @@
-//! The store's part in the archive: it writes [bases](Base) of its ranges, and prunes what those replace.
+//! The store's part in the archive: it writes [bases](Base) of its ranges, [scrubs](Scrub) them, and prunes what they replace.
 //!
 //! Stores agree on nothing for this. A range's replicas take turns by rank: each waits longer than the one before, and for
 //! as long as another's draft grows. Two bases of one range would only cost space.
@@ -8,7 +8,7 @@ use crate::replica::{Frozen, Replica};
 use crate::{Config, Context};
 use bytes::Bytes;
 use std::time::Duration;
-use tallow_archive::{Archive, Base, Catalogue, Error};
+use tallow_archive::{Archive, Base, Catalogue, Error, Scrub, Scrubbed};
 use tallow_protocol::{Generation, Metrics, NodeId, Pool, Position, SlotSet, Slots};
 use tallow_runs::{Chunk, Cursor, Damage};
 
@@ -19,6 +19,8 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 /// How often it lists the archive while no base is due, and otherwise.
 const LOOK_EVERY: Duration = Duration::from_secs(15);
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
+/// The archive is scrubbed once in so many seconds of log time, or once for each base if that is more often.
+const SCRUB_SECONDS: u64 = 24 * 60 * 60;
 
 #[derive(Default)]
 pub(crate) struct Exporter {
@@ -37,6 +39,10 @@ pub(crate) struct Exporter {
     draft: Option<Draft>,
     /// Whether there may be more to remove.
     is_pruning: bool,
+    /// The walks that are left of the present scrub, last first.
+    scrubs: Vec<Scrub>,
+    /// The period of log time in which the last scrub began, or else the first look was made.
+    scrubbed_in: Option<u64>,
     error: Option<String>,
     bytes_written: u64,
 }
@@ -45,7 +51,8 @@ pub(crate) struct Look {
     catalogue: Catalogue,
     /// Other stores' unfinished bases, each with its count of pieces.
     drafts: Vec<(Base, u64)>,
-    has_more_to_remove: bool,
+    /// Whether there may be more to remove. A bucket that refuses removals still gets its bases.
+    pruned: Result<bool, Error>,
 }
 
 struct Draft {
@@ -63,8 +70,9 @@ struct Draft {
 }
 
 pub(crate) enum Task {
-    /// With the store's id, the draft that it is writing, and whether to prune.
-    Look(Archive, NodeId, Option<Base>, bool),
+    /// With the store's id and, if it is to prune, its generation.
+    Look(Archive, NodeId, Option<Generation>),
+    Scrub(Archive, Box<Scrub>),
     Read(Scan),
     Save(Archive, Base, u64, Bytes),
     Finish(Archive, Base, u64),
@@ -72,6 +80,7 @@ pub(crate) enum Task {
 
 pub(crate) enum Done {
     Looked(Result<Box<Look>, Error>),
+    Scrubbed(Result<Scrubbed, Error>),
     Read(Result<(Bytes, Option<Cursor>), Damage>),
     Saved(Result<(), Error>),
     Finished(Result<(), Error>),
@@ -84,14 +93,17 @@ impl Task {
 
     pub fn cost(&self) -> Option<Duration> {
         match self {
-            Self::Look(archive, ..) | Self::Save(archive, ..) | Self::Finish(archive, ..) => archive.latency(),
+            Self::Look(archive, ..) | Self::Scrub(archive, _) | Self::Save(archive, ..) | Self::Finish(archive, ..) => {
+                archive.latency()
+            }
             Self::Read(_) => None,
         }
     }
 
     pub fn run(self) -> Done {
         match self {
-            Self::Look(archive, store, own, prunes) => Done::Looked(look(&archive, store, own, prunes)),
+            Self::Look(archive, store, prunes) => Done::Looked(look(&archive, store, prunes)),
+            Self::Scrub(archive, scrub) => Done::Scrubbed(archive.scrub(&scrub)),
             Self::Read(scan) => Done::Read(scan.run().map(|chunk| (crate::copy::encode(&chunk), chunk.next()))),
             Self::Save(archive, base, number, chunk) => Done::Saved(archive.write_piece(&base, number, &chunk)),
             Self::Finish(archive, base, pieces) => Done::Finished(archive.finish_base(&base, pieces)),
@@ -104,15 +116,16 @@ pub fn is_sound_chunk(bytes: &[u8]) -> bool {
     borsh::from_slice::<Chunk>(bytes).is_ok_and(|chunk| chunk.check().is_ok())
 }
 
-/// Also removes some of the drafts that this store has abandoned.
-fn look(archive: &Archive, store: NodeId, own: Option<Base>, prunes: bool) -> Result<Box<Look>, Error> {
+fn look(archive: &Archive, store: NodeId, prunes: Option<Generation>) -> Result<Box<Look>, Error> {
     let catalogue = archive.catalogue()?;
-    let (ours, drafts): (Vec<_>, _) = archive.drafts(&catalogue)?.into_iter().partition(|(it, _)| it.store == store);
-    let mut has_more_to_remove = prunes && archive.prune(&catalogue)?;
-    for (base, _) in ours.iter().filter(|(base, _)| Some(*base) != own) {
-        has_more_to_remove |= archive.discard(base)?;
-    }
-    Ok(Box::new(Look { catalogue, drafts, has_more_to_remove }))
+    let mut drafts = archive.drafts(&catalogue)?;
+    let is_overtaken = |draft: &Base| {
+        catalogue.bases.iter().any(|base| base.object >= draft.object && base.slots.overlap(draft.slots).is_some())
+    };
+    drafts.retain(|(draft, _)| draft.store != store && !is_overtaken(draft));
+    // A region that a restore has shut out removes nothing.
+    let pruned = if prunes == Some(catalogue.tip.state.fence) { archive.prune(&catalogue) } else { Ok(false) };
+    Ok(Box::new(Look { catalogue, drafts, pruned }))
 }
 
 impl Exporter {
@@ -122,7 +135,9 @@ impl Exporter {
     }
 
     pub(crate) fn alarm(&self) -> Option<String> {
-        self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"))
+        let pruning = self.look.as_ref().and_then(|(look, ..)| look.pruned.as_ref().err());
+        let error = self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"));
+        error.or_else(|| pruning.map(|error| format!("it cannot prune the archive: {error}")))
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {
@@ -141,8 +156,18 @@ impl Exporter {
                 if self.look.as_ref().is_none_or(|(old, ..)| old.drafts != look.drafts) {
                     self.waiting_since = None;
                 }
-                self.is_pruning = look.has_more_to_remove;
+                self.is_pruning = !matches!(look.pruned, Ok(false));
                 self.look = Some((look, now, replica.generation()));
+            }),
+            (Done::Scrubbed(scrubbed), _) => scrubbed.map(|scrubbed| {
+                self.scrubs.pop();
+                match scrubbed {
+                    Scrubbed::Partly(rest) => self.scrubs.push(*rest),
+                    Scrubbed::Wholly(Some(flaw)) => {
+                        tracing::error!(error = %Error::from(flaw), "the archive is damaged")
+                    }
+                    Scrubbed::Wholly(None) => {}
+                }
             }),
             (Done::Read(Ok((chunk, next))), Some(draft)) => return (draft.unsaved, draft.next) = (Some(chunk), next),
             (Done::Read(Err(damage)), _) => {
@@ -187,15 +212,29 @@ impl Exporter {
         if self.draft.is_none() {
             self.draft = self.begin(&due, config, replica, cx);
         }
+        self.begin_scrub(config, replica);
         let task = self.advance(&archive, config, replica, cx.now).or_else(|| {
-            let is_calm = due.is_empty() && self.draft.is_none() && self.error.is_none();
+            let is_calm = due.is_empty() && self.draft.is_none() && self.error.is_none() && !self.is_pruning;
             let period = if is_calm { LOOK_EVERY.min(Duration::from_secs(self.base_seconds)) } else { LOOK_AGAIN };
-            let is_due = self.is_pruning || self.look.as_ref().is_none_or(|(_, at, _)| cx.now >= *at + period);
-            let prunes = self.is_pruning || replica.view().placement.ranges[0].replicas.first() == Some(&config.id);
-            is_due.then(|| Task::Look(archive.clone(), config.id, self.draft.as_ref().map(|it| it.base), prunes))
+            let is_due = self.look.as_ref().is_none_or(|(_, at, _)| cx.now >= *at + period);
+            let prunes = self.is_pruning || tends(Slots::ALL, config, replica);
+            is_due.then(|| Task::Look(archive.clone(), config.id, prunes.then(|| replica.generation())))
         });
+        let task = task.or_else(|| Some(Task::Scrub(archive, Box::new(self.scrubs.last()?.clone()))));
         self.is_busy = task.is_some();
         task.into_iter().for_each(|task| cx.spawn(Work::Archive(Box::new(task)).into()));
+    }
+
+    /// Takes on this store's share of a scrub, if a period has ended. Log time counts them, so a restart puts none off.
+    fn begin_scrub(&mut self, config: &Config, replica: &Replica) {
+        let Some(catalogue) = self.look.as_ref().map(|(look, ..)| &look.catalogue) else { return };
+        let period = catalogue.tip.state.time / self.base_seconds.clamp(1, SCRUB_SECONDS);
+        let may_begin = self.scrubs.is_empty() && catalogue.tip.state.fence == replica.generation();
+        if may_begin && self.scrubbed_in.replace(period).is_some_and(|last| last != period) {
+            let bases = catalogue.chained_bases().filter(|base| tends(base.slots, config, replica));
+            self.scrubs.extend(bases.map(|base| catalogue.scrub_base(base)));
+            self.scrubs.extend(tends(Slots::ALL, config, replica).then(|| catalogue.scrub_log()));
+        }
     }
 
     /// The slots that need a new base.
@@ -224,8 +263,9 @@ impl Exporter {
             let is_due = !due.intersection(&range.slots.into()).is_empty();
             (is_our_turn && is_due && replica.complete().covers(range.slots)).then_some(range.slots)
         })?;
+        let (nonce, anchor) = (cx.random.u32(..), tip.anchor());
         Some(Draft {
-            base: Base { object: tip.number, time: tip.state.time, slots, store: config.id, nonce: cx.random.u32(..) },
+            base: Base { object: tip.number, time: tip.state.time, slots, store: config.id, nonce, anchor },
             generation: replica.generation(),
             chain,
             frozen: None,
@@ -256,4 +296,10 @@ impl Exporter {
         let is_reached = state.mark.position >= draft.reached && replica.history().covers(&state.mark);
         is_reached.then(|| Task::Finish(archive.clone(), draft.base, draft.pieces))
     }
+}
+
+/// Whether this store is the first replica of the first of these slots.
+fn tends(slots: Slots, config: &Config, replica: &Replica) -> bool {
+    let range = replica.view().placement.ranges.iter().find(|range| range.slots.last >= slots.first);
+    range.and_then(|range| range.replicas.first()) == Some(&config.id)
 }

@@ -4,17 +4,18 @@
 //! objects after that one hold every record of its slots, some of them twice.
 
 use crate::log::{self, Tip};
-use crate::{Archive, Error, numbered};
+use crate::{Archive, Error, Flaw, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::{NodeId, SlotSet, Slots, Timestamp};
 
 pub(crate) const BASES: &str = "bases";
 pub(crate) const PIECES: &str = "pieces";
 
-/// Names a base. A listing shows all of this, so nothing need be read to choose among them.
+/// Names a base. A listing shows all of this, so no manifest need be read to choose among them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     /// It has every record that the log had as of this object.
@@ -27,22 +28,32 @@ pub struct Base {
     pub store: NodeId,
     /// Random, so that no two tries mix their pieces.
     pub nonce: u32,
+    /// Which object had that number. After a bucket has gone back, the number comes to mean another entry, from which the
+    /// base does not lead on. The bases of release 0.5.0 have none.
+    pub anchor: Option<u64>,
 }
 
 impl fmt::Display for Base {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { object, time, slots: Slots { first, last }, store: NodeId(store), nonce } = self;
-        write!(f, "{object:012}-{time}-{first:05}-{last:05}-{store}-{nonce}")
+        let Self { object, time, slots: Slots { first, last }, store: NodeId(store), nonce, anchor } = self;
+        write!(f, "{object:012}-{time}-{first:05}-{last:05}-{store}-{nonce}")?;
+        anchor.iter().try_for_each(|anchor| write!(f, "-{anchor}"))
     }
 }
 
 impl Base {
-    fn parse(name: &str) -> Option<Self> {
+    pub(crate) fn parse(name: &str) -> Option<Self> {
         let numbers: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
-        let [object, time, first, last, store, nonce] = numbers.try_into().ok()?;
+        let (&[object, time, first, last, store, nonce], anchor) = (numbers.first_chunk()?, numbers.get(6).copied());
         let slots = Slots { first: first.try_into().ok()?, last: last.try_into().ok()? };
-        let base = Self { object, time, slots, store: NodeId(store.try_into().ok()?), nonce: nonce.try_into().ok()? };
+        let (store, nonce) = (NodeId(store.try_into().ok()?), nonce.try_into().ok()?);
+        let base = Self { object, time, slots, store, nonce, anchor };
         (first <= last && base.to_string() == name).then_some(base)
+    }
+
+    /// Whether it was begun after the object that has its number and this header.
+    pub(crate) fn follows(&self, header: Option<&[u8]>) -> bool {
+        self.anchor.is_none() || self.anchor == header.and_then(log::anchor)
     }
 
     pub(crate) fn manifest(&self) -> String {
@@ -63,17 +74,34 @@ impl Base {
 pub struct Catalogue {
     /// The end of its log.
     pub tip: Tip,
-    /// Those that are finished, newest first.
+    /// Those that are finished, and whose object the log still has, newest first.
     pub bases: Vec<Base>,
+    /// What [scrubs](crate::Scrub) have found.
+    pub flaws: Vec<Flaw>,
     /// Whether the present chain began with the bank, and nothing of it can have been pruned.
     pub has_genesis: bool,
 }
 
 impl Catalogue {
-    /// The bases that the present chain leads on from, newest first.
+    /// The bases that the present chain leads on from, past no known flaw, newest first.
     pub fn chained_bases(&self) -> impl Iterator<Item = &Base> {
-        let chained = self.tip.state.chain.map(|chain| chain.first..=self.tip.number);
-        self.bases.iter().filter(move |base| chained.as_ref().is_some_and(|it| it.contains(&base.object)))
+        let chained = self.tip.state.chain.map(|chain| chain.first.max(self.last_break())..=self.tip.number);
+        self.unflawed_bases().filter(move |base| chained.as_ref().is_some_and(|it| it.contains(&base.object)))
+    }
+
+    pub(crate) fn unflawed_bases(&self) -> impl Iterator<Item = &Base> {
+        self.bases.iter().filter(|base| !self.flaws.contains(&Flaw::Base(**base)))
+    }
+
+    /// The last object of the log that is known to be flawed, or zero.
+    fn last_break(&self) -> u64 {
+        let numbers = self.flaws.iter().filter_map(|flaw| if let Flaw::Log(it) = flaw { Some(*it) } else { None });
+        numbers.filter(|number| *number <= self.tip.number).max().unwrap_or(0)
+    }
+
+    /// Whether the present chain alone has every record.
+    pub(crate) fn reaches_genesis(&self) -> bool {
+        self.has_genesis && self.tip.state.chain.is_some_and(|chain| chain.first > self.last_break())
     }
 
     /// The slots of which it has every record up to its last entry.
@@ -83,7 +111,7 @@ impl Catalogue {
 
     /// Those of them that a restore would read no log for from before this log time.
     pub fn based_since(&self, time: Timestamp) -> SlotSet {
-        let is_young = self.has_genesis && self.tip.state.chain.is_some_and(|chain| chain.began_at >= time);
+        let is_young = self.reaches_genesis() && self.tip.state.chain.is_some_and(|chain| chain.began_at >= time);
         let bases = self.chained_bases().filter(|base| base.time >= time).map(|base| base.slots);
         bases.chain(is_young.then_some(Slots::ALL)).collect()
     }
@@ -93,18 +121,26 @@ impl Archive {
     /// Lists it.
     pub fn catalogue(&self) -> Result<Catalogue, Error> {
         // In this order no base is ahead of the tip, unless the bucket has gone back.
-        let (bases, tip) = (self.bases_in(BASES)?, self.tip()?);
-        let first = tip.state.chain.filter(|chain| chain.is_from_genesis).map(|chain| log::name(chain.first));
+        let (names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
+        let (mut bases, flaws) = (newest_first(&names), names.iter().filter_map(|it| Flaw::parse(it)).collect());
+        let objects = BTreeSet::from_iter(bases.iter().map(|base| base.object));
+        let paths = Vec::from_iter(objects.iter().map(|number| self.path(&log::name(*number))));
+        let headers = BTreeMap::from_iter(objects.iter().zip(self.bucket.read_starts(&paths, seal::HEADER_BYTES)?));
+        bases.retain(|base| base.follows(headers[&base.object].as_deref()));
+        self.with_genesis(Catalogue { tip, bases, flaws, has_genesis: false })
+    }
+
+    /// Fills in [`Catalogue::has_genesis`].
+    pub(crate) fn with_genesis(&self, catalogue: Catalogue) -> Result<Catalogue, Error> {
+        let first = catalogue.tip.state.chain.filter(|chain| chain.is_from_genesis).map(|it| log::name(it.first));
         let has_genesis = first.map(|name| self.header(&name)).transpose()?.flatten().is_some();
-        let catalogue = Catalogue { tip, bases, has_genesis };
+        let catalogue = Catalogue { has_genesis, ..catalogue };
         // Once pruning may have begun, that name can be one that a resumed writer has taken again.
         Ok(Catalogue { has_genesis: has_genesis && catalogue.needed().is_none(), ..catalogue })
     }
 
     pub(crate) fn bases_in(&self, folder: &str) -> Result<Vec<Base>, Error> {
-        let mut bases = Vec::from_iter(self.bucket.list(&self.path(folder))?.iter().filter_map(|it| Base::parse(it)));
-        bases.sort_by_key(|base| Reverse((base.object, base.slots.first, base.store, base.nonce)));
-        Ok(bases)
+        Ok(newest_first(&self.bucket.list(&self.path(folder))?))
     }
 
     /// The bases that have pieces and are not finished, each with the number of its last piece.
@@ -123,14 +159,28 @@ impl Archive {
     /// Makes a base count. The log must have reached the entry at which its last piece was read.
     pub fn finish_base(&self, base: &Base, pieces: u64) -> Result<(), Error> {
         // A bucket that has gone back meanwhile, or a pruning, has left a hole.
+        if !self.has_pieces(base, pieces)? {
+            return Err(Error::Damaged(base.folder()));
+        }
+        self.create(&base.manifest(), &pieces).map(drop)
+    }
+
+    /// Whether listings show the first so many pieces.
+    pub(crate) fn has_pieces(&self, base: &Base, pieces: u64) -> Result<bool, Error> {
         let mut found = 0;
         while found < pieces {
             let numbers = self.numbers(&base.folder(), found + 1..=pieces, numbered::End::Lowest)?;
             if numbers.last() != Some(&(found + numbers.len() as u64)) {
-                return Err(Error::Damaged(base.folder()));
+                return Ok(false);
             }
             found += numbers.len() as u64;
         }
-        self.create(&base.manifest(), &pieces).map(drop)
+        Ok(true)
     }
+}
+
+fn newest_first(names: &[String]) -> Vec<Base> {
+    let mut bases = Vec::from_iter(names.iter().filter_map(|it| Base::parse(it)));
+    bases.sort_by_key(|base| Reverse((base.object, base.slots.first, base.store, base.nonce)));
+    bases
 }

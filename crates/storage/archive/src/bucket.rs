@@ -5,7 +5,10 @@ use std::fmt::Debug;
 use std::io;
 use std::time::Duration;
 
-/// Objects under names with slashes. Each call sees every write that ended before it began, and ends within a time limit.
+/// The kind of error by which a bucket that is in reach says that it cannot read an object.
+pub const UNREADABLE: io::ErrorKind = io::ErrorKind::InvalidData;
+
+/// Objects under names with slashes. Each call sees every write that ended before it began, and ends if the bucket falls silent.
 ///
 /// After an error, a write may or may not have happened.
 pub trait Bucket: Debug + Send + Sync {
@@ -20,6 +23,11 @@ pub trait Bucket: Debug + Send + Sync {
 
     /// Reads an object up to this length.
     fn read_start(&self, name: &str, length: usize) -> io::Result<Option<Bytes>>;
+
+    /// The same for several objects, which a bucket that is far away reads side by side.
+    fn read_starts(&self, names: &[String], length: usize) -> io::Result<Vec<Option<Bytes>>> {
+        names.iter().map(|name| self.read_start(name, length)).collect()
+    }
 
     /// The last parts of the names of the objects and folders that are directly in a folder. A folder may be empty.
     fn list(&self, folder: &str) -> io::Result<Vec<String>>;

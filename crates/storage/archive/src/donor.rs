@@ -1,5 +1,6 @@
 //! The archive as one more donor of a recovery.
 
+use crate::end::End;
 use crate::reader::PAGE_BYTES;
 use crate::{Archive, Catalogue, Error, Page, Reader};
 use bytes::Bytes;
@@ -38,14 +39,20 @@ struct Contents {
     /// The last object that the summary accounts for. No record is taken from a later one: a melt would be spent, and its
     /// payout in no books.
     through: u64,
+    /// An object after that one which is missing or damaged.
+    lost: Option<u64>,
 }
 
 impl Contents {
     fn read(archive: &Archive) -> Result<Option<Self>, Error> {
-        let catalogue = archive.catalogue()?;
+        let End { catalogue, lost, .. } = archive.end()?;
         match archive.last_summary(&catalogue.tip)? {
             None if catalogue.tip.state.mark.position > 0 => Err(Error::NoBooks),
-            summary => Ok(summary.map(|(through, summary)| Self { catalogue, summary, through })),
+            None => Ok(None),
+            Some((through, summary)) => {
+                let lost = (summary.history.head() != catalogue.tip.state.mark).then_some(through + 1).or(lost);
+                Ok(Some(Self { catalogue, summary, through, lost }))
+            }
         }
     }
 }
@@ -132,10 +139,9 @@ impl Donor for ArchiveDonor {
     }
 
     fn holdings(&self) -> Holdings {
-        let Contents { catalogue, summary, .. } = &self.contents;
+        let Contents { catalogue, summary, lost, .. } = &self.contents;
         let state = &catalogue.tip.state;
-        // After damage the books may end before the records do.
-        let complete = if summary.history.head() == state.mark { catalogue.complete() } else { SlotSet::default() };
+        let complete = if lost.is_none() { catalogue.complete() } else { SlotSet::default() };
         let held = RecordHoldings::new(summary.clone(), complete);
         Holdings::Records(Box::new(RecordHoldings { touched: Slots::ALL.into(), fence: state.fence, ..held }))
     }
@@ -159,9 +165,8 @@ impl Donor for ArchiveDonor {
     }
 
     fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
-        let Contents { catalogue, through, summary } = &self.contents;
-        if summary.history.head() != catalogue.tip.state.mark && !self.skips_damage {
-            (self.report)(&Error::Damaged(crate::log::name(through + 1)));
+        if let Some(number) = self.contents.lost.filter(|_| !self.skips_damage) {
+            (self.report)(&Error::Damaged(crate::log::name(number)));
             return None;
         }
         // For an empty store a base is less to read than all of the log.

@@ -128,7 +128,19 @@ pub struct Tip {
     pub state: TipState,
     /// The object at `number` or the one before it, if that is missing or damaged.
     pub damage: Option<String>,
-    header: Option<Bytes>,
+    pub(crate) header: Option<Bytes>,
+}
+
+impl Tip {
+    /// The [anchor](crate::Base::anchor) of a base that begins here.
+    pub fn anchor(&self) -> Option<u64> {
+        self.header.as_deref().and_then(anchor)
+    }
+}
+
+/// Part of the nonce in an object's header, which is a hash of its content, and so of the whole chain up to it.
+pub(crate) fn anchor(header: &[u8]) -> Option<u64> {
+    header.last_chunk().copied().map(u64::from_le_bytes)
 }
 
 /// What came of appending an object.
@@ -159,7 +171,7 @@ impl Archive {
     }
 
     /// The last object up to this number that can be read.
-    fn last_sound(&self, mut limit: u64) -> Result<Option<(u64, LogObject)>, Error> {
+    pub(crate) fn last_sound(&self, mut limit: u64) -> Result<Option<(u64, LogObject)>, Error> {
         while let Some(number @ 1..) = self.last_number(LOG, limit)? {
             if let Some(object) = if_sound(self.read(&name(number)))? {
                 return Ok(Some((number, object)));
@@ -167,6 +179,11 @@ impl Archive {
             limit = number - 1;
         }
         Ok(None)
+    }
+
+    /// Whether the object that was once the last is still there.
+    pub(crate) fn has_tip(&self, tip: &Tip) -> Result<bool, Error> {
+        Ok(self.header(&name(tip.number))? == tip.header)
     }
 
     /// Creates the object after `tip`.
@@ -182,13 +199,12 @@ impl Archive {
         summary: Option<Summary>,
     ) -> Result<Appended, Error> {
         let number = tip.number + 1;
-        let is_tip_there = || Ok::<_, Error>(self.header(&name(tip.number))? == tip.header);
-        if !is_tip_there()? {
+        if !self.has_tip(tip)? {
             return Ok(Appended::Orphaned);
         }
         let object = LogObject { state, previous: tip.header.clone(), after: tip.state.mark, entries, summary };
         let Some(header) = self.create(&name(number), &object)? else { return Ok(Appended::Taken) };
-        let follows = if tip.number == 0 { self.last_number(LOG, u64::MAX)? == Some(1) } else { is_tip_there()? };
+        let follows = if tip.number == 0 { self.last_number(LOG, u64::MAX)? == Some(1) } else { self.has_tip(tip)? };
         let tip = Tip { number, state: object.state, damage: None, header: Some(header) };
         Ok(if follows { Appended::Done(Box::new(tip)) } else { Appended::Orphaned })
     }
@@ -237,7 +253,8 @@ impl Archive {
         };
         let numbers = Vec::from_iter(through + 1..=tip.number);
         for numbers in numbers.chunks(OBJECTS_AT_ONCE) {
-            for (&number, object) in numbers.iter().zip(self.read_log(numbers)?) {
+            let names = Vec::from_iter(numbers.iter().copied().map(name));
+            for (&number, object) in numbers.iter().zip(self.read_all::<LogObject>(&names)?) {
                 match if_sound(object)? {
                     Some(LogObject { summary: Some(later), .. }) => summary = later,
                     Some(object) if object.after == summary.history.head() => object.apply_to(number, &mut summary)?,
@@ -249,8 +266,8 @@ impl Archive {
         Ok(Some((through, summary)))
     }
 
-    pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Result<LogObject, Error>>, Error> {
-        self.read_all(&Vec::from_iter(numbers.iter().copied().map(name)))
+    pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Option<(Bytes, LogObject)>>, Error> {
+        self.read_sound(&Vec::from_iter(numbers.iter().copied().map(name)))
     }
 }
 

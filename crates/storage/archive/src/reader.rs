@@ -1,11 +1,13 @@
 //! Reads the records of some slots back, for a recovery.
 //!
-//! It goes from the newest object to the oldest. So it can stop as soon as the store has the rest, a damaged base costs only
-//! the time to go on to an older one, and where two histories spent one coin, the later one's record comes first and stands.
+//! It goes from the newest object to the oldest, each of which must be the one that the next names, until it has come to the
+//! bank's first day or to a sound base of every slot. So it can stop as soon as the store has the rest, and a damaged base costs
+//! only the time to go on to an older one. Anything less is a [`Flaw`]. Past one it reads whatever is left, and where two
+//! histories spent one coin, the later one's record comes first and stands.
 
 use crate::base::{BASES, Base};
 use crate::log::{self, LOG, LogObject};
-use crate::{Archive, Error, if_sound};
+use crate::{Archive, Error, Flaw};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
@@ -42,7 +44,7 @@ pub struct Page {
     /// Records from the log, in no order.
     pub records: Records,
     /// What it had to pass over, where no other object makes up for that.
-    pub damage: Vec<String>,
+    pub damage: Vec<Flaw>,
     /// Where all of it comes from, if that is known.
     pub origin: Option<Origin>,
 }
@@ -75,9 +77,7 @@ impl Archive {
         let (_, reader): (Fingerprint, Reader) = borsh::from_slice(cursor)?;
         let mut reader = Reader { bytes_max, ..reader };
         match reader.step(self)? {
-            Some(Page { mut damage, .. }) if !damage.is_empty() && !skips_damage => {
-                Err(Error::Damaged(damage.remove(0)))
-            }
+            Some(Page { damage, .. }) if !damage.is_empty() && !skips_damage => Err(damage[0].into()),
             page => Ok(page.map(|page| (page, self.cursor(&reader)))),
         }
     }
@@ -96,8 +96,12 @@ pub struct Reader {
     /// Those that it has yet to come to, oldest first, once they are listed.
     bases: Option<Vec<Base>>,
     current: Option<Reading>,
-    /// Whether it has read a chain back to the bank's first day. What is older is a second copy, or a history that was given up.
-    is_whole: bool,
+    /// The header that the object at `through` must have, if it has read the one after.
+    expected: Option<Bytes>,
+    /// What stands in the way at `through`, unless bases make up for it, and the highest number at which it can go on.
+    obstacle: Option<(Flaw, u64)>,
+    /// The last base that was not sound.
+    unsound: Option<Base>,
     /// That of the object after `through`, if it has read that.
     origin: Option<Origin>,
     /// A page takes no further object once its records are this large.
@@ -122,10 +126,23 @@ impl Reader {
             batch: 4,
             bases: None,
             current: None,
-            is_whole: false,
+            expected: None,
+            obstacle: None,
+            unsound: None,
             origin: None,
             bytes_max: PAGE_BYTES,
         }
+    }
+
+    /// Reads one base, for which nothing makes up.
+    pub(crate) fn of_base(base: Base) -> Self {
+        let obstacle = Some((Flaw::Base(base), 0));
+        Self { bases: Some(vec![base]), obstacle, ..Self::new(base.slots, base.object, None) }
+    }
+
+    /// Reads the log and no base, and takes almost none of its records.
+    pub(crate) fn of_log(through: u64) -> Self {
+        Self { bases: Some(Vec::new()), ..Self::new(Slots { first: 0, last: 0 }, through, None) }
     }
 
     /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
@@ -137,36 +154,54 @@ impl Reader {
     }
 
     fn step(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
-        if let Some(reading) = self.current.take() {
-            return self.read_pieces(archive, reading).map(Some);
+        if self.bases.is_none() {
+            let bases = archive.bases_in(BASES)?.into_iter().rev();
+            self.bases = Some(bases.filter(|it| it.object <= self.through).collect());
+            self.expect(self.through, archive.header(&log::name(self.through))?);
         }
-        let mut bases = match self.bases.take() {
-            Some(bases) => bases,
-            None => archive.bases_in(BASES)?.into_iter().rev().filter(|it| it.object <= self.through).collect(),
+        let mut page = if let Some(reading) = self.current.take() {
+            self.read_pieces(archive, reading)?
+        } else if let Some(base) = self.next_base() {
+            self.bases.iter_mut().for_each(|bases| bases.retain(|it| *it != base));
+            let pieces = archive.read_sound(&[base.manifest()])?.pop().flatten().map(|(_, count)| count);
+            self.read_pieces(
+                archive,
+                Reading { base, read: 0, pieces: pieces.unwrap_or(0), is_sound: pieces.is_some() },
+            )?
+        } else if self.wanted.is_empty() || self.through == 0 {
+            return Ok(None);
+        } else {
+            self.read_log(archive)?
         };
-        bases.retain(|base| !self.wanted.intersection(&base.slots.into()).is_empty());
-        // A store that has the start of the log reads the rest of it, which is far less than a base.
-        let base = bases.pop_if(|base| base.object >= self.through && (self.has.is_none() || self.through == 0));
-        let floor = bases.last().filter(|_| self.has.is_none()).map_or(0, |base| base.object);
-        self.bases = Some(bases);
-        match base {
-            _ if self.wanted.is_empty() => Ok(None),
-            Some(base) => {
-                let pieces = if_sound(archive.read(&base.manifest()))?;
-                self.read_pieces(
-                    archive,
-                    Reading { base, read: 0, pieces: pieces.unwrap_or(0), is_sound: pieces.is_some() },
-                )
-                .map(Some)
-            }
-            None if self.through == 0 => Ok(None),
-            None => self.read_log(archive, floor).map(Some),
+        let may_be_made_up_for = self.current.as_ref().is_some_and(|it| it.is_sound) || self.next_base().is_some();
+        if let Some((flaw, limit)) = self.obstacle.take_if(|_| !may_be_made_up_for && !self.wanted.is_empty()) {
+            page.damage.push(self.unsound.filter(|_| flaw == Flaw::Gap).map_or(flaw, Flaw::Base));
+            (self.through, self.expected) = (archive.last_number(LOG, limit)?.unwrap_or(0), None);
         }
+        Ok(Some(page))
     }
 
-    /// The slots that the bases which it has yet to come to hold as of this object or a later one.
-    fn based_at(&self, object: u64) -> SlotSet {
-        self.bases.iter().flatten().filter(|base| base.object >= object).map(|base| base.slots).collect()
+    /// The newest base that it has yet to read, and that has slots which are wanted.
+    fn newest_base(&self) -> Option<Base> {
+        let is_wanted = |base: &&Base| !self.wanted.intersection(&base.slots.into()).is_empty();
+        // A store that has the start of the log reads the rest of it, which is far less than a base.
+        self.bases.iter().flatten().rfind(is_wanted).filter(|_| self.has.is_none()).copied()
+    }
+
+    fn next_base(&self) -> Option<Base> {
+        self.newest_base().filter(|base| base.object >= self.through)
+    }
+
+    /// Goes on to the object that has this number and header. A base that follows another of that number is of no use.
+    fn expect(&mut self, number: u64, header: Option<Bytes>) {
+        let is_of_use = |base: &Base| base.object != number || base.follows(header.as_deref());
+        self.bases.iter_mut().for_each(|bases| bases.retain(is_of_use));
+        (self.through, self.expected) = (number, header);
+    }
+
+    /// Halts at an object, beyond which the log is not enough.
+    fn halt(&mut self, number: u64, flaw: Flaw, go_on_at: u64) {
+        (self.through, self.obstacle, self.has, self.origin) = (number, Some((flaw, go_on_at)), None, None);
     }
 
     fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
@@ -174,52 +209,43 @@ impl Reader {
         let (base, until) = (reading.base, reading.pieces.min(reading.read + at_once));
         let origin = self.origin.filter(|origin| base.object == self.through && base.object >= origin.chain);
         let mut page = Page { origin, ..Page::default() };
-        for piece in archive.read_all(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
-            let piece: Option<Bytes> = if_sound(piece)?;
+        for piece in archive.read_sound(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
             reading.is_sound &= piece.is_some();
-            page.chunks.extend(piece);
+            page.chunks.extend(piece.map(|(_, chunk): (_, Bytes)| chunk));
         }
         if until < reading.pieces {
             self.current = Some(Reading { read: until, ..reading });
-            return Ok(page);
-        }
-        let open = self.wanted.intersection(&base.slots.into());
-        if reading.is_sound {
-            self.wanted = self.wanted.without(&open);
-        } else if !self.is_whole && !self.is_made_up_for(archive, &base, &open)? {
-            page.damage.push(base.folder());
+        } else if reading.is_sound {
+            self.wanted = self.wanted.without(&base.slots.into());
+        } else {
+            self.unsound = Some(base);
         }
         Ok(page)
     }
 
-    /// Whether the chain of a base leads back to another base of these slots, or to the bank's first day.
-    fn is_made_up_for(&self, archive: &Archive, base: &Base, slots: &SlotSet) -> Result<bool, Error> {
-        let chain = if_sound(archive.read::<LogObject>(&log::name(base.object)))?.and_then(|it| it.state.chain);
-        Ok(chain.is_some_and(|chain| chain.is_from_genesis || slots.without(&self.based_at(chain.first)).is_empty()))
-    }
-
-    /// Reads some of the objects after `floor`.
-    fn read_log(&mut self, archive: &Archive, floor: u64) -> Result<Page, Error> {
+    /// Reads some of the objects after the next base.
+    fn read_log(&mut self, archive: &Archive) -> Result<Page, Error> {
+        let floor = self.newest_base().map_or(0, |base| base.object);
         let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(self.batch.into()));
         let (mut page, mut count, mut bytes) = (Page::default(), 0, 0);
         for (&number, object) in numbers.iter().zip(archive.read_log(&numbers)?) {
-            let Some(object) = if_sound(object)? else {
-                if !self.is_whole && !self.wanted.without(&self.based_at(number)).is_empty() {
-                    page.damage.push(log::name(number));
-                }
-                // It goes on at the next object that exists, and the rest of the log is no longer enough.
-                (self.through, self.has) = (archive.last_number(LOG, number - 1)?.unwrap_or(0), None);
-                self.origin = None;
+            let Some((header, object)) = object else {
+                self.halt(number, Flaw::Log(number), number - 1);
                 break;
             };
+            if self.expected.as_ref().is_some_and(|expected| *expected != header) {
+                self.halt(number, Flaw::Log(number), number);
+                break;
+            }
             if page.bytes() > 0 && page.origin != Origin::of(&object) {
                 break;
             }
             [page.origin, self.origin] = [Origin::of(&object); 2];
-            (self.through, count) = (number - 1, count + 1);
+            self.expect(number - 1, object.previous.clone());
+            count += 1;
             bytes += borsh::object_length(&object.entries)?;
             self.take(number, &object, &mut page.records)?;
-            if self.wanted.is_empty() || page.records.bytes() >= self.bytes_max {
+            if self.wanted.is_empty() || self.obstacle.is_some() || page.records.bytes() >= self.bytes_max {
                 break;
             }
         }
@@ -243,12 +269,12 @@ impl Reader {
                 }
             }
         }
-        if is_reached {
-            self.wanted = SlotSet::default();
-        }
-        if let Some(chain) = object.state.chain.filter(|chain| chain.first == number) {
-            // What came before the chain may be only in the bases.
-            (self.has, self.is_whole) = (None, self.is_whole || chain.is_from_genesis);
+        match object.state.chain.filter(|chain| chain.first == number) {
+            _ if is_reached => self.wanted = SlotSet::default(),
+            // What is older is a second copy, or a history that was given up.
+            Some(chain) if chain.is_from_genesis => self.wanted = SlotSet::default(),
+            Some(_) => self.halt(number, Flaw::Gap, number - 1),
+            None => {}
         }
         Ok(())
     }

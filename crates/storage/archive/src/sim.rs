@@ -21,6 +21,8 @@ pub enum Condition {
     LosesReplies,
     /// It replaces an object that it is told to create.
     Overwrites,
+    /// Every listing is empty.
+    ListsNothing,
 }
 
 /// Its clones share its objects.
@@ -34,6 +36,8 @@ struct State {
     created: Vec<String>,
     /// What the damaged objects were.
     originals: BTreeMap<String, Bytes>,
+    /// The objects that it says it cannot read.
+    unreadable: BTreeSet<String>,
     writes: u64,
     condition: Condition,
     latency: Duration,
@@ -97,6 +101,11 @@ impl SimBucket {
         }
     }
 
+    /// Has every read of an object fail.
+    pub fn make_unreadable(&self, name: &str) {
+        self.lock().unreadable.insert(name.into());
+    }
+
     /// Forgets the objects that were created last.
     pub fn roll_back(&self, count: usize) {
         let State { objects, created, .. } = &mut *self.lock();
@@ -134,6 +143,9 @@ impl Bucket for SimBucket {
 
     fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>> {
         let state = self.reach()?;
+        if names.iter().any(|name| state.unreadable.contains(name)) {
+            return Err(crate::UNREADABLE.into());
+        }
         Ok(names.iter().map(|name| state.objects.get(name).cloned()).collect())
     }
 
@@ -144,6 +156,7 @@ impl Bucket for SimBucket {
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let (state, prefix) = (self.reach()?, format!("{folder}/"));
         let inside = state.objects.range(prefix.clone()..).map_while(|(name, _)| name.strip_prefix(&prefix));
+        let inside = inside.filter(|_| state.condition != Condition::ListsNothing);
         Ok(BTreeSet::from_iter(inside.filter_map(|rest| rest.split('/').next())).into_iter().map(Into::into).collect())
     }
 

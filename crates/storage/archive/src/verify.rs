@@ -1,17 +1,17 @@
 //! Reads a whole archive, and checks that a restore would get every record. It writes nothing.
 
 use crate::base::{Base, Catalogue};
+use crate::end::End;
 use crate::log::{self, LOG, LogObject, OBJECTS_AT_ONCE};
-use crate::numbered::End;
 use crate::reader::PIECES_AT_ONCE;
-use crate::{Archive, Error, if_sound};
+use crate::{Archive, Error, numbered};
 use bytes::Bytes;
-use tallow_protocol::{SlotSet, Slots, Summary};
+use tallow_protocol::{Mark, SlotSet, Slots, Summary};
 
 /// What an archive was found to hold.
 #[derive(Clone, Debug, Default)]
 pub struct Verification {
-    /// Its listings.
+    /// Its listings, as of the object at which a restore would begin.
     pub catalogue: Catalogue,
     /// The books as of its last entry.
     pub summary: Option<Summary>,
@@ -45,11 +45,11 @@ impl Archive {
         is_sound: impl Fn(&Bytes) -> bool,
         mut progress: impl FnMut(u64),
     ) -> Result<Verification, Error> {
-        let catalogue = self.catalogue()?;
+        let End { catalogue, lost, last } = self.end()?;
         let mut found = Verification { summary: self.summary(&catalogue.tip)?, catalogue, ..Verification::default() };
-        let unbroken_after = self.verify_log(&mut found, &mut progress)?;
+        let unbroken_after = self.verify_log(last, &mut found, &mut progress)?.max(lost.unwrap_or(0));
         let chain = found.catalogue.tip.state.chain;
-        if found.catalogue.has_genesis && chain.is_some_and(|chain| unbroken_after <= chain.first) {
+        if found.catalogue.has_genesis && chain.is_some_and(|chain| unbroken_after < chain.first) {
             found.restorable = Slots::ALL.into();
         }
         for base in found.catalogue.bases.clone() {
@@ -61,27 +61,32 @@ impl Archive {
         Ok(found)
     }
 
-    /// Returns the number after which every object is sound.
-    fn verify_log(&self, found: &mut Verification, progress: &mut impl FnMut(u64)) -> Result<u64, Error> {
-        let last = found.catalogue.tip.number;
+    /// Returns the number after which every object that a restore reads is sound.
+    fn verify_log(&self, last: u64, found: &mut Verification, progress: &mut impl FnMut(u64)) -> Result<u64, Error> {
         // What is before that is being pruned, or was left by a writer that found itself shut out.
         let oldest = found.catalogue.needed().map_or(1, |(_, first)| first.max(1));
-        let Some(&lowest) = self.numbers(LOG, oldest..=last, End::Lowest)?.first() else { return Ok(last) };
+        let Some(&lowest) = self.numbers(LOG, oldest..=last, numbered::End::Lowest)?.first() else { return Ok(last) };
         // Only bases allow a pruning. Without those, what is absent at the start is missing.
         let first =
             if found.catalogue.bases.is_empty() || found.catalogue.needed().is_some() { oldest } else { lowest };
-        let (mut unbroken_after, mut before, mut books) = (first - 1, None, None);
+        let (mut unbroken_after, mut before, mut books) = (first - 1, None::<(Bytes, Mark)>, None);
         for start in (first..=last).step_by(OBJECTS_AT_ONCE) {
             let numbers = Vec::from_iter((start..=last).take(OBJECTS_AT_ONCE));
             for (&number, object) in numbers.iter().zip(self.read_log(&numbers)?) {
                 // One without a chain was written after damage, which may have been mended since.
                 let is_first = |it: &LogObject| it.state.chain.is_none() || it.begins_chain(number);
-                let follows = |it: &LogObject| is_first(it) || before.is_none_or(|mark| mark == it.after);
-                let object = if_sound(object)?.filter(|it| follows(it) && is_consistent(number, it, &mut books));
-                before = object.as_ref().map(|object| object.state.mark);
+                let is_linked = |it: &LogObject| {
+                    before
+                        .as_ref()
+                        .is_none_or(|(header, mark)| it.previous.as_ref() == Some(header) && it.after == *mark)
+                };
+                let object =
+                    object.filter(|(_, it)| (is_first(it) || is_linked(it)) && is_consistent(number, it, &mut books));
+                before = object.as_ref().map(|(header, object)| (header.clone(), object.state.mark));
                 if object.is_none() {
                     found.damage.push(log::name(number));
-                    (unbroken_after, books) = (number, None);
+                    books = None;
+                    unbroken_after = if number <= found.catalogue.tip.number { number } else { unbroken_after };
                 }
                 found.objects += u64::from(object.is_some());
             }
@@ -98,13 +103,13 @@ impl Archive {
         progress: &mut impl FnMut(u64),
     ) -> Result<bool, Error> {
         let before = found.damage.len();
-        let pieces: Option<u64> = if_sound(self.read(&base.manifest()))?;
+        let pieces: Option<u64> = self.read_sound(&[base.manifest()])?.pop().flatten().map(|(_, count)| count);
         found.damage.extend(pieces.is_none().then(|| base.manifest()));
         for start in (1..=pieces.unwrap_or(0)).step_by(PIECES_AT_ONCE as usize) {
             let numbers = (start..=pieces.unwrap_or(0)).take(PIECES_AT_ONCE as usize);
             let names = Vec::from_iter(numbers.map(|number| base.piece(number)));
-            for (piece, name) in self.read_all(&names)?.into_iter().zip(names) {
-                match if_sound(piece)?.filter(&is_sound) {
+            for (piece, name) in self.read_sound(&names)?.into_iter().zip(names) {
+                match piece.filter(|(_, chunk)| is_sound(chunk)) {
                     Some(_) => found.objects += 1,
                     None => found.damage.push(name),
                 }

@@ -5,7 +5,8 @@
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use tallow_archive::{
-    Appended, Archive, ArchiveDonor, Base, Bucket, Chain, Condition, Error, Reader, SimBucket, Tip, TipState,
+    Appended, Archive, ArchiveDonor, Base, Bucket, Chain, Condition, Error, Flaw, Reader, Scrubbed, SimBucket, Tip,
+    TipState,
 };
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
@@ -80,6 +81,7 @@ impl Bank {
             slots,
             store: NodeId(10),
             nonce: self.bucket.names().len() as u32,
+            anchor: self.tip.anchor(),
         };
         let keys = Vec::from_iter(self.keys.iter().filter(|key| slots.contains(key)));
         for (piece, number) in keys.chunks(3).zip(1..) {
@@ -111,12 +113,56 @@ impl Bank {
         (keys, damage)
     }
 
+    /// The keys that `tallow recover` gets, unless it refuses.
+    fn restore(&self, skips_damage: bool) -> Option<BTreeSet<Key>> {
+        let mut donor = ArchiveDonor::open(self.archive.clone(), |call| call(), skips_damage, |_| {}).ok()??;
+        let (route, slots, head, origins) = (Route::Command, Slots::ALL, Mark::default(), Vec::new());
+        let lot = Lot { donor: NodeId(0), route, slots, after: None, head, origins, with_feeds: true };
+        let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
+        while let Some(cursor) = next.as_deref() {
+            let Parcel { chunks, records, next: following } = donor.read(&lot, cursor)?;
+            keys.extend(chunks.iter().flat_map(|chunk| borsh::from_slice::<Vec<Key>>(chunk).unwrap()));
+            keys.extend(records.iter().map(|record| record.key));
+            next = following;
+        }
+        Some(keys)
+    }
+
+    /// Begins a chain at the bank's first day, as a leader with the whole log does.
+    fn begin_again(&mut self) {
+        let first = self.tip.number + 1;
+        self.summary = Summary { history: History::default(), ledger: Ledger::new(fixture::view(1)) };
+        self.tip.state.chain = Some(Chain { first, began_at: 0, is_from_genesis: true, last_summary: first });
+        self.ship(Vec::new());
+    }
+
+    /// The flaws that the stores find, and leave notes of.
+    fn scrub(&self) -> Vec<Flaw> {
+        let catalogue = self.archive.catalogue().unwrap();
+        let walks = catalogue.chained_bases().map(|base| catalogue.scrub_base(base)).chain([catalogue.scrub_log()]);
+        let finish = |mut walk| loop {
+            match self.archive.scrub(&walk).unwrap() {
+                Scrubbed::Partly(rest) => walk = *rest,
+                Scrubbed::Wholly(flaw) => break flaw,
+            }
+        };
+        walks.filter_map(finish).collect()
+    }
+
+    fn is_complete(&self) -> bool {
+        self.archive.catalogue().unwrap().complete().covers(Slots::ALL)
+    }
+
+    fn name(&self, part: &str) -> String {
+        self.bucket.names().into_iter().find(|name| name.contains(part)).unwrap()
+    }
+
     fn is_restorable(&self) -> bool {
         self.archive.verify(|_| true, |_| {}).unwrap().restorable.covers(Slots::ALL)
     }
 
     fn damage(&self, part: &str) {
-        self.bucket.damage(self.bucket.names().iter().find(|name| name.contains(part)).unwrap(), 30);
+        self.bucket.damage(&self.name(part), 30);
     }
 }
 
@@ -165,6 +211,7 @@ fn after_a_gap_it_is_incomplete_and_prunes_nothing_until_every_slot_has_a_new_ba
     bank.prune();
     assert_eq!(bank.archive.catalogue().unwrap().complete(), HALVES[0].into());
     assert!(before.iter().all(|name| bank.bucket.names().contains(name)) && !bank.is_restorable());
+    assert_eq!(bank.restore(false), None);
     bank.base(HALVES[1]);
     assert_eq!((bank.read(None), bank.is_restorable()), ((bank.keys.clone(), 0), true));
 }
@@ -206,33 +253,13 @@ fn a_restore_takes_no_record_that_its_books_cannot_account_for() {
     let counted = bank.keys.clone();
     bank.run(3);
     bank.damage("log/000000/000/006");
-    let restored = |skips_damage| {
-        let mut donor = ArchiveDonor::open(bank.archive.clone(), |call| call(), skips_damage, |_| {}).unwrap().unwrap();
-        let (donor_id, head, origins) = (NodeId(0), Mark::default(), Vec::new());
-        let lot = Lot {
-            donor: donor_id,
-            route: Route::Command,
-            slots: Slots::ALL,
-            after: None,
-            head,
-            origins,
-            with_feeds: true,
-        };
-        let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
-        while let Some(cursor) = next.as_deref() {
-            let Parcel { records, next: following, .. } = donor.read(&lot, cursor)?;
-            keys.extend(records.iter().map(|record| record.key));
-            next = following;
-        }
-        Some(keys)
-    };
-    assert_eq!([false, true].map(restored), [None, Some(counted)]);
+    assert_eq!([false, true].map(|skips_damage| bank.restore(skips_damage)), [None, Some(counted)]);
 }
 
 #[test]
 fn a_base_that_lacks_a_piece_never_counts() {
     let bank = Bank::new();
-    let base = Base { object: 1, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0 };
+    let base = Base { object: 1, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor: None };
     [1, 3].into_iter().for_each(|number| bank.archive.write_piece(&base, number, &"rows".into()).unwrap());
     assert!(matches!(bank.archive.finish_base(&base, 3), Err(Error::Damaged(_))));
     assert_eq!(bank.archive.drafts(&bank.archive.catalogue().unwrap()).unwrap(), [(base, 3)]);
@@ -246,6 +273,139 @@ fn closing_takes_the_next_name_once_and_keeps_the_books() {
     assert_eq!(bank.archive.close(generation).unwrap().as_ref(), Some(&closed));
     assert_eq!(bank.archive.append(&bank.tip, bank.tip.state.clone(), Vec::new(), None).unwrap(), Appended::Taken);
     assert_eq!(bank.archive.summary(&closed).unwrap(), Some(bank.summary));
+}
+
+/// ark-2
+#[test]
+fn a_base_does_not_count_once_the_number_of_its_object_means_a_later_entry() {
+    let mut bank = Bank::new();
+    let earlier = bank.tip.clone();
+    let mut entries = Vec::new();
+    for _ in 0..5 {
+        entries.push(bank.spend());
+        bank.ship(entries[entries.len() - 1..].into());
+    }
+    bank.bucket.roll_back(5);
+    bank.base(Slots::ALL);
+    bank.tip = earlier;
+    bank.ship(entries);
+    bank.run(8);
+    assert_eq!(bank.restore(false), Some(bank.keys.clone()));
+    assert_eq!(bank.archive.catalogue().unwrap().bases, []);
+}
+
+/// ark-8
+#[test]
+fn objects_that_do_not_follow_each_other_are_damage() {
+    let mut bank = Bank::new();
+    let (earlier, first) = (bank.tip.clone(), bank.spend());
+    bank.ship(vec![first.clone()]);
+    let name = bank.name("000/003");
+    let lost = bank.bucket.read(std::slice::from_ref(&name)).unwrap().remove(0).unwrap();
+    bank.bucket.roll_back(1);
+    let second = bank.spend();
+    bank.tip = earlier;
+    bank.ship(vec![first, second]);
+    bank.run(7);
+    bank.bucket.remove(&name).unwrap();
+    bank.bucket.create(&name, lost).unwrap();
+    assert_eq!((bank.restore(false), bank.is_restorable()), (None, false));
+    assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Log(3)], false));
+}
+
+/// ark-6
+#[test]
+fn a_new_chain_that_has_not_caught_up_hides_nothing_of_the_one_before() {
+    let mut bank = Bank::new();
+    bank.run(6);
+    let all_but_last = bank.keys.clone();
+    bank.run(1);
+    bank.begin_again();
+    assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true));
+    bank.damage("000/009");
+    assert_eq!([false, true].map(|skips_damage| bank.restore(skips_damage)), [None, Some(all_but_last)]);
+    assert!(!bank.is_restorable());
+}
+
+/// ark-12
+#[test]
+fn a_chain_from_the_first_day_is_all_that_a_restore_reads() {
+    let mut bank = Bank::new();
+    bank.run(3);
+    let given_up = bank.keys.clone();
+    bank.begin_again();
+    let generation = Generation { number: 1, nonce: 0 };
+    let opening = bank.commit(Payload::Opening(Term { generation, number: 2, nonce: 0 }));
+    bank.ship(vec![opening]);
+    bank.run(2);
+    assert_eq!(bank.restore(false), Some(&bank.keys - &given_up));
+}
+
+/// ark-19
+#[test]
+fn a_last_object_that_is_mended_after_the_closing_is_read() {
+    let mut bank = Bank::new();
+    bank.run(4);
+    bank.damage("000/006");
+    bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+    assert_eq!(bank.restore(false), None);
+    // The same bit flips back.
+    bank.damage("000/006");
+    assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true));
+}
+
+/// ark-15
+#[test]
+fn the_log_makes_up_for_a_piece_that_cannot_be_read_but_an_unreadable_last_object_is_never_skipped() {
+    let mut bank = Bank::new();
+    bank.run(9);
+    bank.base(Slots::ALL);
+    bank.bucket.make_unreadable(&bank.name("/pieces/"));
+    assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true));
+    bank.bucket.make_unreadable(&bank.name("log/000000/000/011"));
+    assert_eq!(bank.restore(true), None);
+}
+
+/// ark-7, spec-4
+#[test]
+fn nothing_is_pruned_in_favour_of_bases_that_have_lost_a_piece() {
+    let mut bank = Bank::new();
+    for round in 0..4 {
+        bank.run(5);
+        let base = bank.base(Slots::ALL);
+        (round >= 2).then(|| bank.bucket.remove(&bank.name(&format!("pieces/{base}"))).unwrap());
+        bank.prune();
+    }
+    assert_eq!(bank.restore(false), Some(bank.keys.clone()));
+}
+
+/// kb-12
+#[test]
+fn damage_that_a_scrub_finds_leaves_the_archive_incomplete_until_a_new_base() {
+    let mut bank = Bank::new();
+    bank.run(10);
+    assert_eq!((bank.scrub(), bank.is_complete()), (vec![], true));
+    bank.damage("000/004");
+    assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Log(4)], false));
+    let base = bank.base(Slots::ALL);
+    assert_eq!((bank.scrub(), bank.is_complete()), (vec![], true));
+    bank.damage("/pieces/");
+    assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Base(base)], false));
+    for _ in 0..2 {
+        bank.run(5);
+        bank.base(Slots::ALL);
+    }
+    bank.prune();
+    assert_eq!((bank.scrub(), bank.archive.catalogue().unwrap().flaws), (vec![], vec![]));
+    assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
+}
+
+/// field-5
+#[test]
+fn a_bucket_that_lists_nothing_fails_the_probe() {
+    let bucket = SimBucket::new();
+    bucket.set_condition(Condition::ListsNothing);
+    assert!(matches!(bucket.archive().probe(), Err(Error::Unlisted)));
 }
 
 proptest! {
@@ -268,6 +428,7 @@ proptest! {
         victims.iter().enumerate().for_each(|(at, victim)| bank.bucket.damage(victim.get(&bank.bucket.names()).as_str(), 25 + at));
         let (keys, damage) = bank.read(None);
         prop_assert!(keys == bank.keys || damage > 0 && !bank.is_restorable());
+        prop_assert!(bank.restore(false).map_or(!victims.is_empty(), |keys| keys == bank.keys));
         prop_assert!(damage == 0 || !victims.is_empty());
         prop_assert_eq!(bank.archive.verify(|_| true, |_| {}).unwrap().is_sound(), victims.is_empty());
     }

@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use std::ops::Range;
-use tallow_archive::{Appended, ArchiveDonor, Chain, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, ArchiveDonor, Base, Chain, SimBucket, Tip, TipState};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Entry, Generation, History, Kind, Ledger, Lot, NodeId, Route, Slots, Summary, Term, fixture};
@@ -88,4 +88,18 @@ fn only_the_command_may_skip_a_damaged_object() {
     assert_eq!(rig.inspect(10).taken.1, []);
     let amounts = amounts(&mut restore(&bucket, &lot, true, true), &lot, 0..200);
     assert_eq!(amounts.iter().filter(|amount| **amount == 0).count(), 1);
+}
+
+/// spec-4, ark-7: to a store that cannot see its manifest, or that has the same id in another region, a base looks like a draft.
+#[test]
+fn a_store_removes_no_pieces_for_bearing_its_own_id() {
+    let (bucket, _) = archive(std::slice::from_ref(&(0..3)));
+    let base = Base { object: 2, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor: None };
+    bucket.archive().write_piece(&base, 1, &"rows".into()).unwrap();
+    let (mut rig, before) = (Rig::new(1, 1), bucket.names());
+    rig.archive = Some(bucket.archive());
+    rig.stop(10);
+    rig.start(10);
+    rig.run(5000);
+    assert_eq!(bucket.names(), before);
 }
