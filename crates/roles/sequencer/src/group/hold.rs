@@ -6,7 +6,7 @@ use crate::Error;
 use crate::packed::{self, Unpacked};
 use crate::state::State;
 use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{Command, Mark, Position};
+use tallow_protocol::{Command, Fingerprint, Mark, Position};
 
 impl Group {
     /// The position past which nothing may commit, if this is a leader under a hold. Within a term it never falls.
@@ -52,6 +52,12 @@ impl Group {
         self.state.ledger.at_risk.is_some() || tail.any(|entry| sets_at_risk(&entry.payload))
     }
 
+    /// The archive that the log names, counting entries that another leader may have committed.
+    pub fn named_archive(&self) -> Option<Fingerprint> {
+        let tail = self.log().entries_after(self.state.position()).filter_map(|entry| command(&entry.payload));
+        tail.fold(self.state.ledger.archive, |named, it| if let Command::SetArchive(it) = it { it } else { named })
+    }
+
     /// Begins a hold if this entry of ours calls for one. No follower has been sent the entry yet.
     pub(super) fn begin_hold(&mut self, position: Position, payload: &Payload) {
         let limit = match payload {
@@ -82,7 +88,13 @@ impl Group {
 }
 
 pub(crate) fn sets_at_risk(payload: &Payload) -> bool {
-    let Payload::Entry(bytes) = payload else { return false };
-    !packed::is_claims(bytes)
-        && matches!(packed::unpack(0, bytes, |_| {}), Ok(Unpacked::Command(Command::SetAtRisk(_))))
+    matches!(command(payload), Some(Command::SetAtRisk(_)))
+}
+
+fn command(payload: &Payload) -> Option<Command> {
+    let Payload::Entry(bytes) = payload else { return None };
+    match (!packed::is_claims(bytes)).then(|| packed::unpack(0, bytes, |_| {}))? {
+        Ok(Unpacked::Command(command)) => Some(command),
+        _ => None,
+    }
 }

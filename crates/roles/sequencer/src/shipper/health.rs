@@ -97,7 +97,12 @@ impl Shipper {
     pub fn alarm(&self, group: &Group) -> Option<String> {
         let Health { look_error, write_error, incident, lag, .. } = &self.health;
         let is_limited = group.state().ledger.at_risk.is_some();
-        let waits = if is_limited { "payments past `at_risk` wait" } else { "the core system waits" };
+        let is_awaited = group.is_held() && group.must_read_archive();
+        let waits = match (is_awaited, is_limited) {
+            (true, _) => "its disk cannot be checked against it",
+            (_, true) => "payments past `at_risk` wait",
+            _ => "the core system waits",
+        };
         if self.is_misplaced(group.state()) && group.is_serving() {
             let cause = format!("its bundle lacks the archive that the bank has, so {waits} while it leads");
             return Some(format!("{cause}; run `tallow apply`, and copy the bundles"));
@@ -108,7 +113,7 @@ impl Shipper {
             _ if *lag > LAG_MAX => format!("is {} s behind, so {waits}", lag.as_secs()),
             (None, Some((incident, _))) => format!("{incident}; run `tallow verify-archive`"),
             _ if self.cursor.as_ref().is_some_and(|tip| tip.state.chain.is_some()) && !self.is_complete() => {
-                "lacks some older records until the stores have written a base".into()
+                "lacks some older records, so the core system waits until the stores have written a base".into()
             }
             _ => return None,
         };

@@ -1,10 +1,10 @@
 //! Shipping the log, and what an archive that is ahead, closed or faulty does to the bank.
 
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
-use tallow_archive::{Condition, Reader, SimBucket};
+use tallow_archive::{Base, Bucket, Condition, Reader, SimBucket};
 use tallow_protocol::message::archive::ArchiveQuery;
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::{Generation, Key, Message, Slots};
+use tallow_protocol::{Generation, Key, Message, NodeId, Slots};
 
 pub fn bank(seed: u64) -> (Rig, SimBucket) {
     let (mut rig, bucket) = (Rig::created(seed), SimBucket::new());
@@ -248,4 +248,62 @@ fn the_chain_goes_on_through_a_recovery_that_keeps_the_log() {
     assert_eq!(is_archived(&mut rig, 500), Some(true));
     assert_eq!(archived_keys(&bucket), sorted(keys_of(0..5)));
     assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().is_sound());
+}
+
+/// ark-9, ark-10: the third sequencer has its marker, and has been down since before the backups of the other two.
+#[test]
+fn a_peer_that_was_away_vouches_for_no_disk_until_the_archive_has_been_read() {
+    for fault in ["slow", "down", "empty"] {
+        let (mut rig, bucket) = bank(14);
+        rig.commit(0..3);
+        rig.run(ms(1000));
+        rig.kill(3);
+        rig.commit(3..4);
+        let backups = [1, 2].map(|id| rig.node(id).disk.copy());
+        rig.commit(4..6);
+        rig.run(ms(500));
+        for (id, backup) in [1, 2].into_iter().zip(backups) {
+            rig.cut_power(id);
+            rig.node(id).disk = backup;
+        }
+        rig.inbox.clear();
+        match fault {
+            "slow" => bucket.set_latency(ms(12_000)),
+            "down" => bucket.set_condition(Condition::Down),
+            _ => rig.bucket = Some(SimBucket::new()),
+        }
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+        assert!(!clears(&mut rig, 4, 15_000), "an archived spend was committed again beside a bucket that is {fault}");
+    }
+}
+
+/// ark-1
+#[test]
+fn a_leader_that_finds_the_named_place_empty_writes_nothing_there() {
+    let (mut rig, _) = bank(15);
+    rig.run(ms(1000));
+    let mount_point = SimBucket::new();
+    rig.bucket = Some(mount_point.clone());
+    VOTERS.into_iter().for_each(|id| rig.kill(id));
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.commit(0..1);
+    assert_eq!((is_archived(&mut rig, 2000), mount_point.names()), (Some(false), vec![]));
+    assert!(alarms(&mut rig).contains("it is empty"));
+}
+
+/// relic-1
+#[test]
+fn the_core_system_waits_while_the_archive_lacks_older_records() {
+    let (mut rig, bucket) = bank(16);
+    rig.commit(0..3);
+    rig.run(ms(3000));
+    bucket.remove(bucket.names().iter().find(|name| name.ends_with("000/001")).unwrap()).unwrap();
+    rig.run(ms(11_000));
+    assert_eq!(is_archived(&mut rig, 500), Some(false));
+    let tip = bucket.archive().tip().unwrap();
+    let (object, anchor) = (tip.number, tip.anchor());
+    let base = Base { object, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor };
+    bucket.archive().finish_base(&base, 0).unwrap();
+    rig.run(ms(1500));
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
 }

@@ -12,6 +12,7 @@
 //! The last two also need a sequencer that [vouches](tallow_protocol::vouchers) for the bank, unless the bank has never run. Disks
 //! that were all put back from backups look just like disks that lost power, so otherwise the bank is *held* until an
 //! operator says which it was. Nothing is written to a log meanwhile, so a node that knows more can still repair them.
+//! In a bank with an archive, a node without a marker takes a peer's word only once it has read the archive's end.
 //! With `at_risk` set, an archive that is not ahead of the logs vouches too.
 //!
 //! Without the marker it takes the highest term reported, and counts its vote in that term as spent. It also takes
