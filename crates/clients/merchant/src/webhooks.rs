@@ -25,12 +25,15 @@ const PAUSE_MIN: Duration = Duration::from_millis(250);
 const PAUSE_MAX: Duration = Duration::from_secs(60);
 const FEED_WAIT: Duration = Duration::from_secs(600);
 
-/// It is made at the first webhook, so that a server without any needs no certificates. A redirect would take a webhook
-/// where the shop's configuration does not say.
-static CLIENT: LazyLock<reqwest::Result<reqwest::Client>> = LazyLock::new(|| {
+/// For `http` and for `https`. Each is made at its first webhook, so that only the second needs the machine's certificates.
+static CLIENTS: [LazyLock<reqwest::Result<reqwest::Client>>; 2] =
+    [LazyLock::new(|| client().tls_certs_only([]).build()), LazyLock::new(|| client().build())];
+
+/// A redirect would take a webhook where the shop's configuration does not say.
+fn client() -> reqwest::ClientBuilder {
     let client = reqwest::Client::builder().redirect(reqwest::redirect::Policy::none()).timeout(ATTEMPT_LIMIT);
-    client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION"))).build()
-});
+    client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION")))
+}
 
 /// Has a new webhook begin with the next event.
 pub fn skip_the_past(shop: &mut Shop) -> Result<(), Error> {
@@ -72,7 +75,7 @@ async fn deliver(shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
 async fn post(webhook: &Webhook, page: &Page) -> Result<()> {
     let (id, time, body) = (format!("msg_{}", page.cursor), unix_now(), serde_json::to_string(page)?);
     let signature = hmac(&webhook.secret.0).chain_update(format!("{id}.{time}.{body}")).finalize().into_bytes();
-    let client = CLIENT.as_ref()?;
+    let client = CLIENTS[usize::from(webhook.url.scheme() == "https")].as_ref()?;
     let request = client
         .post(webhook.url.clone())
         .header("content-type", "application/json")

@@ -1,0 +1,88 @@
+//! Carries the S3 library's requests, and passes on only those answers that mean what the library takes them for.
+//!
+//! It would take any 404 for an absent object, any 409 for a name that is taken, and any well-formed page for an empty
+//! listing. A proxy gives all three, and the archive would act on each as on a fact.
+
+use bytes::BytesMut;
+use futures_util::TryStreamExt;
+use object_store::ClientOptions;
+use object_store::client::{
+    HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
+};
+use std::io;
+use std::sync::OnceLock;
+use std::time::Duration;
+
+/// How long a server may be silent.
+pub const SILENCE_MAX: Duration = Duration::from_secs(10);
+/// The kernel takes megabytes of an upload at once, so its progress does not show. It gets the time that it takes at this rate.
+const UPLOAD_BYTES_PER_SECOND_MIN: u64 = 32 << 10;
+/// How much of an answer is searched, and quoted in an error.
+const EXCERPT_BYTES: usize = 300;
+
+/// The server has failed to read an object, and may yet read others.
+#[derive(Debug, thiserror::Error)]
+#[error("the server answered InternalError")]
+pub struct Unreadable;
+
+#[derive(Debug)]
+pub struct Connector;
+
+impl HttpConnector for Connector {
+    fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
+        // The library's timers run while bytes move, and would cut off a large object on a slow line.
+        let options = options.clone().with_timeout_disabled().with_read_timeout_disabled();
+        Ok(HttpClient::new(Carrier { options, client: OnceLock::new() }))
+    }
+}
+
+#[derive(Debug)]
+struct Carrier {
+    options: ClientOptions,
+    /// Made at the first call, so that a machine without certificates has a bucket that is down, and still starts its nodes.
+    client: OnceLock<HttpClient>,
+}
+
+impl Carrier {
+    fn client(&self) -> Result<&HttpClient, HttpError> {
+        if let Some(client) = self.client.get() {
+            return Ok(client);
+        }
+        let client = ReqwestConnector::default().connect(&self.options);
+        client.map(|it| self.client.get_or_init(|| it)).map_err(|error| HttpError::new(HttpErrorKind::Unknown, error))
+    }
+}
+
+#[async_trait::async_trait]
+impl HttpService for Carrier {
+    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
+        let is_read = request.method() == "GET" && !is_listing;
+        let upload = Duration::from_secs(request.body().content_length() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
+        let (head, body) = within(SILENCE_MAX + upload, self.client()?.execute(request)).await?.into_parts();
+        let (mut parts, mut body) = (body.bytes_stream(), BytesMut::new());
+        while let Some(part) = within(SILENCE_MAX, parts.try_next()).await? {
+            body.extend_from_slice(&part);
+        }
+
+        let text = String::from_utf8_lossy(&body[..body.len().min(EXCERPT_BYTES)]);
+        let is_page = head.headers.get("content-type").is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+        let kind = match head.status.as_u16() {
+            200..300 if is_listing && !text.contains("<ListBucketResult") => HttpErrorKind::Decode,
+            200..300 if !is_listing && is_page && !body.is_empty() => HttpErrorKind::Decode,
+            404 if !text.contains("<Code>NoSuchKey</Code>") => HttpErrorKind::Decode,
+            // Nothing was written. The library repeats a request that fails with this kind.
+            409 => HttpErrorKind::Request,
+            500 if is_read && text.contains("<Code>InternalError</Code>") => {
+                return Err(HttpError::new(HttpErrorKind::Request, Unreadable));
+            }
+            _ => return Ok(HttpResponse::from_parts(head, body.freeze().into())),
+        };
+        Err(HttpError::new(kind, io::Error::other(format!("unexpected answer, {}: {text:?}", head.status))))
+    }
+}
+
+async fn within<T>(limit: Duration, step: impl Future<Output = Result<T, HttpError>>) -> Result<T, HttpError> {
+    let silence = |_| HttpError::new(HttpErrorKind::Timeout, io::Error::other("the server has fallen silent"));
+    tokio::time::timeout(limit, step).await.map_err(silence)?
+}
