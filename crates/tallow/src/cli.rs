@@ -119,7 +119,7 @@ enum Command {
     /// Stage a new program on every node, and switch them all to it while clients wait
     Upgrade(operate::upgrade::Options),
     /// Write the bundles again from the vault, unless that is older than the bank
-    Bundles(Folder),
+    Bundles(apply::BundlesOptions),
     /// Add to an old vault the seeds that it lacks
     ImportSeeds {
         #[command(flatten)]
@@ -203,7 +203,7 @@ impl Cli {
             Command::VerifyStatement(options) => operate::statement::verify(options)?,
             Command::Apply(options) => apply::run(options)?,
             Command::Upgrade(options) => operate::upgrade::run(options)?,
-            Command::Bundles(bank) => apply::bundles(bank.open()?)?,
+            Command::Bundles(options) => apply::bundles(options)?,
             Command::ImportSeeds { bank, sources } => vault::import_seeds(&bank.open()?, &sources)?,
             Command::Rotate(what) => keys::rotate(what)?,
             Command::Freeze(Epoch { bank, epoch }) => keys::freeze(bank.open()?, epoch, true)?,

@@ -103,6 +103,8 @@ pub enum Command {
     },
     /// Lets signers do without the keysets of a seed that nobody has any more.
     GiveUpSeed(Fingerprint),
+    /// Says that the bank is leaving its archive for this one, or for none. [`Self::SetArchive`] ends the move.
+    MoveArchive(Option<Fingerprint>),
 }
 
 /// Who ordered a change.

@@ -224,7 +224,7 @@ impl View {
             Command::Enrol(enrolment) => self.registry.enrol(enrolment, &self.members),
             Command::Authorities(authorities) => self.registry.access.authorities.clone_from(authorities),
             // It is kept in the ledger. The new version makes a late copy of it stale.
-            Command::SetArchive(_) | Command::SetAtRisk(_) => {}
+            Command::SetArchive(_) | Command::MoveArchive(_) | Command::SetAtRisk(_) => {}
             Command::RevokeKeepingFreezes(keep, receipt_key) => self.revoke(*keep, *receipt_key),
             Command::Revoke { keep, receipt_key } => {
                 self.revoke(*keep, *receipt_key);

@@ -37,7 +37,7 @@ mod table;
 mod vault;
 
 pub use admin::Admin;
-pub use archive::{AwaitArchive, ReadArchive, SetArchive, SetAtRisk};
+pub use archive::{ArchiveFacts, AwaitArchive, CheckBundles, LeaveArchive, ReadArchive, SetArchive, SetAtRisk};
 pub use audit::{Audit, AuditReport, EpochAudit, RaiseBooks, Verdict};
 pub use change::{Change, WithConsent};
 pub use confirm_time::ConfirmTime;

@@ -36,6 +36,7 @@ pub(crate) fn describe(command: &Command, view: &View) -> Option<String> {
         Command::RaiseBooks(_) => "raised the books to the records that a recovery pooled".into(),
         Command::CorrectDeposits(_) => "corrected the totals of deposits".into(),
         Command::SetArchive(Some(archive)) => format!("moved to the archive {archive}"),
+        Command::MoveArchive(_) => "began a change of archive".into(),
         Command::SetArchive(None) => "gave up the archive".into(),
         Command::SetAtRisk(Some(limit)) => format!("limited the value at risk to {limit}"),
         Command::SetAtRisk(None) => "lifted the limit on the value at risk".into(),

@@ -145,6 +145,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::RaiseBooks(_)
         | Command::CorrectDeposits(_)
         | Command::SetArchive(_)
+        | Command::MoveArchive(_)
         | Command::SetAtRisk(_)
         | Command::ResumeMints(_) => Ok(()),
     }

@@ -289,7 +289,7 @@ impl Sequencer {
                 {
                     leader.command(Command::SetAtRisk(Some(limit)), None, &mut self.group);
                 }
-                if let Some(command) = self.shipper.adoption(leader.archive()) {
+                if let Some(command) = self.shipper.adoption(leader.ledger()) {
                     leader.command(command, None, &mut self.group);
                 }
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);

@@ -9,7 +9,7 @@ use crate::{Config, Context};
 use bytes::Bytes;
 use std::time::Duration;
 use tallow_archive::{Archive, Base, Catalogue, Error, Scrub, Scrubbed};
-use tallow_protocol::{Generation, Metrics, NodeId, Pool, Position, SlotSet, Slots};
+use tallow_protocol::{Fingerprint, Generation, Ledger, Metrics, NodeId, Pool, Position, SlotSet, Slots};
 use tallow_runs::{Chunk, Cursor, Damage};
 
 /// A piece is this many of the chunks that stores send each other, since a bucket charges for each call.
@@ -25,6 +25,8 @@ const SCRUB_SECONDS: u64 = 24 * 60 * 60;
 #[derive(Default)]
 pub(crate) struct Exporter {
     pub archive: Option<Archive>,
+    /// Its fingerprint, once a look has found a log there.
+    pub seen: Option<Fingerprint>,
     /// The seconds of log time after which a range gets a new base.
     base_seconds: u64,
     /// What takes the place of those two once no job is under way.
@@ -134,7 +136,13 @@ impl Exporter {
         Self { archive, base_seconds: base_seconds.unwrap_or(0), ..Self::default() }
     }
 
-    pub(crate) fn alarm(&self) -> Option<String> {
+    pub(crate) fn alarm(&self, ledger: &Ledger) -> Option<String> {
+        let is_own = |named| self.archive.as_ref().is_some_and(|archive| archive.is_named(named));
+        if ledger.next_archive.is_none() && ledger.archive.is_some_and(|named| !is_own(named)) {
+            return Some(
+                "its bundle lacks the archive that the bank has; run `tallow apply`, and copy the bundles".into(),
+            );
+        }
         let pruning = self.look.as_ref().and_then(|(look, ..)| look.pruned.as_ref().err());
         let error = self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"));
         error.or_else(|| pruning.map(|error| format!("it cannot prune the archive: {error}")))
@@ -156,6 +164,7 @@ impl Exporter {
                 if self.look.as_ref().is_none_or(|(old, ..)| old.drafts != look.drafts) {
                     self.waiting_since = None;
                 }
+                self.seen = self.archive.as_ref().filter(|_| look.catalogue.tip.number > 0).map(Archive::fingerprint);
                 self.is_pruning = !matches!(look.pruned, Ok(false));
                 self.look = Some((look, now, replica.generation()));
             }),

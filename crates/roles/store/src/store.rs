@@ -116,7 +116,7 @@ impl Store {
             alarm(self.recounts.differing(), "differed between replicas when last compared"),
             alarm(&self.recounts.unexpected, "differed from their summary when last recounted"),
             self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
-            self.exporter.alarm(),
+            self.exporter.alarm(self.replica.ledger()),
             self.strayed_at.map(|at| {
                 format!("it had reached position {at} of a history that the bank has left, and is being refilled")
             }),
@@ -130,6 +130,7 @@ impl Store {
             complete,
             copied_bytes: self.fetcher.bytes(),
             disk_bytes: usage.disk(),
+            archive: self.exporter.seen,
             alarms: alarms.into_iter().flatten().collect(),
         }
     }

@@ -10,8 +10,6 @@ use tallow_archive::{Archive, Key};
 use tallow_bucket::{Place, RealBucket, S3Access};
 
 const FILE: &str = "archive.json";
-/// In `admin/`, the archive that the bank is leaving, until that says so itself.
-const FORMER: &str = "archive-former.json";
 
 /// Whoever has it can read the archive, and forge a restore.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -59,27 +57,9 @@ impl ArchiveAccess {
         }
     }
 
-    /// Sets the folder's archive aside if `next` is another.
-    pub(crate) fn keep_former(next: Option<&Self>, folder: &Path) -> Result<(), Error> {
-        // A file that cannot be read is about to be replaced, which must not be hindered.
-        let Some(mut old) = Self::read(folder).ok().flatten() else { return Ok(()) };
-        match next.filter(|next| next.url == old.url) {
-            Some(next) if next.key == old.key => return Ok(()),
-            // After a theft the credentials change with the key.
-            Some(next) => old.s3.clone_from(&next.s3),
-            None => {}
-        }
-        files::write_json(&folder.join(FORMER), &old)
-    }
-
-    /// Marks the archive that was set aside as abandoned, and forgets it.
-    pub(crate) fn abandon_former(folder: &Path) -> Result<(), Error> {
-        let path = folder.join(FORMER);
-        if !path.exists() {
-            return Ok(());
-        }
-        files::read_secret_json::<Self>(&path)?.open()?.abandon().at(&path)?;
-        files::remove(&path)
+    /// Whether it names the place that a plan does.
+    pub fn is_at(&self, planned: &PlannedArchive) -> bool {
+        self.url == planned.url && self.s3.as_ref().map(|it| &it.endpoint) == planned.s3.as_ref().map(|it| &it.endpoint)
     }
 
     /// It asks nothing of the bucket yet.

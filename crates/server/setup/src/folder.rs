@@ -132,7 +132,6 @@ impl BankFolder {
         }
         let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
         vault.certify(&admin, Identity::admin(bank))?;
-        ArchiveAccess::keep_former(archive.as_ref(), &admin)?;
         ArchiveAccess::write(archive.as_ref(), &admin)?;
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
@@ -222,11 +221,6 @@ impl BankFolder {
     /// The bank's archive, as `admin/` has it.
     pub fn archive(&self) -> Result<Option<ArchiveAccess>, Error> {
         ArchiveAccess::read(&self.admin_path())
-    }
-
-    /// Marks the archive that `admin/` had before its present one as abandoned. Call it once no sequencer writes there.
-    pub fn abandon_former_archive(&self) -> Result<(), Error> {
-        ArchiveAccess::abandon_former(&self.admin_path())
     }
 
     /// The bank's first view, as `admin/` has it.

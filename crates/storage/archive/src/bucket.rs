@@ -15,6 +15,11 @@ pub trait Bucket: Debug + Send + Sync {
     /// Where it is.
     fn url(&self) -> &str;
 
+    /// The server that has that URL, if the URL does not say.
+    fn server(&self) -> &str {
+        ""
+    }
+
     /// Saves a whole object durably, unless the name is taken. Of all who race for a name, at most one gets `true`.
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
 

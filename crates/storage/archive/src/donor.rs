@@ -80,7 +80,9 @@ impl ArchiveDonor {
     /// The most that the inputs of the commits which it lacks can be worth, if that is known.
     pub fn loss_bound(&self) -> Option<u64> {
         let is_whole = matches!(self.holdings(), Holdings::Records(held) if held.complete.covers(Slots::ALL));
-        self.contents.catalogue.tip.state.loss_bound().filter(|_| is_whole && !self.skips_damage)
+        // During a move, the other place may have later commits.
+        let is_moving = self.summary().ledger.next_archive.is_some();
+        self.contents.catalogue.tip.state.loss_bound().filter(|_| is_whole && !is_moving && !self.skips_damage)
     }
 
     /// The outline and the books as of its end.

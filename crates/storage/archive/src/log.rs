@@ -42,7 +42,7 @@ pub struct TipState {
     pub fence: Generation,
     /// The chain that the next object may continue. There is none after damage, or before the first entry.
     pub chain: Option<Chain>,
-    /// Whether the bank has gone on without this archive. Any later object of the bank's takes that back.
+    /// Whether the bank is moving to another archive, or has moved. Any later object of the bank's takes that back.
     pub is_abandoned: bool,
     /// While this is the last object, the inputs of later commits are worth no more. At zero there are no later commits.
     pub at_risk: Option<u64>,
@@ -225,14 +225,12 @@ impl Archive {
         })
     }
 
-    /// Notes that the bank has gone on without this archive, so that no restore takes its end for the bank's.
-    pub fn abandon(&self) -> Result<(), Error> {
-        loop {
-            let tip = self.tip()?;
-            let state = TipState { is_abandoned: true, ..tip.state.clone() };
-            if tip.state.is_abandoned || matches!(self.append(&tip, state, Vec::new(), None)?, Appended::Done(_)) {
-                return Ok(());
-            }
+    /// Gives an empty place an object with nothing in it. That is an operator's word that the leader may begin a chain there,
+    /// although the bank has had an archive.
+    pub fn begin_anew(&self) -> Result<(), Error> {
+        match self.tip()? {
+            tip @ Tip { number: 0, .. } => self.append(&tip, TipState::default(), Vec::new(), None).map(drop),
+            _ => Ok(()),
         }
     }
 

@@ -27,7 +27,7 @@ pub enum Condition {
 
 /// Its clones share its objects.
 #[derive(Clone, Debug, Default)]
-pub struct SimBucket(Arc<Mutex<State>>);
+pub struct SimBucket(Arc<Mutex<State>>, &'static str);
 
 #[derive(Debug, Default)]
 struct State {
@@ -39,6 +39,7 @@ struct State {
     /// The objects that it says it cannot read.
     unreadable: BTreeSet<String>,
     writes: u64,
+    calls: u64,
     condition: Condition,
     latency: Duration,
 }
@@ -47,6 +48,11 @@ impl SimBucket {
     /// An empty one that answers at once.
     pub fn new() -> Self {
         Self::default()
+    }
+
+    /// The same, on another server.
+    pub fn on(server: &'static str) -> Self {
+        Self(Arc::default(), server)
     }
 
     /// An archive in it, under a fixed key.
@@ -63,11 +69,9 @@ impl SimBucket {
     pub fn undamaged(&self) -> Self {
         let State { objects, created, originals, .. } = &*self.lock();
         let original = |(name, bytes): (&String, &Bytes)| (name.clone(), originals.get(name).unwrap_or(bytes).clone());
-        Self(Arc::new(Mutex::new(State {
-            objects: objects.iter().map(original).collect(),
-            created: created.clone(),
-            ..State::default()
-        })))
+        let state =
+            State { objects: objects.iter().map(original).collect(), created: created.clone(), ..State::default() };
+        Self(Arc::new(Mutex::new(state)), self.1)
     }
 
     /// Sets how it answers from now on.
@@ -88,6 +92,11 @@ impl SimBucket {
     /// How many objects have ever been created in it.
     pub fn writes(&self) -> u64 {
         self.lock().writes
+    }
+
+    /// How often it has been called.
+    pub fn calls(&self) -> u64 {
+        self.lock().calls
     }
 
     /// Changes a bit of an object.
@@ -117,6 +126,7 @@ impl SimBucket {
     }
 
     fn reach(&self) -> io::Result<MutexGuard<'_, State>> {
+        self.lock().calls += 1;
         Some(self.lock()).filter(|it| it.condition != Condition::Down).ok_or(io::ErrorKind::HostUnreachable.into())
     }
 }
@@ -124,6 +134,10 @@ impl SimBucket {
 impl Bucket for SimBucket {
     fn url(&self) -> &str {
         "sim://"
+    }
+
+    fn server(&self) -> &str {
+        self.1
     }
 
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool> {

@@ -4,16 +4,17 @@
 //! after an interruption the same command carries on. Each step is therefore guarded by the state of the bank, and never by
 //! what this run has added: an earlier one may have added it.
 
+use super::archive_change::{Change, Without};
 use super::members::Changes;
 use super::vault::{self, Checked, GLANCE};
-use super::{Operator, archive, terms};
+use super::{Operator, terms};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallow_admin::{Enrol, ReadView};
 use tallow_protocol::{Member, View};
-use tallow_setup::{BankFolder, PlannedNode};
+use tallow_setup::PlannedNode;
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -25,6 +26,16 @@ pub struct Options {
     /// How long to wait without progress, for example for a new machine to be started
     #[arg(long, default_value = "10min", value_parser = tallow_time::parse_duration)]
     patience: Duration,
+    #[command(flatten)]
+    without: Without,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct BundlesOptions {
+    #[command(flatten)]
+    bank: Folder,
+    #[command(flatten)]
+    without: Without,
 }
 
 pub fn run(options: Options) -> Result<()> {
@@ -48,7 +59,9 @@ pub fn run(options: Options) -> Result<()> {
     }
 
     archive.prepare(plan)?;
+    options.without.begin_anew(plan, &checked.vault)?;
     archive.lift_limit(&operator, &checked.vault)?;
+    archive.leave(&operator, &checked.vault, &options.without)?;
     let running = checked.running.clone();
     let mut vault = checked.settle(&operator)?;
     terms::apply(&operator)?;
@@ -76,10 +89,14 @@ pub fn run(options: Options) -> Result<()> {
 }
 
 /// `tallow bundles`.
-pub fn bundles(folder: BankFolder) -> Result<()> {
-    let operator = Operator::open(folder)?;
+pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
+    let operator = Operator::open(bank.open()?)?;
     let checked = Checked::open(&operator, GLANCE)?;
-    vet(&operator, &checked)?.iter().try_for_each(|archive| archive.prepare(&operator.plan))?;
+    if let Some(archive) = vet(&operator, &checked)? {
+        archive.refuse_move(&without)?;
+        archive.prepare(&operator.plan)?;
+    }
+    without.begin_anew(&operator.plan, &checked.vault)?;
     let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
     let vault = checked.settle(&operator)?;
     for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
@@ -109,16 +126,16 @@ pub fn check(operator: &Operator) -> Result<()> {
 }
 
 /// Applies every rule on members and the archive that it can. [`Checked`] has applied those on the terms and the vault.
-fn vet(operator: &Operator, checked: &Checked) -> Result<Option<archive::Change>> {
+fn vet(operator: &Operator, checked: &Checked) -> Result<Option<Change>> {
     match &checked.view {
         Some(view) => vet_with_bank(operator, checked, view).map(Some),
         None => vet_without_bank(operator).map(|()| None),
     }
 }
 
-fn vet_with_bank(operator: &Operator, Checked { vault, .. }: &Checked, view: &View) -> Result<archive::Change> {
+fn vet_with_bank(operator: &Operator, Checked { vault, .. }: &Checked, view: &View) -> Result<Change> {
     Changes::allowed(operator, view)?.refuse_unsafe_moves(operator, vault, view)?;
-    archive::Change::work_out(operator, vault)
+    Change::work_out(operator, vault)
 }
 
 /// Any address may change while the bank is down, since a restore on new machines begins so.

@@ -1,4 +1,4 @@
-//! `tallow verify-archive`, and the archive's part in `tallow apply` and `tallow recover`.
+//! `tallow verify-archive`, and the archive's part in `tallow recover`.
 
 use super::{Operator, PROGRESS_EVERY};
 use crate::terminal::{Folder, print};
@@ -8,11 +8,11 @@ use std::cell::RefCell;
 use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::Instant;
-use tallow_admin::{Evidence, Procedure, ReadArchive, RecoverOptions, SetArchive, SetAtRisk};
-use tallow_archive::{Archive, ArchiveDonor, Error};
+use tallow_admin::{CheckBundles, Evidence, RecoverOptions};
+use tallow_archive::{ArchiveDonor, Error};
+use tallow_protocol::Slots;
 use tallow_protocol::message::recover::Donor;
-use tallow_protocol::{Fingerprint, Slots};
-use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
+use tallow_setup::ArchiveAccess;
 
 /// How many damaged objects are named for people.
 const NAMES_MAX: usize = 20;
@@ -108,7 +108,7 @@ impl Trouble {
 
 /// The bank's archive, if it has one. Only a recovery that the logs prove to lose nothing goes on without it unasked.
 pub fn donor(
-    Operator { folder, plan, .. }: &Operator,
+    operator @ Operator { folder, plan, .. }: &Operator,
     options: &RecoverOptions,
     skips_damage: bool,
     trouble: &Trouble,
@@ -124,7 +124,7 @@ pub fn donor(
     let opened = match (folder.archive()?, &plan.archive) {
         (None, None) => return Ok(None),
         (None, Some(_)) => Err(anyhow!("bank.toml names an archive that admin/ lacks; run `tallow bundles`")),
-        (Some(access), _) => open(access),
+        (Some(access), _) => refuse_other_places(operator, &access, options).map(|()| open(access))?,
     };
     match opened {
         Ok(donor) => {
@@ -153,90 +153,18 @@ pub fn donor(
     }
 }
 
-/// From the archive that the bank has to the one in its plan.
-pub struct Change {
-    old: Option<Fingerprint>,
-    new: Option<Archive>,
-    old_at_risk: Option<u64>,
-    new_at_risk: Option<u64>,
-}
-
-impl Change {
-    pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
-        let plan = &operator.plan;
-        let (old, old_at_risk) = run_with_vault(operator, vault, ReadArchive)?;
-        ensure!(
-            old.is_none() || plan.archive.is_some() || plan.declines_archive,
-            "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
-             `archive = \"none\"` under [bank] to stop archiving."
-        );
-        let new = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open());
-        let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
-        Ok(Self { old, new: new.transpose()?, old_at_risk, new_at_risk })
-    }
-
-    fn is_needed(&self) -> bool {
-        self.old != self.new.as_ref().map(Archive::fingerprint)
-    }
-
-    pub fn describe(&self) -> Result<()> {
-        match self.new_at_risk {
-            _ if self.new_at_risk == self.old_at_risk => {}
-            Some(limit) => print(format_args!("let payments worth at most {limit} be unarchived"))?,
-            None => print("lift the limit on unarchived payments")?,
-        }
-        match &self.new {
-            _ if !self.is_needed() => Ok(()),
-            Some(archive) => print(format_args!("archive to {}", archive.url())),
-            None => print("stop archiving"),
-        }
-    }
-
-    /// Tries a new archive before any node is told of it, since the core system would wait for one that does not work.
-    /// A folder that this computer lacks is left for the nodes to try.
-    pub fn prepare(&self, plan: &Plan) -> Result<()> {
-        let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| self.is_needed()) else {
-            return Ok(());
-        };
-        planned.create_folder()?;
-        if PlannedArchive::folder(planned).is_none_or(|folder| folder.exists()) {
-            archive.probe().with_context(|| format!("cannot write to {}, so nothing was changed", archive.url()))?;
-        }
-        Ok(())
-    }
-
-    /// Comes before the bundles are written, since a leader with a limit and no archive commits nothing.
-    pub fn lift_limit(&self, operator: &Operator, vault: &Vault) -> Result<()> {
-        if self.old_at_risk.is_some() && self.new_at_risk.is_none() {
-            run_with_vault(operator, vault, SetAtRisk(None))?;
-        }
-        Ok(())
-    }
-
-    /// The bundles must have been written.
-    pub fn carry_out(&self, operator: &Operator) -> Result<()> {
-        if self.is_needed() {
-            print("Now copy machines/ to the machines; each node takes up the change of archive by itself.")?;
-            operator.run(SetArchive(self.new.as_ref().map(Archive::fingerprint)))?;
-        }
-        if let Err(error) = operator.folder.abandon_former_archive() {
-            eprintln!(
-                "warning: the old archive does not say that the bank has left it: {error}\nA restore from an old bank.toml would \
-                 lose all that follows. Run this again, or delete that archive and that file."
-            );
-        }
-        if self.new_at_risk != self.old_at_risk {
-            operator.run(SetAtRisk(self.new_at_risk))?;
-        }
-        if self.is_needed() {
-            print("Back up bank.toml again, since a restore finds the archive by it.")?;
-        }
-        Ok(())
-    }
-}
-
-/// Uses the vault's certificate, since admin/ may not have been written yet.
-fn run_with_vault<P: Procedure + 'static>(operator: &Operator, vault: &Vault, procedure: P) -> Result<P::Output> {
-    let credentials = vault.admin_credentials(&vault.authorities)?;
-    operator.run_as(admin_settings(&operator.plan, credentials, vault.roster.members().into()), procedure)
+/// A restore takes over the archive that it reads, and the one that the sequencers then write to. In a drill, either could be
+/// the live bank's if it is not the one in the plan.
+fn refuse_other_places(operator: &Operator, access: &ArchiveAccess, options: &RecoverOptions) -> Result<()> {
+    let others = match &operator.plan.archive {
+        Some(planned) if !access.is_at(planned) => vec!["admin/".into()],
+        _ if options.accepted_loss.is_some() => operator.quietly(CheckBundles(access.open()?.fingerprint()))?,
+        _ => Vec::new(),
+    };
+    ensure!(
+        others.is_empty(),
+        "the archive of {} is not the one in bank.toml, so nothing was changed; run `tallow bundles`, and copy machines/",
+        others.join(", ")
+    );
+    Ok(())
 }

@@ -2,6 +2,7 @@
 
 pub mod apply;
 pub mod archive;
+mod archive_change;
 pub mod keys;
 mod members;
 pub mod mints;

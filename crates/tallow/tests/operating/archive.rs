@@ -20,7 +20,7 @@ impl Place {
         Self(TempDir::new().unwrap())
     }
 
-    fn folder(&self) -> PathBuf {
+    pub fn folder(&self) -> PathBuf {
         self.0.path().join("the archive")
     }
 

@@ -1,7 +1,7 @@
 //! What the archive assumes of a bucket, checked against a folder and a real S3 server on loopback.
 
 use crate::archive::verification;
-use crate::bank::{Bank, fail, free_ports, until};
+use crate::bank::{Bank, TALLOW, fail, free_ports, until};
 use crate::treasury::{quote, report, text};
 use rustix::process::Signal;
 use serde_json::json;
@@ -157,4 +157,27 @@ fn a_bank_archives_to_s3_and_rides_out_a_server_that_hangs() {
     bank.await_health();
     assert_eq!(report(bank.dir(), text(&quote(&bank, 8)["request"]), "p"), 0);
     assert_eq!(verification(&bank)["sound"], true, "{}", verification(&bank));
+}
+
+/// field-2, spec-16: a node opens its archive as this command does, and would not start if that failed.
+#[test]
+fn without_certificates_a_plain_server_is_called_and_any_other_counts_as_down() {
+    let (mut bank, empty, [port]) = (Bank::start(&[]), TempDir::new().unwrap(), free_ports());
+    bank.stop();
+    let credentials = b"aws_access_key_id = id\naws_secret_access_key = secret\n";
+    tallow_setup::write_atomically(&bank.dir().join("credentials"), credentials).unwrap();
+    let plan = fs::read_to_string(bank.dir().join("bank.toml")).unwrap();
+    for (scheme, expected) in [("http", "Connection refused"), ("https", "cannot read s3://bank")] {
+        let endpoint = format!("endpoint = '{scheme}://127.0.0.1:{port}'");
+        bank.edit_plan(|_| format!("{plan}\n[archive]\nurl = 's3://bank'\n{endpoint}\ncredentials = 'credentials'\n"));
+        bank.run(&["bundles"]);
+        let mut command = Command::new(TALLOW);
+        command
+            .arg("verify-archive")
+            .current_dir(bank.dir())
+            .env("SSL_CERT_DIR", empty.path())
+            .env_remove("SSL_CERT_FILE");
+        let said = String::from_utf8(command.output().unwrap().stderr).unwrap();
+        assert!(said.contains(expected), "{said}");
+    }
 }

@@ -2,6 +2,7 @@
 #![expect(clippy::unwrap_used, reason = "the tests' helpers")]
 
 mod archive;
+mod archive_moves;
 mod archive_restores;
 mod archive_s3;
 mod at_risk;

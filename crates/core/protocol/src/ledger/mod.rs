@@ -81,6 +81,8 @@ pub struct Ledger {
     pub correction: Correction,
     /// The archive to which the bank must ship its log, if it has one.
     pub archive: Option<Fingerprint>,
+    /// During a move, what is to take the place of `archive`.
+    pub next_archive: Option<Option<Fingerprint>>,
     /// The most that the inputs of commits which the archive lacks may be worth. At zero it lacks no commit of any kind.
     pub at_risk: Option<u64>,
     /// Who made the operators' latest changes.
@@ -107,6 +109,7 @@ impl Ledger {
             deposit_floor: None,
             correction: Correction::default(),
             archive: None,
+            next_archive: None,
             at_risk: None,
             changes: Default::default(),
             daybook: None,
@@ -309,7 +312,8 @@ impl Ledger {
             Command::CorrectDeposits(correction) if self.deposit_floor == Some(correction.floor) => {
                 self.correction = **correction;
             }
-            Command::SetArchive(archive) => self.archive = *archive,
+            Command::SetArchive(archive) => (self.archive, self.next_archive) = (*archive, None),
+            Command::MoveArchive(next) => self.next_archive = Some(*next),
             Command::SetAtRisk(at_risk) => self.at_risk = *at_risk,
             _ => {}
         }

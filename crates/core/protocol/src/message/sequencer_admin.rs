@@ -164,6 +164,8 @@ pub struct ArchiveStatus {
     pub value_behind: u128,
     /// Whether it has every record up to that position.
     pub is_complete: bool,
+    /// Whether its last object says that the bank is leaving it.
+    pub is_abandoned: bool,
 }
 
 /// A sequencer's part in the group.

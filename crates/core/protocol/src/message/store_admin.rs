@@ -28,6 +28,8 @@ pub struct StoreStatus {
     pub copied_bytes: u64,
     /// The size of its files.
     pub disk_bytes: u64,
+    /// The archive that its bundle names, once it has seen a log there.
+    pub archive: Option<crate::Fingerprint>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
 }

@@ -51,6 +51,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         deposit_floor: read(reader)?,
         correction: read(reader)?,
         archive: read(reader)?,
+        next_archive: None,
         at_risk: read(reader)?,
         changes: read(reader)?,
         daybook: read(reader)?,

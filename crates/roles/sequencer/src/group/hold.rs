@@ -52,10 +52,14 @@ impl Group {
         self.state.ledger.at_risk.is_some() || tail.any(|entry| sets_at_risk(&entry.payload))
     }
 
-    /// The archive that the log names, counting entries that another leader may have committed.
-    pub fn named_archive(&self) -> Option<Fingerprint> {
+    /// The ledger's `archive` and `next_archive`, counting entries that another leader may have committed.
+    pub fn named_archives(&self) -> (Option<Fingerprint>, Option<Option<Fingerprint>>) {
         let tail = self.log().entries_after(self.state.position()).filter_map(|entry| command(&entry.payload));
-        tail.fold(self.state.ledger.archive, |named, it| if let Command::SetArchive(it) = it { it } else { named })
+        tail.fold((self.state.ledger.archive, self.state.ledger.next_archive), |(named, next), command| match command {
+            Command::SetArchive(named) => (named, None),
+            Command::MoveArchive(next) => (named, Some(next)),
+            _ => (named, next),
+        })
     }
 
     /// Begins a hold if this entry of ours calls for one. No follower has been sent the entry yet.

@@ -32,7 +32,7 @@ use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, ClaimChain, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Fingerprint, Ledger, NodeId, Objection, Peer, Position, Timestamp, View};
+use tallow_protocol::{Claim, Command, Entry, Ledger, NodeId, Objection, Peer, Position, Timestamp, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -119,9 +119,9 @@ impl Leader {
         version > self.view().version || self.conflicts.is_stale(command, version)
     }
 
-    /// The archive that the bank has as of the end of the log.
-    pub fn archive(&self) -> Option<Fingerprint> {
-        self.ledger.archive
+    /// The books as of the end of the log.
+    pub fn ledger(&self) -> &Ledger {
+        &self.ledger
     }
 
     pub fn furthest_time(&self) -> Timestamp {

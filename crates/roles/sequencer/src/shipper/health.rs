@@ -91,6 +91,7 @@ impl Shipper {
             seconds_behind: archived.map(|it| state.view().time.saturating_sub(it.time)),
             value_behind: state.ledger.spent().saturating_sub(archived.map_or(0, |it| it.spent)),
             is_complete: self.is_complete(),
+            is_abandoned: archived.is_some_and(|it| it.is_abandoned),
         })
     }
 
@@ -112,6 +113,9 @@ impl Shipper {
             (Some(error), _) => format!("cannot be used, so {waits}: {error}"),
             _ if *lag > LAG_MAX => format!("is {} s behind, so {waits}", lag.as_secs()),
             (None, Some((incident, _))) => format!("{incident}; run `tallow verify-archive`"),
+            _ if group.leads() && group.state().ledger.next_archive.is_some() => {
+                "is part of a move, so the core system waits until `tallow apply` has finished".into()
+            }
             _ if self.cursor.as_ref().is_some_and(|tip| tip.state.chain.is_some()) && !self.is_complete() => {
                 "lacks some older records, so the core system waits until the stores have written a base".into()
             }

@@ -4,7 +4,7 @@ use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{Base, Bucket, Condition, Reader, SimBucket};
 use tallow_protocol::message::archive::ArchiveQuery;
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::{Generation, Key, Message, NodeId, Slots};
+use tallow_protocol::{Command, Generation, Key, Message, NodeId, Slots};
 
 pub fn bank(seed: u64) -> (Rig, SimBucket) {
     let (mut rig, bucket) = (Rig::created(seed), SimBucket::new());
@@ -277,15 +277,19 @@ fn a_peer_that_was_away_vouches_for_no_disk_until_the_archive_has_been_read() {
     }
 }
 
+fn restart_with(rig: &mut Rig, bucket: &SimBucket) {
+    rig.bucket = Some(bucket.clone());
+    VOTERS.into_iter().for_each(|id| rig.kill(id));
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+}
+
 /// ark-1
 #[test]
 fn a_leader_that_finds_the_named_place_empty_writes_nothing_there() {
     let (mut rig, _) = bank(15);
     rig.run(ms(1000));
     let mount_point = SimBucket::new();
-    rig.bucket = Some(mount_point.clone());
-    VOTERS.into_iter().for_each(|id| rig.kill(id));
-    VOTERS.into_iter().for_each(|id| rig.start(id));
+    restart_with(&mut rig, &mount_point);
     rig.commit(0..1);
     assert_eq!((is_archived(&mut rig, 2000), mount_point.names()), (Some(false), vec![]));
     assert!(alarms(&mut rig).contains("it is empty"));
@@ -306,4 +310,40 @@ fn the_core_system_waits_while_the_archive_lacks_older_records() {
     bucket.archive().finish_base(&base, 0).unwrap();
     rig.run(ms(1500));
     assert_eq!(is_archived(&mut rig, 500), Some(true));
+}
+
+/// ark-3, ark-4: the two places differ only in their server, and no operator's computer reaches either.
+#[test]
+fn the_leader_begins_another_place_only_once_the_old_one_says_that_the_bank_is_leaving() {
+    let ((mut rig, old), new) = (bank(17), SimBucket::on("another server"));
+    rig.run(ms(1000));
+    restart_with(&mut rig, &new);
+    assert_eq!((is_archived(&mut rig, 2000), new.names()), (Some(false), vec![]));
+
+    restart_with(&mut rig, &old);
+    rig.propose(Command::MoveArchive(Some(new.archive().fingerprint())));
+    rig.commit(0..3);
+    rig.run(ms(500));
+    assert!(old.archive().tip().unwrap().state.is_abandoned);
+    assert_eq!(is_archived(&mut rig, 500), Some(false));
+
+    restart_with(&mut rig, &new);
+    rig.commit(3..5);
+    rig.run(ms(500));
+    rig.propose(Command::SetArchive(Some(new.archive().fingerprint())));
+    assert_eq!((is_archived(&mut rig, 500), archived_keys(&new)), (Some(true), sorted(keys_of(0..5))));
+}
+
+/// field-5
+#[test]
+fn a_leader_pauses_before_it_calls_a_bucket_again_that_lists_nothing() {
+    let (mut rig, bucket) = (Rig::created(18), SimBucket::new());
+    bucket.set_condition(Condition::ListsNothing);
+    bucket.set_latency(ms(1));
+    rig.bucket = Some(bucket.clone());
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.leader();
+    rig.run(ms(5000));
+    assert!(bucket.calls() < 200, "{} calls", bucket.calls());
+    assert!(alarms(&mut rig).contains("does not list"));
 }

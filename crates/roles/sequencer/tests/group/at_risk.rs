@@ -121,9 +121,9 @@ fn one_backup_of_every_disk_cannot_be_started_twice() {
 
 #[test]
 fn an_archive_that_the_bank_has_left_vouches_for_nothing() {
-    let (mut rig, bucket) = limited_bank(6, 0);
+    let (mut rig, _) = limited_bank(6, 0);
+    assert!(matches!(rig.propose(Command::MoveArchive(None)), Outcome::Committed(_)));
     cut_power_everywhere(&mut rig);
-    bucket.archive().abandon().unwrap();
     assert!(!clears(&mut rig, 0, 8000));
 }
 

@@ -150,6 +150,10 @@ impl Replica {
         &self.note.ledger.view
     }
 
+    pub(crate) fn ledger(&self) -> &Ledger {
+        &self.note.ledger
+    }
+
     /// The slots whose records it takes from the log.
     pub(crate) fn followed(&self) -> &SlotSet {
         &self.followed

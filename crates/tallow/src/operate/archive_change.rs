@@ -1,0 +1,168 @@
+//! The archive's part in `tallow apply` and `tallow bundles`. The old archive says that the bank is leaving it before any bundle
+//! names another, so that no restore from an old plan takes its end for the bank's.
+
+use super::Operator;
+use crate::terminal::print;
+use anyhow::{Context, Result, ensure};
+use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, SetArchive, SetAtRisk};
+use tallow_archive::Archive;
+use tallow_protocol::Fingerprint;
+use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
+
+#[derive(Debug, clap::Args)]
+pub struct Without {
+    /// Give up an archive that is emptied or gone for good, and begin anew at the `url` in bank.toml
+    ///
+    /// The old archive is not told. If it comes back, delete it, since a restore from it would lose all that follows.
+    #[arg(long, value_name = "WHAT", value_parser = ["archive"])]
+    without: Option<String>,
+}
+
+impl Without {
+    pub fn is_given(&self) -> bool {
+        self.without.is_some()
+    }
+
+    /// Lets the leader write to the plan's archive though the log has not moved there. Under `at_risk` it could commit no move.
+    pub fn begin_anew(&self, plan: &Plan, vault: &Vault) -> Result<()> {
+        let Some(planned) = plan.archive.as_ref().filter(|_| self.is_given()) else { return Ok(()) };
+        planned.create_folder()?;
+        let archive = ArchiveAccess::new(planned, &vault.keys)?.open()?;
+        archive.probe().and_then(|()| archive.begin_anew()).with_context(|| cannot_write(&archive))
+    }
+}
+
+fn cannot_write(archive: &Archive) -> String {
+    format!("cannot write to {}, so nothing was changed", archive.url())
+}
+
+/// From the archive that the bank has to the one in its plan.
+pub struct Change {
+    old: ArchiveFacts,
+    new: Option<Archive>,
+    new_at_risk: Option<u64>,
+}
+
+impl Change {
+    pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
+        let plan = &operator.plan;
+        let old = run_with_vault(operator, vault, ReadArchive)?;
+        ensure!(
+            old.named.is_none() || plan.archive.is_some() || plan.declines_archive,
+            "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
+             `archive = \"none\"` under [bank] to stop archiving."
+        );
+        let new = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open());
+        let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
+        Ok(Self { old, new: new.transpose()?, new_at_risk })
+    }
+
+    fn target(&self) -> Option<Fingerprint> {
+        self.new.as_ref().map(Archive::fingerprint)
+    }
+
+    fn is_needed(&self) -> bool {
+        self.old.named != self.target() || self.old.is_moving
+    }
+
+    /// Whether the leader already writes to the new archive, as it does after a restore from a copy.
+    fn has_arrived(&self) -> bool {
+        self.old.used.as_ref().is_some_and(|used| Some(used.fingerprint) == self.target() && used.position > 0)
+    }
+
+    fn must_leave(&self, without: &Without) -> bool {
+        self.is_needed()
+            && self.old.named.is_some()
+            && !without.is_given()
+            && (self.old.is_moving || !self.has_arrived())
+    }
+
+    /// `tallow bundles` commits nothing, and so cannot tell the old archive.
+    pub fn refuse_move(&self, without: &Without) -> Result<()> {
+        ensure!(
+            !self.must_leave(without),
+            "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive"
+        );
+        Ok(())
+    }
+
+    pub fn describe(&self) -> Result<()> {
+        match self.new_at_risk {
+            _ if self.new_at_risk == self.old.at_risk => {}
+            Some(limit) => print(format_args!("let payments worth at most {limit} be unarchived"))?,
+            None => print("lift the limit on unarchived payments")?,
+        }
+        match &self.new {
+            _ if !self.is_needed() => Ok(()),
+            Some(archive) => print(format_args!("archive to {}", archive.url())),
+            None => print("stop archiving"),
+        }
+    }
+
+    /// Tries a new archive before any node is told of it, since the core system would wait for one that does not work.
+    /// A folder that this computer lacks is left for the nodes to try.
+    pub fn prepare(&self, plan: &Plan) -> Result<()> {
+        let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| self.is_needed()) else {
+            return Ok(());
+        };
+        planned.create_folder()?;
+        if PlannedArchive::folder(planned).is_none_or(|folder| folder.exists()) {
+            let end = archive.probe().and_then(|()| archive.tip()).with_context(|| cannot_write(archive))?.state;
+            ensure!(
+                [end.fence, end.lineage.generation].into_iter().all(|generation| self.old.lineage.includes(generation)),
+                "{} holds another history of this bank, such as a drill's, which would stop it, so nothing was changed",
+                archive.url()
+            );
+        }
+        Ok(())
+    }
+
+    /// Comes before the bundles are written, since a leader with a limit and no archive commits nothing.
+    pub fn lift_limit(&self, operator: &Operator, vault: &Vault) -> Result<()> {
+        if self.old.at_risk.is_some() && self.new_at_risk.is_none() {
+            run_with_vault(operator, vault, SetAtRisk(None))?;
+        }
+        Ok(())
+    }
+
+    /// Comes before the bundles are written, while the leader can still write to the old archive.
+    pub fn leave(&self, operator: &Operator, vault: &Vault, without: &Without) -> Result<()> {
+        if self.must_leave(without) {
+            ensure!(
+                self.old.is_moving || self.old.used.as_ref().map(|used| used.fingerprint) == self.old.named,
+                "the leader's bundle lacks the archive that the bank is to leave. Apply a bank.toml that names that one first, \
+                 or if it is gone for good, add --without archive"
+            );
+            return run_with_vault(operator, vault, LeaveArchive(self.target()));
+        }
+        if self.old.named.is_some() && self.old.named != self.target() {
+            eprintln!(
+                "warning: the old archive does not say that the bank has left it, so a restore from an old bank.toml would lose \
+                 all that follows. Unless this is a drill, delete it once `tallow verify-archive` passes."
+            );
+        }
+        Ok(())
+    }
+
+    /// The bundles must have been written.
+    pub fn carry_out(&self, operator: &Operator) -> Result<()> {
+        if self.is_needed() {
+            print("Now copy machines/ to the machines; each node takes up the change of archive by itself.")?;
+            let planned = operator.plan.nodes.iter().map(|node| node.name.clone()).collect();
+            operator.run(SetArchive { to: self.target(), planned })?;
+        }
+        if self.new_at_risk != self.old.at_risk {
+            operator.run(SetAtRisk(self.new_at_risk))?;
+        }
+        if self.is_needed() {
+            print("Back up bank.toml again, since a restore finds the archive by it.")?;
+        }
+        Ok(())
+    }
+}
+
+/// Uses the vault's certificate, since admin/ may not have been written yet.
+fn run_with_vault<P: Procedure + 'static>(operator: &Operator, vault: &Vault, procedure: P) -> Result<P::Output> {
+    let credentials = vault.admin_credentials(&vault.authorities)?;
+    operator.run_as(admin_settings(&operator.plan, credentials, vault.roster.members().into()), procedure)
+}

@@ -1,0 +1,85 @@
+//! Moves of the archive, and drills beside a live one, on real processes.
+
+use crate::archive::{Place, await_archived, verification};
+use crate::at_risk::limited_bank;
+use crate::bank::{Bank, Paid, copy_folder, fail, until};
+use crate::rig::Rig;
+use rustix::process::Signal;
+use std::fs;
+use tallow_archive::Archive;
+use tallow_protocol::Generation;
+use tallow_setup::ArchiveAccess;
+
+/// The archive that the bundles name just now.
+fn archive(bank: &Bank) -> Archive {
+    ArchiveAccess::read(&bank.dir().join("machines/a/a-sequencer")).unwrap().unwrap().open().unwrap()
+}
+
+fn rename(bank: &Bank, from: &Place, to: &Place) {
+    bank.edit_plan(|plan| plan.replace(&from.url(), &to.url()));
+}
+
+/// ark-5, shift-1, relic-7
+#[test]
+fn the_old_archive_is_marked_after_a_mistyped_url_and_from_a_folder_that_never_knew_it() {
+    let [old, mistyped, new] = [(); 3].map(|()| Place::new());
+    let bank = limited_bank(&old, 0);
+    let left = archive(&bank);
+    rename(&bank, &old, &mistyped);
+    fail(bank.dir(), &["bundles"], "only `tallow apply` moves the archive");
+    rename(&bank, &mistyped, &new);
+    fs::remove_dir_all(bank.dir().join("admin")).unwrap();
+    bank.run(&["apply"]);
+    assert!(left.tip().unwrap().state.is_abandoned);
+    bank.await_health();
+    assert_eq!(verification(&bank)["sound"], true);
+}
+
+/// ark-11
+#[test]
+fn the_bank_does_not_move_to_a_place_in_which_a_drill_has_run() {
+    let [spare, live] = [(); 2].map(|()| Place::new());
+    let bank = limited_bank(&spare, 0);
+    let drilled = archive(&bank);
+    rename(&bank, &spare, &live);
+    bank.run(&["apply"]);
+    drilled.close(Generation { number: 1, nonce: 7 }).unwrap().unwrap();
+    rename(&bank, &live, &spare);
+    fail(bank.dir(), &["apply", "--patience=10s"], "holds another history of this bank");
+    Paid::new(&bank.client(), bank.issue(1));
+}
+
+/// ark-13, ark-17
+#[test]
+fn a_drill_from_a_folder_that_once_named_the_live_archive_writes_nothing_there() {
+    let [live, copy] = [(); 2].map(|()| Place::new());
+    let mut rig = Rig::new(&[&live.flag()]);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    rig.erase("all");
+    let before = live.objects("log");
+    copy_folder(&live.folder(), &copy.folder());
+    rig.start("all");
+    rename(&rig, &live, &copy);
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "is not the one in bank.toml");
+    rig.end("all", Signal::KILL);
+    rig.run(&["bundles"]);
+    rig.start("all");
+    rig.run(&["recover", "--accept-loss=0"]);
+    rig.run(&["apply"]);
+    paid.still_stands(&rig.gateways());
+    assert_eq!(live.objects("log"), before);
+}
+
+/// ark-16
+#[test]
+fn a_store_whose_bundle_names_the_old_archive_raises_an_alarm() {
+    let [old, new] = [(); 2].map(|()| Place::new());
+    let bank = limited_bank(&old, 0);
+    let path = bank.dir().join("machines/a/a-store/archive.json");
+    let stale = fs::read(&path).unwrap();
+    rename(&bank, &old, &new);
+    bank.run(&["apply"]);
+    tallow_setup::write_atomically(&path, &stale).unwrap();
+    until("an alarm", || bank.status()["alarms"].to_string().contains("its bundle lacks the archive"));
+}
