@@ -110,6 +110,14 @@ impl SimBucket {
         }
     }
 
+    /// Puts a sound copy of every damaged object back.
+    pub fn mend(&self) {
+        let State { objects, originals, .. } = &mut *self.lock();
+        std::mem::take(originals)
+            .into_iter()
+            .for_each(|(name, sound)| _ = objects.entry(name).and_modify(|it| *it = sound));
+    }
+
     /// Has every read of an object fail.
     pub fn make_unreadable(&self, name: &str) {
         self.lock().unreadable.insert(name.into());

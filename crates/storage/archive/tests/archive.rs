@@ -349,8 +349,7 @@ fn a_last_object_that_is_mended_after_the_closing_is_read() {
     bank.damage("000/006");
     bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
     assert_eq!(bank.restore(false), None);
-    // The same bit flips back.
-    bank.damage("000/006");
+    bank.bucket.mend();
     assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true));
 }
 

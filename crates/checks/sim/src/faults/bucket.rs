@@ -10,6 +10,8 @@ enum Fault {
     Failing(Condition),
     /// A bit flips in one of the last objects of the log.
     Damage,
+    /// A bit flips in any object. Only a scrub or a restore finds that.
+    Rot,
     /// The objects that were written last are gone.
     RollBack,
 }
@@ -27,15 +29,24 @@ impl BucketFaults {
         if self.is_faulty && (!are_faults_on || world.now() >= self.next_at) {
             bucket.set_condition(Condition::Sound);
             bucket.set_latency(world.random.millis(0, 10));
+            if bucket.writes() > 0 {
+                // The bank does not refill a bucket that has lost everything until an operator says so.
+                bucket.archive().begin_anew().expect("the bucket is sound");
+            }
             (self.is_faulty, self.next_at) = (false, world.now() + world.random.millis(500, 4000));
         }
         if !are_faults_on || world.now() < self.next_at {
             return;
         }
         let [down, full, lossy] = [Condition::Down, Condition::Full, Condition::LosesReplies].map(Fault::Failing);
-        // What an archive has lost cannot be restored, so a run that must restore everything has no such fault.
-        let faults = [Fault::Slow, down, full, lossy, Fault::Damage, Fault::RollBack];
-        let fault = world.random.pick(if world.setup.disaster.is_some() { &faults[..4] } else { &faults });
+        // What an archive has lost cannot be restored, so a run that must restore everything has no roll-back. It has damage
+        // until the operator, who keeps sound copies, first turns to the archive.
+        let faults = [Fault::Slow, down, full, lossy, Fault::Damage, Fault::Rot, Fault::RollBack];
+        let was_offered = world.archive.as_ref().is_some_and(|archive| archive.was_offered);
+        let fault = world.random.pick(match world.setup.disaster {
+            Some(_) => &faults[..if was_offered { 4 } else { 6 }],
+            None => &faults,
+        });
         tracing::info!("the bucket meets {fault:?} at {:?}", world.now());
         world.coverage.hit(&format!("bucket: {fault:?}"));
         world.look_at_archive();
@@ -45,6 +56,13 @@ impl BucketFaults {
             Fault::Damage => {
                 let last = Vec::from_iter(bucket.names().into_iter().rev().filter(|it| it.contains("/log/")).take(2));
                 world.random.choice(last).into_iter().for_each(|name| bucket.damage(&name, world.random.usize(12..24)));
+            }
+            Fault::Rot => {
+                world
+                    .random
+                    .choice(bucket.names())
+                    .into_iter()
+                    .for_each(|name| bucket.damage(&name, world.random.usize(24..40)));
             }
             Fault::RollBack => bucket.roll_back(world.random.usize(1..12)),
         }

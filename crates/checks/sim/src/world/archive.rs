@@ -6,7 +6,7 @@ use crate::observer::{Inquiry, Rows, Shelved};
 use crate::report::require;
 use std::sync::Arc;
 use tallow_admin::Recover;
-use tallow_archive::{Archive, ArchiveDonor, Condition, SimBucket};
+use tallow_archive::{Archive, ArchiveDonor, Catalogue, Condition, SimBucket};
 use tallow_cashu::treasury::Answer;
 use tallow_protocol::message::operation::Outcome;
 use tallow_protocol::message::recover::{Donor, Holdings};
@@ -20,6 +20,10 @@ pub(crate) struct Archived {
     pub furthest: Mark,
     last_payout: u64,
     last_deposit: u64,
+    /// The first object of the last chain that was seen to lead back to every record. Only such a chain holds an entry.
+    complete_chain: Option<u64>,
+    /// Whether a recovery has been given it.
+    pub was_offered: bool,
     pub(super) risk: super::at_risk::RiskWatch,
 }
 
@@ -36,7 +40,13 @@ impl World {
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
         let Some(archived) = &mut self.archive else { return };
         let archive = archived.snapshot();
-        let tip = archive.tip().expect("a copy has no faults");
+        let catalogue = Catalogue { flaws: Vec::new(), ..archive.catalogue().expect("a copy has no faults") };
+        let (is_complete, tip) = (catalogue.complete().covers(Slots::ALL), catalogue.tip);
+        let chain = tip.state.chain.map(|chain| chain.first);
+        if !is_complete && chain.is_some() && chain != archived.complete_chain {
+            return;
+        }
+        archived.complete_chain = chain.or(archived.complete_chain);
         let Some(summary) = archive.summary(&tip).expect("a copy has no faults") else { return };
         archived.furthest = archived.furthest.max(tip.state.mark);
         archived.last_payout = archived.last_payout.max(summary.ledger.payouts.last());
@@ -48,6 +58,14 @@ impl World {
         let Some(bucket) = self.archive.as_ref().map(|archived| archived.bucket.clone()) else { return };
         bucket.set_condition(Condition::Sound);
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
+        // Damage that verifying calls harmless stays, and the judge then demands every record in spite of it.
+        let found = bucket.archive().verify(|_| true, drop).expect("the bucket is sound");
+        if self.setup.disaster.is_some() && !(found.restorable.covers(Slots::ALL) && found.has_books()) {
+            bucket.mend();
+        } else if !found.damage.is_empty() {
+            self.coverage.hit("recover: the archive is damaged");
+        }
+        self.archive.iter_mut().for_each(|archived| archived.was_offered = true);
         let donor = ArchiveDonor::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
         let Some(donor) = donor else { return };
         self.coverage.hit("recover: the archive is given");
