@@ -91,7 +91,7 @@ impl Changes {
     /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.
     pub fn refuse_to_move_running_nodes(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
         let moved = with(&self.add, &[Role::Store, Role::Signer, Role::Sequencer]);
-        let moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
+        let mut moved: Vec<_> = moved.iter().filter_map(|member| view.member(member.id)).collect();
         if moved.is_empty() {
             return Ok(());
         }
@@ -99,15 +99,21 @@ impl Changes {
         let credentials = vault.admin_credentials(&vault.authorities)?;
         let planned = admin_settings(&operator.plan, credentials, view.members.clone());
         let mut listed = planned.clone();
+        let at_new = operator.run_as(planned, Status::new())?;
+        // After a restore on new machines the old addresses are dead or, in a drill, those of the live bank.
+        moved.retain(|member| health(&at_new, member) == Health::Down);
+        if moved.is_empty() {
+            return Ok(());
+        }
         listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
-        let (at_old, at_new) = (operator.run_as(listed, Status::new())?, operator.run_as(planned, Status::new())?);
+        let at_old = operator.run_as(listed, Status::new())?;
         for member @ Member { name, address, role, .. } in moved {
             let other_way = match role {
                 Role::Sequencer => "There is no other way: a sequencer cannot change its address.",
                 _ => "Or stop it, run this again, copy its bundle and start it, one zone at a time.",
             };
             ensure!(
-                health(&at_old, member) == Health::Down || health(&at_new, member) != Health::Down,
+                health(&at_old, member) == Health::Down,
                 "{name} is running at {address}, and does not answer at its new address; nothing was changed.\nGive it a \
                  new name, and it will be replaced. {other_way}"
             );
