@@ -52,4 +52,5 @@ A repeated create whose first try was saved reads as "taken". The writer then li
 ## Not built
 
 - **Stores that read the archive themselves.** Every parcel passes through `recover`, and each range reads the whole log for its own slots. No restore of a large bank has been timed.
-- **Scrubbing.** Damage to an object that others already follow is found only by `verify-archive`.
+
+Scrubbing, and the wait for an incomplete archive, [came later](archive-trust.md).

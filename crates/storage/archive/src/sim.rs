@@ -50,9 +50,9 @@ impl SimBucket {
         Self::default()
     }
 
-    /// The same, on another server.
-    pub fn on(server: &'static str) -> Self {
-        Self(Arc::default(), server)
+    /// The same objects, under the name of this server.
+    pub fn on(self, server: &'static str) -> Self {
+        Self(self.0, server)
     }
 
     /// An archive in it, under a fixed key.

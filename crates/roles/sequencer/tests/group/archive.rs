@@ -315,8 +315,14 @@ fn the_core_system_waits_while_the_archive_lacks_older_records() {
 /// ark-3, ark-4: the two places differ only in their server, and no operator's computer reaches either.
 #[test]
 fn the_leader_begins_another_place_only_once_the_old_one_says_that_the_bank_is_leaving() {
-    let ((mut rig, old), new) = (bank(17), SimBucket::on("another server"));
+    let (mut rig, old) = bank(17);
     rig.run(ms(1000));
+    // So far the log names the place as release 0.5.0 did, without its server.
+    let (old, new) = (old.on("one server"), SimBucket::new().on("another"));
+    restart_with(&mut rig, &old);
+    rig.leader();
+    rig.run(ms(1000));
+
     restart_with(&mut rig, &new);
     assert_eq!((is_archived(&mut rig, 2000), new.names()), (Some(false), vec![]));
 
