@@ -366,7 +366,7 @@ components:
           required: [available, tied_up, frozen, expired]
           properties:
             available: { type: integer }
-            tied_up: { type: integer, description: In swaps that the bank has yet to answer. }
+            tied_up: { type: integer, description: In swaps and withdrawals that the bank has yet to answer. }
             frozen: { type: integer, description: In keysets that the bank has frozen. }
             expired: { type: integer }
         scanning: { type: boolean, description: "It is looking for its coins after a restore, so the balance may be wrong." }
@@ -504,4 +504,5 @@ components:
             - { description: "429", const: too_many_tokens }
             - { description: "503", enum: [busy, bank_unavailable, order_lost] }
         detail: { type: string, description: For people. }
+        token: { type: string, description: "The locked coins that a payer posted, which it can receive after their locktime." }
         evidence: { $ref: "#/components/schemas/Evidence" }

@@ -25,7 +25,8 @@ def test_exchanges_tokens_with_a_stock_wallet(wallets: Wallets, kind: type[Walle
     ours("init", "--url", wallets.bank.url)
     assert ours("receive", theirs.send(300)) == "cleared: 300 sat"
     assert ours("receive", f"Here: https://wallet.example/#token={theirs.send(33)} thanks") == "cleared: 33 sat"
-    assert ours("receive", theirs.send(21, lock_to=ours("keys").split()[1])) == "cleared: 21 sat"
+    locked = theirs.send(21, lock_to=ours("keys").split()[1])
+    assert ours("receive", locked, "--locked-to-key=21") == "cleared: 21 sat"
 
     token = ours("send", "300")
     unsettled = ours("balance").split()[-1]

@@ -1,6 +1,7 @@
 """Stock wallets pay the payment requests (NUT-18 and NUT-26) of `tallow merchant`, at a bank that charges a fee."""
 
 import json
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -13,7 +14,7 @@ import pytest
 
 from bank import PATIENCE_SECONDS, TALLOW, Bank, running_bank
 from conftest import Wallets
-from wallets import STOCK_WALLETS, CashuTs, CdkCli, Wallet, WalletError
+from wallets import STOCK_WALLETS, TOKEN, CashuTs, CdkCli, Wallet, WalletError
 
 
 @dataclass(frozen=True)
@@ -71,3 +72,21 @@ def test_pays_an_order_that_asks_for_a_lock(wallets: Wallets, shop: Shop, kind: 
     name, lock = uuid4().hex, {"lock_seconds": 600, "expires_at": int(time.time()) + 3600}
     wallets.funded(kind, 1024).pay_request(shop.order(name, amount=100, **lock)["request"])
     assert shop.order(name)["state"] == "paid"
+
+
+def test_a_late_payer_of_a_locked_order_gets_its_coins_back(wallets: Wallets, shop: Shop) -> None:
+    """spec-1"""
+    payer, expiry = wallets.funded(CdkCli, 1024), int(time.time()) + 2
+    request = shop.order(uuid4().hex, amount=100, lock_seconds=30, expires_at=expiry)["request"]
+
+    def wait_until_after(second: int) -> None:
+        while _fetch(Request(f"{wallets.bank.url}/v1/time"))["time"] <= second:
+            time.sleep(0.2)
+
+    wait_until_after(expiry)
+    with pytest.raises(WalletError, match="order_expired") as refusal:
+        payer.pay_request(request)
+    left = payer.balance()
+    wait_until_after(expiry + 31)
+    payer.receive(re.findall(TOKEN, str(refusal.value))[0])
+    assert payer.balance() >= left + 100

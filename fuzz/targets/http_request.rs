@@ -12,7 +12,8 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
         gateway.socket_message(0, Caller::default(), body, &mut cx);
     }
     let method = if body.is_empty() { "GET" } else { "POST" };
-    let request = Request { method, path, has_client_version: false, body, caller: Caller::default() };
+    let request =
+        Request { method, path, has_client_version: false, asks_for_bank: false, body, caller: Caller::default() };
     if let Answer::Now(response) = gateway.request(&request, &mut cx) {
         assert!(matches!(response.status, 200 | 400 | 404 | 405), "an idle gateway answered {}", response.status);
     }

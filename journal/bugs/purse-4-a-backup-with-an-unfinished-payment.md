@@ -14,4 +14,4 @@ The bank now looks names up, so a payment is called off only if its name is unus
 
 **Cost.** One query. A payment that 0.3.0 or earlier made has no name, so the bank cannot tell of it.
 
-**Test.** `a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_paid`, `no_copy_makes_a_second_token_and_each_can_make_a_locked_one_again`.
+**Test.** `a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_paid`, `no_copy_makes_a_second_token_and_each_can_make_it_again`.

@@ -62,6 +62,10 @@ pub struct Lock {
     pub payee: Point,
     /// By `payee`, over the invoice. The payee cannot later disown `key`.
     pub signature: Signature,
+    /// The locktime itself, if the invoice stands for a payment request, which names a date.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub until: Option<u64>,
 }
 
 /// Why an invoice cannot be read.
@@ -129,7 +133,7 @@ impl Invoice {
 
     pub(crate) fn locked(mut self, key: Point, seconds: u32, payee: &schnorr::SecretKey) -> Self {
         let signature = Hex(payee.sign(&self.digest(&key, seconds)));
-        self.lock = Some(Lock { key, seconds, payee: Hex(payee.public()), signature });
+        self.lock = Some(Lock { key, seconds, payee: Hex(payee.public()), signature, until: None });
         self
     }
 

@@ -77,6 +77,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Inputs_v1", &order.0, &inputs.0]))
     }
 
+    /// The name which says that the caller's `order` was the id of this payment.
+    pub(crate) fn pairing_name(&self, payment: Id, order: Id) -> SaleId {
+        Hex(self.derive(&[b"Tallow_PaymentOrder_v1", &payment.0, &order.0]))
+    }
+
     /// The name which says that a sale has had this many refunds and one more.
     pub(crate) fn refund_name(&self, sale: Id, number: u64) -> SaleId {
         Hex(self.derive(&[b"Tallow_RefundNumber_v1", &sale.0, &number.to_be_bytes()]))

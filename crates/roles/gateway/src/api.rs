@@ -9,6 +9,9 @@ use tallow_protocol::message::operation::{Doubt, RequestId};
 /// How long a request is held before it gets a 503. The least patient stock wallet waits for a minute.
 pub const HOLD_MAX: Duration = Duration::from_secs(55);
 
+/// The query that asks the bank to name itself in its response.
+pub const BANK_QUERY: &str = "bank";
+
 /// A client's request. It has no `Debug`, because its body holds coins.
 #[derive(Clone, Copy)]
 pub struct Request<'a> {
@@ -18,6 +21,8 @@ pub struct Request<'a> {
     pub path: &'a str,
     /// Whether it has the `Client-version` header, which only Nutshell sends.
     pub has_client_version: bool,
+    /// Whether its query is [`BANK_QUERY`].
+    pub asks_for_bank: bool,
     /// The whole body.
     pub body: &'a [u8],
     /// Where it came from.

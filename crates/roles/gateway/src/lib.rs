@@ -25,7 +25,7 @@ mod screen;
 mod stats;
 mod watch;
 
-pub use api::{Answer, Caller, HOLD_MAX, Request, Response, Ticket};
+pub use api::{Answer, BANK_QUERY, Caller, HOLD_MAX, Request, Response, Ticket};
 pub use credit::Credits;
 pub use fair::{FairQueue, Holding, Place, take_from_largest};
 pub use gateway::Gateway;

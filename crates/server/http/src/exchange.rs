@@ -25,6 +25,8 @@ pub struct Head {
     pub path: String,
     /// Whether it has the `Client-version` header.
     pub has_client_version: bool,
+    /// Whether its query is [`BANK_QUERY`](tallow_gateway::BANK_QUERY).
+    pub asks_for_bank: bool,
 }
 
 impl Head {
@@ -100,7 +102,8 @@ impl InProgress {
         self.advance(true, body.len());
         let (method, path) = (head.method.as_str(), &std::mem::take(&mut head.path));
         let caller = self.tasks.peek(|account| account.caller);
-        Held::start(worker, &Request { method, path, has_client_version: head.has_client_version, body, caller })
+        let Head { has_client_version, asks_for_bank, .. } = *head;
+        Held::start(worker, &Request { method, path, has_client_version, asks_for_bank, body, caller })
     }
 
     /// Notes that all that is left is to write this.

@@ -98,6 +98,7 @@ fn a_wallet_pays_the_request_or_the_invoice_with_the_fee_and_a_stranger_can_chec
     assert_eq!(till.balance(), 2511);
 }
 
+/// basket-4
 #[test]
 fn a_wallet_pays_a_request_once_and_takes_back_a_token_that_is_refused() {
     let (market, till) = Market::with_shop(&[]);
@@ -108,15 +109,19 @@ fn a_wallet_pays_a_request_once_and_takes_back_a_token_that_is_refused() {
     {
         market.run(&["wallet", wallet, "init", "--url", market.url()]);
         market.run(&["wallet", wallet, "receive", &market.issue(100).to_string()]);
+        let backup = format!("{wallet}-backup");
+        market.run(&["wallet", wallet, "backup", &backup[2..]]);
         for _ in 0..2 {
             assert_eq!(market.tallow(&["wallet", wallet, "pay", request]).status.code(), Some(status));
         }
         assert_eq!(market.run(&["wallet", wallet, "balance"]), left);
-        assert!(market.run(&["wallet", wallet, "settle", request]).contains(settled));
+        for wallet in [wallet, &backup] {
+            assert!(market.run(&["wallet", wallet, "settle", request]).contains(settled));
+        }
     }
 }
 
-/// request-1
+/// request-1, pocket-20
 #[test]
 fn a_request_that_can_be_paid_many_times_is_paid_once_for_each_order() {
     use tallow_cashu::request::{PaymentRequest, Transport};
@@ -130,6 +135,8 @@ fn a_request_that_can_be_paid_many_times_is_paid_once_for_each_order() {
         assert_eq!(market.tallow(&["wallet", "-wa", "pay", &request, flag]).status.code(), Some(status));
         assert!(market.run(&["wallet", "-wa", "balance"]).starts_with(&format!("{left} sat")));
     }
+    assert_eq!(market.tallow(&["wallet", "-wa", "settle", &request]).status.code(), Some(1));
+    assert!(market.run(&["wallet", "-wa", "settle", &request, "--order=1", "--json"]).contains(r#""order":"1""#));
 }
 
 #[test]

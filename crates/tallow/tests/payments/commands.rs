@@ -16,7 +16,7 @@ fn a_token_sells_one_thing() {
     // A run that could not report its result does not count.
     let (reader, closed) = std::io::pipe().unwrap();
     drop(reader);
-    assert_eq!(shop.command(&["receive", &token]).stdout(closed).output().unwrap().status.code(), Some(1));
+    assert_eq!(shop.command(&["receive", &token]).stdout(closed).output().unwrap().status.code(), Some(4));
 
     let sale = shop.once(&["receive", &token]);
     assert_eq!((sale.status, sale.out.as_str()), (0, "cleared: 21 sat"));

@@ -29,7 +29,7 @@ fn a_payer_who_takes_locked_coins_back_is_shown_up_offline_and_can_restore_them(
     let token = save(folder, "token.txt", &payer.run(&["pay", &invoice]), 76);
     assert!(payer.run(&["settle", &invoice, "--wait=100ms"]).starts_with("back: 21 sat"));
     let evidence = folder.join("evidence.json").display().to_string();
-    assert!(payee.run(&["receive", &token, "--evidence", &evidence]).starts_with("refused for good"));
+    assert!(payee.run(&["receive", "--file", &token, "--evidence", &evidence]).starts_with("refused for good"));
 
     let words = save(folder, "words.txt", &words.to_uppercase(), usize::MAX);
     assert_eq!(restored.run(&["restore", &words, "--url", url, "--gap=100"]), "cleared: 100 sat");

@@ -39,7 +39,8 @@ pub fn proxy_with(gateway: &str, intercept: impl Fn(&str) -> Option<(u16, Vec<u8
         let mut reader = BufReader::new(socket);
         loop {
             let (path, body) = read_request(&mut reader)?;
-            let reply = intercept(&path).map_or_else(|| client.attempt(&path, body.as_deref(), Duration::MAX), Ok);
+            let reply = intercept(path.trim_end_matches("?bank"))
+                .map_or_else(|| client.attempt(&path, body.as_deref(), Duration::MAX), Ok);
             write_reply(socket, reply.map_err(io::Error::other)?)?;
         }
     })

@@ -48,7 +48,7 @@ fn a_snapshot_gives_each_order_the_outcome_that_it_had() {
     assert_eq!(shop.ok(&["send", "5", "--order=refund"]), refund);
 }
 
-/// text-1
+/// text-1, pocket-1, pocket-17, trail-3
 #[test]
 fn a_customers_text_is_not_read_as_the_file_that_it_names() {
     let town = Town::start(&[]);
@@ -59,6 +59,15 @@ fn a_customers_text_is_not_read_as_the_file_that_it_names() {
     for text in [format!("--file={file}"), "--file".into(), "--json".into()] {
         assert_ne!(shop.once(&["receive", "--order=1", "--", &text]).status, 0, "the shop was paid from its own file");
     }
+    let fed =
+        |arguments: &[&str]| shop.command(arguments).stdin(fs::File::open(&file).unwrap()).output().unwrap().status;
+    for text in [&format!("--file={file}"), "--file", "-", &file] {
+        assert!(!fed(&["receive", text, "--order", "1"]).success() && !fed(&["receive", text]).success(), "{text}");
+    }
+    for destination in ["--order", "--"] {
+        assert_eq!(shop.once(&["withdraw", "5", destination, "--order=w"]).status, 2);
+    }
+    assert!(fed(&["receive", "--file", "-", "--order=2"]).success());
     assert_eq!(shop.ok(&["receive", "--file", &file, "--order=2"]), "cleared: 21 sat");
 }
 
@@ -104,4 +113,23 @@ fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     let reply = moved.once(&["receive", &token, "--invoice", &unpaid]);
     assert!(![0, 5].contains(&reply.status), "an invoice that nobody paid is called paid: {reply:?}");
     assert_eq!(reply.status, 3, "{reply:?}");
+}
+
+/// pocket-7, pocket-14, pocket-19, pocket-34, kiosk-6, kiosk-7, trail-23 to trail-27
+#[test]
+fn another_banks_answer_or_refusal_is_no_answer() {
+    use tallow_wallet::{Call, Client, Outcome};
+    let town = Town::start(&[]);
+    let client = || Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    let (own, limit) = (client().receipt_key().into_result().unwrap(), std::time::Duration::from_secs(60));
+    let (_, plain) = client().attempt("/v1/keysets", None, limit).unwrap();
+    assert!(!String::from_utf8(plain).unwrap().contains("bank"), "the bank named itself unasked");
+    let info = client().active_keyset().into_result().unwrap().info;
+    let id = tallow_cashu::KeysetId::V2(tallow_cashu::Hex([1; 33]));
+    for call in [Call::Time, Call::Keysets, Call::Keys(tallow_wallet::KeysetInfo { id, ..info })] {
+        assert!(matches!(client().perform_once(&call, limit, &tallow_cashu::Hex([2; 33])), Outcome::Unknown(_)));
+        let pinned = client();
+        pinned.pin(own);
+        assert!(!matches!(pinned.perform(&call), Outcome::Unknown(_)), "{call:?}");
+    }
 }

@@ -116,11 +116,11 @@ fn carry_on(fixture: &Fixture) {
     let (user, bob) = (fixture.user("ordinary"), fixture.user("bob"));
     let balance = user.ok(&["balance"]);
     assert!(balance.starts_with("90 sat\n") && balance.contains("\n7 sat in unsettled payment"), "{balance}");
-    assert_eq!(user.once(&["receive", &fixture.path("ordinary.funds")]).status, 5);
+    assert_eq!(user.once(&["receive", "--file", &fixture.path("ordinary.funds")]).status, 5);
     let [token, invoice] = ["ordinary.token", "ordinary.invoice"].map(|name| fixture.path(name));
-    assert_eq!(user.ok(&["receive", &token, "--invoice", &invoice]), "cleared: 5 sat");
+    assert_eq!(user.ok(&["receive", "--file", &token, "--invoice", &invoice]), "cleared: 5 sat");
     assert_eq!(bob.ok(&["settle", &invoice]), "taken: 5 went to the payee, by the invoice's own spend");
-    assert_eq!(bob.ok(&["receive", &fixture.path("ordinary.sent")]), "cleared: 7 sat");
+    assert_eq!(bob.ok(&["receive", "--file", &fixture.path("ordinary.sent")]), "cleared: 7 sat");
     assert_eq!(user.ok(&["balance"]), "95 sat");
     assert_eq!(fixture.restore("ordinary", &["--gap=50"]).1, "cleared: 95 sat");
     assert_eq!(read_json(&user.folder.join("state.json"))["version"], 5, "the old program would still open it");
@@ -197,12 +197,12 @@ fn run_killed_commands_again(fixture: &Fixture) {
         // Its last write came after it had noted that the sale was reported.
         let (path, user) = receivers.pop().unwrap();
         make_original(&user);
-        assert_eq!(user.once(&["receive", &format!("{path}.token")]).status, 5);
+        assert_eq!(user.once(&["receive", "--file", &format!("{path}.token")]).status, 5);
     }
     for (path, user) in receivers {
         // A copy could not know that the sale was never reported.
         make_original(&user);
-        assert_eq!(user.ok(&["receive", &format!("{path}.token")]), "cleared: 21 sat");
+        assert_eq!(user.ok(&["receive", "--file", &format!("{path}.token")]), "cleared: 21 sat");
         assert_eq!(user.ok(&["balance"]), "121 sat");
     }
     for (path, user) in fixture.killed_in("settle") {
@@ -221,7 +221,7 @@ fn invoices_that_are_out_are_paid_once() {
     let [shop, payer] = ["shop", "old-payer"].map(|name| fixture.user(name));
     let [unpaid, invoice, token] = ["shop.unpaid", "shop.invoice", "shop.token"].map(|name| fixture.path(name));
     assert_eq!(payer.ok(&["pay", &invoice]), fs::read_to_string(&token).unwrap());
-    for (invoice, token) in [(&invoice, token.clone()), (&unpaid, payer.ok(&["pay", &unpaid]))] {
+    for (invoice, token) in [(&invoice, fs::read_to_string(&token).unwrap()), (&unpaid, payer.ok(&["pay", &unpaid]))] {
         assert_eq!([(); 2].map(|()| shop.once(&["receive", &token]).status), [0, 5]);
         assert_eq!(shop.once(&["receive", &token, "--invoice", invoice]).status, 5);
         assert!(payer.ok(&["settle", invoice]).ends_with("by the invoice's own spend"));
@@ -248,6 +248,7 @@ fn collect_invoices(fixture: &Fixture) {
     let unpaid = fixture.path("shop.unpaid");
     let paid =
         ["plain", "locked"].map(|kind| ["invoice", "token"].map(|it| fixture.path(&format!("shop.{kind}.{it}"))));
+    let paid = paid.map(|[invoice, token]| [invoice, fs::read_to_string(token).unwrap()]);
     for [invoice, token] in paid.into_iter().chain([[unpaid.clone(), bob.ok(&["pay", &unpaid])]]) {
         assert_eq!([(); 2].map(|()| shop.once(&["receive", &token, "--invoice", &invoice]).status), [0, 5]);
         let settled = bob.ok(&["settle", &invoice]);
@@ -299,12 +300,12 @@ fn outcomes_and_evidence_are_kept() {
     let verdict = veteran.json(&["verify", &evidence, "--bank-key", keys["bank"].as_str().unwrap()]);
     assert_eq!((&verdict["finding"]["to_payee"], &verdict["invoice"]["memo"]), (&json!(5), &json!("taken")));
     assert_eq!(veteran.once(&["pay", &fixture.path("veteran.back.invoice")]).status, 3);
-    assert_eq!(veteran.once(&["receive", &fixture.path("bob.funds")]).status, 3);
+    assert_eq!(veteran.once(&["receive", "--file", &fixture.path("bob.funds")]).status, 3);
     assert_eq!(veteran.ok(&["balance"]), "90 sat");
 
     let [token, invoice] = ["forgetful.token", "forgetful.invoice"].map(|name| fixture.path(name));
     assert_eq!(forgetful.once(&["receive", &veteran.ok(&["pay", &invoice]), "--invoice", &invoice]).status, 3);
-    assert_eq!(forgetful.once(&["receive", &token, "--invoice", &invoice]).status, 5);
+    assert_eq!(forgetful.once(&["receive", "--file", &token, "--invoice", &invoice]).status, 5);
 }
 
 #[test]
@@ -323,7 +324,7 @@ fn an_import_that_is_killed_at_any_sync_is_done_again() {
                 user.command(&["keys"]).env("LD_PRELOAD", &library).env("FATAL_SYNC", step.to_string()).output();
             let balance = user.ok(&["balance"]);
             assert!(balance.starts_with("90 sat\n7 sat in unsettled payment"), "{step}: {balance}");
-            assert_eq!(user.once(&["receive", &fixture.path("ordinary.funds")]).status, 5);
+            assert_eq!(user.once(&["receive", "--file", &fixture.path("ordinary.funds")]).status, 5);
             if first.unwrap().status.success() {
                 assert!(step > 5);
                 break;
@@ -337,7 +338,7 @@ fn an_old_backup_that_is_copied_over_the_folder_undoes_nothing() {
     for fixture in RELEASES.map(Fixture::open) {
         let (user, backup) = (fixture.user("ordinary"), User::new(fixture.path("backup").into()));
         copy_folder(&user, &backup);
-        let receive = ["receive", &fixture.path("ordinary.token")];
+        let receive = ["receive", "--file", &fixture.path("ordinary.token")];
         user.ok(&receive);
         fixture.user("bob").ok(&["receive", &user.ok(&["send", "90"])]);
         copy_folder(&User::new(backup.folder.join(".")), &user);

@@ -113,7 +113,7 @@ impl Payment {
 
     /// Whether any wallet of its payer's can make its token again.
     pub fn is_derived(&self) -> bool {
-        matches!(self.kind, Kind::Locked(_)) || self.kind == Kind::Sent && self.name.is_some()
+        self.kind != Kind::Sent || self.name.is_some()
     }
 
     pub fn invoice(&self) -> &Invoice {

@@ -154,6 +154,7 @@ impl<M: Face + 'static> Runner<M> {
                     method: if call.body.is_some() { "POST" } else { "GET" },
                     path: &call.path,
                     has_client_version: false,
+                    asks_for_bank: false,
                     body: call.body.as_deref().unwrap_or_default(),
                     caller: Caller { connection: id.0, network: id.0 % 16 },
                 };

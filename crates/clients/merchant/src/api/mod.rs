@@ -20,7 +20,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_wallet::Balance;
+use tallow_wallet::{Balance, Payment, Payout, Task};
 
 const WAIT_SECONDS_MAX: u64 = 60;
 
@@ -97,7 +97,13 @@ async fn shop(caller: Caller) -> Reply<Json<ShopView>> {
     let view = caller.shop.read(move |shop| {
         let (bank, unit) = (shop.settings().mint.clone(), shop.settings().unit.clone());
         let (decimals, scanning) = (tallow_cashu::amount::decimals(&unit), shop.is_scanning());
-        Ok(ShopView { name: name.to_string(), bank, unit, decimals, balance: shop.balance(), scanning })
+        let mut balance = shop.balance();
+        for (_, order) in shop.working() {
+            if let Task::Pay(Payment { token, payout: Some(Payout { refund: None, .. }), .. }) = &order.task {
+                balance.tied_up += token.iter().map(|coin| u128::from(coin.amount)).sum::<u128>();
+            }
+        }
+        Ok(ShopView { name: name.to_string(), bank, unit, decimals, balance, scanning })
     });
     view.await.map(Json)
 }

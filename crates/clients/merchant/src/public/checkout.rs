@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::amount::show;
+use tallow_cashu::lock::Condition;
 use tallow_cashu::request::PaymentPayload;
 use tallow_cashu::token::Token;
 use tallow_wallet::{Fate, Id, Reason, find_token};
@@ -147,9 +148,22 @@ fn read_payment(body: &[u8], order: Id) -> Reply<Token> {
 pub async fn pay(State(public): State<Arc<Public>>, linked: Linked, body: Body) -> Reply<Response> {
     let token = check_size(read_payment(&extract::bytes(body).await?, linked.1.id)?)?;
     match hand_in(public.clone(), linked.0.clone(), linked.1.id, token.clone()).await {
-        Err(problem) => Ok(respond(true, if_lost(problem, public, linked, Some(token)).await?)),
+        Err(problem) => match if_lost(problem, public, linked, Some(token.clone())).await {
+            Ok(checkout) => Ok(respond(true, checkout)),
+            Err(problem) => Err(handing_back(problem, &token)),
+        },
         response => response,
     }
+}
+
+/// cdk-cli keeps no copy of a locked token that its user can reach, and no restore finds one. It does print this body.
+fn handing_back(problem: Problem, token: &Token) -> Problem {
+    let locktime = token.coins.iter().filter_map(|coin| Condition::parse(&coin.secret).ok()??.locktime).max();
+    let Some(locktime) = locktime else { return problem };
+    let detail = format!(
+        "{problem}. Unless the shop has taken the coins, receive this token after second {locktime} of Unix time to have them back"
+    );
+    Problem { detail, token: Some(token.to_string()), ..problem }
 }
 
 async fn hand_in(public: Arc<Public>, order: OrderRef, id: Id, token: Arc<Token>) -> Reply<Response> {

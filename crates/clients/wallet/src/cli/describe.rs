@@ -58,6 +58,7 @@ pub fn obstacle(obstacle: &Obstacle, unit: &str) -> String {
         }
         Obstacle::Frozen => "the bank has frozen the token's coins, so give it again after a thaw".into(),
         Obstacle::LockTooLong => "the invoice's lock would last until the coins were about to expire".into(),
+        Obstacle::OtherTerms => crate::Error::Conflict.to_string(),
         Obstacle::Unpriced => {
             "a token of another amount may have paid this order, so write its invoice again first".into()
         }

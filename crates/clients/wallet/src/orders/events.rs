@@ -96,7 +96,7 @@ impl Shop<'_> {
         // A payment that a scan has rebuilt gets its names only when it is asked for again.
         for event in events.iter_mut().filter(|event| event.name.is_none() && matches!(event.key, Key::Out(_))) {
             if let Some(Order { name, task: Task::Pay(payment), .. }) = self.order(event.key)? {
-                (event.name, event.refund) = (name, payment.refund);
+                (event.name, event.refund) = (name.or(payment.order), payment.refund);
             }
         }
         Ok(events)
@@ -114,7 +114,7 @@ impl Shop<'_> {
         };
         self.memory.last_event = Some(number);
         let (cursor, Sums { amount, fee, by_copy }) = (Cursor { number, run: self.memory.run }, sums);
-        let (name, memo) = (order.name.clone(), order.invoice().and_then(|invoice| invoice.memo.clone()));
+        let (name, memo) = (order.callers_name().cloned(), order.invoice().and_then(|invoice| invoice.memo.clone()));
         let time = self.memory.facts.now().max(order.began_at);
         let refund = if let Task::Pay(payment) = &order.task { payment.refund.clone() } else { None };
         self.memory.changes.insert(key);

@@ -7,11 +7,13 @@
 //!    again, and other terms are a conflict.
 //! 2. It asks the bank, and never guesses what a copy of itself has done. The swap of a sale or a payment has a name that
 //!    the bank lets only one swap have, and a swap of coins that others know bears a mark.
-//! 3. It looks whether coins are spent, saves their swap, and sends that until the answer is final.
+//! 3. It looks whether coins are spent, saves their swap, and sends that until the answer is final. A payment is stored
+//!    only with its first swap, and then ends only once the bank has used its name.
 //! 4. Only a saved swap holds counters, and it waits rather than leave a gap that a restore would not cross.
 //! 5. The words restore everything. A token that is not on counters is derived from its [`Note`], which the bank keeps.
 
 mod batch;
+mod bills;
 mod counters;
 mod database;
 mod door;
@@ -53,7 +55,7 @@ pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
 pub use import::{Import, ImportedKeyset};
 pub use lost::{Fate, LostOffer};
-pub use offers::{Terms, payment_id};
+pub use offers::{Terms, is_reusable, payment_id};
 pub use online::Online;
 pub use order::{
     BadOrderId, Ending, Key, Note, Obstacle, Offer, Order, OrderId, Payment, Payout, Reason, Receive, Sale,

@@ -12,7 +12,14 @@ use tallow_cashu::{Hex, KeysetId};
 
 impl Note {
     pub(super) fn new(amount: u64, keyset: KeysetId, is_withdrawal: bool) -> Self {
-        Self { amount, keyset: std::array::from_fn(|index| keyset.as_bytes()[1 + index]), lock: None, is_withdrawal }
+        Self {
+            amount,
+            keyset: std::array::from_fn(|index| keyset.as_bytes()[1 + index]),
+            lock: None,
+            is_withdrawal,
+            opens_to_all: false,
+            is_named: false,
+        }
     }
 
     pub(super) fn is_of(&self, keyset: KeysetId) -> bool {
@@ -21,9 +28,15 @@ impl Note {
 
     /// The token's outputs. Those of a plain token do not depend on its amount, so a restore can tell what that was.
     pub(super) fn outputs(&self, seed: &Seed, id: Id, keyset: KeysetId, amounts: &[u64]) -> Result<Vec<Output>, Error> {
-        let terms = Self { amount: self.lock.map_or(0, |_| self.amount), ..*self }.to_bytes(id);
+        let terms = Self { amount: self.lock.map_or(0, |_| self.amount), is_named: false, ..*self }.to_bytes(id);
         let refund = || Hex(seed.refund_keys(id, self.amount)[0].public());
-        let lock = self.lock.map(|(payee, locktime)| Condition::to_key(payee).with_refund(locktime, refund()));
+        let lock = self.lock.map(|(payee, locktime)| {
+            if self.opens_to_all {
+                Condition { locktime: Some(locktime), ..Condition::to_key(payee) }
+            } else {
+                Condition::to_key(payee).with_refund(locktime, refund())
+            }
+        });
         let output = |(&amount, index): (&u64, u8)| {
             let [nonce, r] = seed.token_secrets(&terms, keyset, index);
             let secret = match &lock {
@@ -38,7 +51,8 @@ impl Note {
     /// With the nonce and the tag, these 68 bytes fill a mark.
     fn to_bytes(self, id: Id) -> Vec<u8> {
         let (payee, locktime) = self.lock.unwrap_or((Hex([0; 33]), 0));
-        let fields = (id, self.amount, self.keyset, payee, locktime, self.is_withdrawal);
+        let flags = u8::from(self.is_withdrawal) | u8::from(self.opens_to_all) << 1 | u8::from(self.is_named) << 2;
+        let fields = (id, self.amount, self.keyset, payee, locktime, flags);
         borsh::to_vec(&fields).expect("writing to memory cannot fail")
     }
 
@@ -58,8 +72,19 @@ impl Note {
         let mut bytes = [&preimage?.0[..], &signatures.first()?.0].concat();
         let (nonce, sealed) = bytes.split_first_chunk_mut()?;
         let fields = cipher(seed).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed).ok()?;
-        let (id, amount, keyset, payee, locktime, is_withdrawal) = borsh::from_slice(fields).ok()?;
-        Some((id, Self { amount, keyset, lock: (locktime > 0).then_some((payee, locktime)), is_withdrawal }))
+        let (id, amount, keyset, payee, locktime, flags): (_, _, _, _, _, u8) = borsh::from_slice(fields).ok()?;
+        let [is_withdrawal, opens_to_all, is_named] = [1, 2, 4].map(|bit| flags & bit != 0);
+        Some((
+            id,
+            Self {
+                amount,
+                keyset,
+                lock: (locktime > 0).then_some((payee, locktime)),
+                is_withdrawal,
+                opens_to_all,
+                is_named,
+            },
+        ))
     }
 }
 
@@ -77,7 +102,7 @@ mod tests {
             amount: u64, locktime in proptest::option::of(1..u64::MAX), is_withdrawal: bool, random: [u8; 32], text: String,
         ) {
             let (seed, id) = (Seed(Hex([1; 64])), Hex([2; 12]));
-            let note = Note { amount, keyset: [3; 6], lock: locktime.map(|it| (Hex([4; 33]), it)), is_withdrawal };
+            let note = Note { amount, keyset: [3; 6], lock: locktime.map(|it| (Hex([4; 33]), it)), is_withdrawal, opens_to_all: !is_withdrawal, is_named: amount > 9 };
             let witness = note.seal(&seed, id, random);
             assert!(Witness::is_mark(&witness));
             assert_eq!(Note::open(&seed, &witness), Some((id, note)));

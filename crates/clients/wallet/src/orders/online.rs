@@ -278,6 +278,7 @@ fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Opt
         (Aim::Upkeep, subject) if subject.is_of_scan() && shop.scan_gap().is_some() => {
             shop.has_coins_to_move().then_some(Effort::Insist)
         }
+        (Aim::Upkeep, Subject::Names) => Some(Effort::Insist),
         (Aim::Upkeep, Subject::Order(key)) if is_pressing(key) => Some(Effort::Insist),
         (Aim::Upkeep, _) => Some(Effort::Once),
         _ => Some(Effort::Insist),

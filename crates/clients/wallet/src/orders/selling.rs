@@ -8,7 +8,7 @@ use super::events::Sums;
 use super::purse::fewest_coins;
 use super::question::{Heard, Step};
 use super::shop::{Exchange, Job};
-use super::{Ending, Error, EventKind, Key, Offer, Order, OrderId, Reason, Receive, Sale, Shop, Task};
+use super::{Ending, Error, EventKind, Key, Offer, Order, OrderId, Payment, Reason, Receive, Sale, Shop, Task};
 use crate::{Id, Invoice, LOCK_SECONDS_MAX, Output};
 use tallow_cashu::{Hex, SaleState};
 
@@ -36,10 +36,19 @@ impl Shop<'_> {
         Invoice::id_for(&self.seed().digest_of_no_outputs(nonce), &nonce.0)
     }
 
-    /// Fails if `name` is that of an order on the other side than `key`.
-    pub(super) fn check_side(&mut self, name: Option<&OrderId>, key: Key) -> Result<(), Error> {
-        let other = if matches!(key, Key::In(_)) { Key::Out(key.id()) } else { Key::In(key.id()) };
-        let is_taken = name.is_some() && self.order(other)?.is_some_and(|order| order.name.is_some());
+    /// Fails if `name` is that of another order than the one at `key`.
+    pub(super) fn check_name(&mut self, name: Option<&OrderId>, key: Key) -> Result<(), Error> {
+        let Some(id) = name.map(|name| self.id_of(name)) else { return Ok(()) };
+        let mut is_taken = self.alias(Key::Out(id))?.is_some_and(|other| other != key);
+        for other in [Key::In(id), Key::Out(id)].into_iter().filter(|other| *other != key) {
+            is_taken |= self.order(other)?.is_some_and(|order| match &order.task {
+                // The bank has not confirmed that the name was used for this.
+                Task::Pay(_) if order.ending == Some(Ending::MadeByCopy) => matches!(key, Key::In(_)),
+                // A scan can tell that a payment had a name, but not which.
+                Task::Pay(Payment { invoice: None, note: Some(note), .. }) => note.is_named || order.name.is_some(),
+                _ => order.name.is_some(),
+            });
+        }
         (!is_taken).then_some(()).ok_or(Error::Conflict)
     }
 
@@ -71,7 +80,7 @@ impl Shop<'_> {
         };
         let outputs = self.seed().digest_of_no_outputs(nonce);
         let id = Invoice::id_for(&outputs, &nonce.0);
-        self.check_side(name, Key::In(id))?;
+        self.check_name(name, Key::In(id))?;
         let invoice = match self.sale_at(id, amount)?.and_then(|sale| sale.invoice) {
             Some(it)
                 if (it.amount, &it.memo, it.lock.as_ref().map(|it| it.seconds)) == (amount, &memo, lock_seconds) =>

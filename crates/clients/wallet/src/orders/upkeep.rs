@@ -56,7 +56,7 @@ impl Shop<'_> {
             || self.memory.sweep.is_some();
         self.is_informed()
             && !(self.may_be_behind() || is_asking || self.memory.purse.iter().any(|kept| is_due(&kept.coin)))
-            && self.memory.jobs.iter().all(|(key, job)| can_wait(key, job))
+            && self.memory.jobs.iter().all(|(key, job)| job.obstacle.is_some() || can_wait(key, job))
     }
 
     /// Whether it has coins that a past payee may know or the words would miss, and that are worth the swap that mends that.

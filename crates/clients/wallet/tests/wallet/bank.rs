@@ -28,6 +28,8 @@ pub struct Bank {
     /// Each mint quote that is paid, with the outputs that it was minted for. A cancellation spends it for none.
     pub deposits: BTreeMap<String, Option<Vec<BlindedMessage>>>,
     pub payouts: Vec<MeltQuote>,
+    /// Whether melts and mints go unanswered, as under a pause or a limit.
+    pub is_paused: bool,
     killed: BTreeSet<Point>,
     /// The fees that it has been paid.
     pub fees: u128,
@@ -54,6 +56,7 @@ impl Bank {
             allows_locked_twins,
             deposits: BTreeMap::new(),
             payouts: Vec::new(),
+            is_paused: false,
             killed: BTreeSet::new(),
             fees: 0,
             fee_ppk,
@@ -167,6 +170,7 @@ impl Bank {
                 let cancelled = outputs == Some(&Some(Vec::new()));
                 Answer::MintQuote(MintQuoteResponse { cancelled, ..MintQuoteResponse::new(*quote, "sat", state) })
             }
+            Call::Mint(_) | Call::Melt(_) if self.is_paused => return Outcome::Unknown("paused".into()),
             Call::Mint(request) => return self.mint(request),
             Call::MeltQuote(quote) => {
                 let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
@@ -181,7 +185,8 @@ impl Bank {
             Call::Status(request) => {
                 let spent = |receipt: &Receipt| Spent {
                     witness: receipt.witness.clone(),
-                    receipt: request.receipts.then(|| Box::new(receipt.clone())),
+                    receipt: (request.receipts && self.index(receipt.id) >= self.archived)
+                        .then(|| Box::new(receipt.clone())),
                     ..Spent::default()
                 };
                 let ids = self.keysets.iter().rev().map(|(keyset, _)| keyset.info.id);

@@ -166,7 +166,7 @@ fn a_copy_does_not_hand_out_another_invoices_token_for_one_that_is_also_paid() {
         let token = first.pay(&mut bank, invoice).unwrap();
         assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(21));
     }
-    assert_eq!(second.finish(&mut bank, invoices[1].id()).unwrap(), Standing::Ended(Ending::MadeByCopy));
+    assert!(second.evidence_of_settle(&mut bank, invoices[1].id()).finding().by_invoice);
     assert_eq!(second.available(), 958);
 }
 
@@ -184,10 +184,10 @@ fn a_copy_that_sleeps_until_its_inputs_are_archived_does_not_hand_out_another_in
         payer.next_swap(&mut bank);
         invoice
     });
-    invoices.iter().for_each(|invoice| _ = first.pay(&mut bank, invoice).unwrap());
+    let tokens = invoices.each_ref().map(|invoice| first.pay(&mut bank, invoice).unwrap());
     (bank.now, bank.archived) = (LIFE + 2, 1);
     second.restart(&mut bank);
-    assert_eq!(second.finish(&mut bank, invoices[1].id()).unwrap(), Standing::Ended(Ending::MadeByCopy));
+    assert_eq!(second.pay(&mut bank, &invoices[1]).unwrap(), tokens[1]);
 }
 
 #[test]
@@ -202,16 +202,14 @@ fn copies_that_send_the_same_swap_for_one_invoice_both_have_its_token() {
 }
 
 #[test]
-fn no_copy_makes_a_second_token_and_each_can_make_a_locked_one_again() {
+fn no_copy_makes_a_second_token_and_each_can_make_it_again() {
     for lock in [None, Some(60)] {
         let (mut bank, mut lost, mut shop) = world(0);
         let (disk, invoice) = (lost.copy_of_disk(), shop.wallet.invoice(600, None, lock).unwrap());
         let token = lost.pay(&mut bank, &invoice).unwrap();
-        let expected = lock.map_or(Standing::Ended(Ending::MadeByCopy), |_| Standing::Handed(token.clone()));
+
         for mut copy in successors(&mut bank, &disk, 1) {
-            let standing = copy.order(&mut bank, |shop| shop.pay(&invoice)).unwrap();
-            let is_same = |it: &Token| it.to_string() == token.to_string();
-            assert!(standing == expected || matches!(&standing, Standing::Handed(it) if lock.is_some() && is_same(it)));
+            assert_eq!(copy.pay(&mut bank, &invoice).unwrap(), token);
         }
         assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(600));
     }
@@ -251,8 +249,12 @@ fn a_snapshot_that_sees_no_sign_of_its_lost_self_does_not_say_that_it_has_not_pa
             let token = lost.pay(&mut bank, &invoice).unwrap();
             shop.receive(&mut bank, &token).unwrap();
         }
-        let ending = User::open(&mut bank, disk).settle(&mut bank, invoice.id()).unwrap();
-        assert_eq!(ending, if has_paid { Ending::MadeByCopy } else { Ending::CalledOff });
+        let key = Key::Out(invoice.id());
+        match User::open(&mut bank, disk).order(&mut bank, |shop| shop.settle(key).map(|()| key)) {
+            Ok(Standing::Ended(Ending::Taken { .. })) if has_paid => {}
+            Err(Error::NoSuchPayment(_)) if !has_paid => {}
+            other => panic!("{has_paid}: {other:?}"),
+        }
     }
 }
 

@@ -159,16 +159,18 @@ pub fn work_beside_a_scan(bank: &mut Bank, user: &mut User) {
 fn nothing_expires_behind_a_scan_that_the_bank_does_not_answer() {
     let (mut bank, mut payer, _) = world(0);
     let (out, _) = payer.send(&mut bank, 21);
-    let waiting = payer.wallet.send(100).unwrap();
+    let send = |shop: &mut tallow_wallet::Shop| shop.send(Some(&name("waiting")), 100);
+    payer.wallet.shop(send).unwrap();
     payer.wallet.rescan(GAP).unwrap();
     beside_a_scan(400, &mut bank, &mut payer);
     beside_a_scan(901, &mut bank, &mut payer);
     assert_eq!(payer.wallet.lapsed(), [(out, 21)]);
 
     at(LIFE + 2, &mut bank, &mut payer);
-    assert!(matches!(payer.wallet.standing(waiting).unwrap(), Some(Standing::Handed(_))));
+    assert!(matches!(payer.order(&mut bank, send), Ok(Standing::Handed(_))));
     assert_eq!((payer.available(), payer.wallet.balance().expired), (900, 0));
-    assert_eq!(User::restore(&mut bank, 1, Origin::Current, GAP).available(), 1000);
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, GAP);
+    assert_eq!((restored.available(), restored.wallet.unsettled().len()), (900, 1));
 }
 
 #[test]
@@ -252,7 +254,8 @@ fn a_scan_that_is_answered_costs_no_second_fee() {
 fn nothing_expires_at_a_bank_that_answers_no_query_of_status() {
     let (mut bank, mut payer, _) = world(0);
     payer.send(&mut bank, 21);
-    let waiting = payer.wallet.send(979).unwrap();
+    let send = |shop: &mut tallow_wallet::Shop| shop.send(Some(&name("waiting")), 979);
+    payer.wallet.shop(send).unwrap();
     bank.now = 901;
     bank.rotate();
     payer.wallet.look_for_new_keysets();
@@ -264,7 +267,7 @@ fn nothing_expires_at_a_bank_that_answers_no_query_of_status() {
         payer.wallet.refresh();
     }
     at(LIFE + 2, &mut bank, &mut payer);
-    assert!(matches!(payer.wallet.standing(waiting).unwrap(), Some(Standing::Handed(_))));
+    assert!(matches!(payer.order(&mut bank, send), Ok(Standing::Handed(_))));
     assert_eq!((payer.available(), payer.wallet.balance().expired), (21, 0));
 }
 

@@ -68,7 +68,7 @@ fn a_restored_shop_finds_the_outputs_of_an_old_locked_invoice_and_is_paid_once()
     let terms = (&invoice.mint, invoice.keyset, invoice.amount, &invoice.memo, invoice.outputs, key, seconds);
     let signed = [&b"Tallow_Invoice_v1"[..], &borsh::to_vec(&terms).unwrap(), &invoice.nonce.unwrap().0].concat();
     let signature = Hex(identity.sign(&<sha2::Sha256 as sha2::Digest>::digest(signed).into()));
-    invoice.lock = Some(tallow_wallet::Lock { key, seconds, payee: Hex(identity.public()), signature });
+    invoice.lock = Some(tallow_wallet::Lock { key, seconds, payee: Hex(identity.public()), signature, until: None });
     for ending in [cleared(21), Ending::Refused(Reason::SalePaid)] {
         let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
         shop.wallet.shop(|shop| shop.recall(&invoice)).unwrap();

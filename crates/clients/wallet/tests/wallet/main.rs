@@ -3,6 +3,7 @@
 #![cfg(test)]
 
 mod bank;
+mod bills;
 mod copies;
 mod expiry;
 mod histories;
@@ -21,6 +22,7 @@ mod server;
 mod stuck;
 mod treasury;
 mod twins;
+mod unfinished;
 mod user;
 
 use bank::{Bank, LIFE};

@@ -29,7 +29,7 @@ fn a_request_is_paid_with_the_fee_and_its_payer_can_prove_that() {
         let invoice = sell(&mut shop, 100, lock).unwrap();
         let request = shop.wallet.shop(|shop| shop.request(&invoice, "https://shop.example/pay")).unwrap();
         let tokens = [request.to_string(), request.to_compact().unwrap()].map(|text| {
-            let invoice = payer.wallet.shop(|shop| shop.invoice_for(&text.parse().unwrap(), &[])).unwrap();
+            let invoice = payer.wallet.shop(|shop| shop.invoice_for(&text.parse().unwrap(), None, &[])).unwrap();
             bank.now += 1;
             (invoice.id(), Token { memo: None, ..payer.pay(&mut bank, &invoice).unwrap() })
         });
@@ -55,7 +55,7 @@ fn a_request_that_these_coins_cannot_pay_is_refused() {
         (PaymentRequest { methods: by("treasury"), ..at("ours/") }, Some(5)),
         (PaymentRequest { methods: by("treasury"), takes_other_mints: Some(true), ..at("other") }, Some(7)),
     ] {
-        let invoice = payer.wallet.shop(|shop| shop.invoice_for(&request, &["ours".into()]));
+        let invoice = payer.wallet.shop(|shop| shop.invoice_for(&request, None, &["ours".into()]));
         assert_eq!(invoice.ok().map(|it| it.amount), price, "{request:?}");
     }
 }

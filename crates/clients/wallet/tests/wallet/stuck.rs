@@ -78,7 +78,9 @@ fn a_swap_ends_once_the_keyset_of_its_outputs_is_archived_too() {
     (bank.now, bank.archived) = (LIFE + 2, 1);
     bank.rotate();
     payer.restart(&mut bank);
-    assert!(matches!(closed(payer.finish(&mut bank, id).unwrap()), Ending::NotStarted(_)));
+    assert!(
+        payer.wallet.read(|shop| matches!(shop.obstacle(id), Some(Obstacle::Funds { .. })) && shop.is_up_to_date())
+    );
     assert_eq!((payer.wallet.balance().tied_up, payer.wallet.balance().expired), (0, 1000));
 }
 
@@ -120,11 +122,11 @@ fn a_token_that_another_bank_refused_is_tried_again() {
 fn an_invoice_whose_payment_a_freeze_stopped_is_paid_after_the_thaw() {
     let (mut bank, mut payer, mut shop) = world(0);
     let invoice = shop.wallet.invoice(21, None, None).unwrap();
-    let key = payer.wallet.pay(&invoice).unwrap();
+    payer.wallet.pay(&invoice).unwrap();
     bank.frozen = Some(0);
     payer.restart(&mut bank);
     assert!(matches!(
-        closed(payer.finish(&mut bank, key).unwrap()),
+        closed(payer.order(&mut bank, |shop| shop.pay(&invoice)).unwrap()),
         Ending::NotStarted(Obstacle::Funds { frozen: 1000, .. })
     ));
     bank.frozen = None;

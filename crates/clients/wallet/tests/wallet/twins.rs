@@ -201,6 +201,24 @@ fn the_witness_that_a_coin_carries_is_used() {
         let mut token = bank.issue_with(&[(8, &secret)]);
         let witness = Witness::new(&secret_digest(&secret), &[&other], condition.hash.map(|_| Hex([b'p'; 32])));
         token.coins[0].witness = Some(witness.to_json());
-        assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(8));
+        let needs_key = condition.payee.keys.contains(&own);
+        let standing =
+            shop.order(&mut bank, |shop| shop.receive_expecting(&token, For::Anything, needs_key.then_some(8)));
+        assert_eq!(closed(standing.unwrap()), cleared(8));
     }
+}
+
+/// trail-2
+#[test]
+fn the_lasting_key_signs_only_for_a_token_of_the_amount_that_is_expected() {
+    let (mut bank, _, mut shop) = world(0);
+    let key = Hex(shop.wallet.seed().identity().public());
+    let secret = tallow_cashu::lock::Condition::to_key(key).to_secret(&random()).unwrap();
+    let [real, twin] = [4096, 1].map(|amount| bank.issue_with(&[(amount, &secret)]));
+    let mut give =
+        |token, expected| shop.order(&mut bank, |shop| shop.receive_expecting(token, For::Anything, expected));
+    for expected in [None, Some(4096)] {
+        assert!(matches!(give(&twin, expected), Err(Error::Unexpected)));
+    }
+    assert_eq!(closed(give(&real, Some(4096)).unwrap()), cleared(4096));
 }

@@ -275,10 +275,16 @@ impl User {
     pub fn order(
         &mut self,
         bank: &mut Bank,
-        give: impl FnOnce(&mut Shop) -> Result<Key, Error>,
+        give: impl Fn(&mut Shop) -> Result<Key, Error>,
     ) -> Result<Standing, Error> {
-        let key = self.wallet.shop(give)?;
-        self.finish(bank, key)
+        // It may have to ask the bank first, then scan, and then ask again.
+        for _ in 0..4 {
+            match self.wallet.shop(&give) {
+                Err(Error::NotReady) => self.work(bank)?,
+                key => return self.finish(bank, key?),
+            }
+        }
+        Err(Error::NotReady)
     }
 
     pub fn send(&mut self, bank: &mut Bank, amount: u64) -> (Key, Token) {

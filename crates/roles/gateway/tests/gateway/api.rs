@@ -200,6 +200,7 @@ fn every_get_takes_head() {
             method: "HEAD",
             path,
             has_client_version: false,
+            asks_for_bank: false,
             body: &[],
             caller: Default::default(),
         };

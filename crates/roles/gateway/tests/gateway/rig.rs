@@ -204,7 +204,14 @@ impl Rig {
     }
 
     pub fn post_as(&mut self, caller: Caller, path: &str, body: impl AsRef<[u8]>) -> Answer {
-        self.send(&Request { method: "POST", path, has_client_version: false, body: body.as_ref(), caller })
+        self.send(&Request {
+            method: "POST",
+            path,
+            has_client_version: false,
+            asks_for_bank: false,
+            body: body.as_ref(),
+            caller,
+        })
     }
 
     /// Posts a request that the gateway is expected to hold.
@@ -221,7 +228,14 @@ impl Rig {
     }
 
     pub fn ask(&mut self, path: &str, has_client_version: bool) -> Answer {
-        self.send(&Request { method: "GET", path, has_client_version, body: &[], caller: Caller::default() })
+        self.send(&Request {
+            method: "GET",
+            path,
+            has_client_version,
+            asks_for_bank: false,
+            body: &[],
+            caller: Caller::default(),
+        })
     }
 
     pub fn get(&mut self, path: &str, has_client_version: bool) -> Response {

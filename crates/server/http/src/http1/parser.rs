@@ -197,7 +197,9 @@ fn is_field(line: &[u8]) -> bool {
 fn interpret(request: &httparse::Request) -> Result<(Http1Head, Part), HeadError> {
     let method = Method::try_from(request.method.unwrap_or_default()).map_err(|_| HeadError::Invalid("method"))?;
     let path = path_of(request.path.unwrap_or_default()).ok_or(HeadError::Invalid("target"))?;
-    let mut head = Head { method, path, has_client_version: false };
+    let query = request.path.and_then(|target| Some(target.split_once('?')?.1));
+    let mut head =
+        Head { method, path, has_client_version: false, asks_for_bank: query == Some(tallow_gateway::BANK_QUERY) };
     let (mut length, mut is_chunked, mut forwarded_for) = (None, None, Vec::new());
     let (mut asks_close, mut asks_keep, mut expects_continue) = (false, false, false);
     for &Header { name, value } in &*request.headers {

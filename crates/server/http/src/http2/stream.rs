@@ -25,7 +25,8 @@ pub(super) fn serve(
     let mut progress = InProgress::begin(&worker.tasks, connection);
     // The rest of the head is dropped now. Compressed headers can take far more memory than they took on the wire.
     let has_client_version = parts.headers.contains_key(const { HeaderName::from_static(CLIENT_VERSION) });
-    let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version };
+    let asks_for_bank = parts.uri.query() == Some(tallow_gateway::BANK_QUERY);
+    let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version, asks_for_bank };
     let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
     async move {
         let (tasks, mut body) = (&worker.tasks, body);

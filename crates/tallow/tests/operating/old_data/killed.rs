@@ -159,7 +159,7 @@ fn it_opens_with_its_wallets_and_its_vault() {
         for name in ["alice", "bob"].into_iter().filter(|name| !bank.dir().join(name).join("line.json").exists()) {
             wallet(name, &["gateways", "--url", &bank.gateways.join(",")]);
         }
-        assert!(wallet("bob", &["receive", "token.txt"]).starts_with("cleared: 21 sat"));
+        assert!(wallet("bob", &["receive", "--file", "token.txt"]).starts_with("cleared: 21 sat"));
         assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
         let rest = wallet("alice", &["send", "979"]);
         wallet("bob", &["receive", rest.trim()]);

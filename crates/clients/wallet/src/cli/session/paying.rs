@@ -5,7 +5,7 @@ use super::selling::Given;
 use crate::Invoice;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_REFUSED, describe};
-use crate::orders::{Ending, Error, Key, OrderId, Shop, Standing, Task};
+use crate::orders::{Ending, Key, OrderId, Shop, Standing, Task};
 use anyhow::{Result, bail, ensure};
 use std::path::Path;
 use std::process::ExitCode;
@@ -13,9 +13,9 @@ use std::time::Duration;
 use tallow_cashu::amount::Typed;
 
 impl Session {
-    pub fn pay(&mut self, invoice: &Invoice, at_most: Option<Typed>) -> Result<ExitCode> {
+    pub fn pay(&mut self, invoice: &Invoice, order: Option<&OrderId>, at_most: Option<Typed>) -> Result<ExitCode> {
         self.announce(invoice, at_most)?;
-        self.order(|shop| shop.pay(invoice), Self::hand_over)
+        self.order(|shop| shop.pay_as(order, invoice), Self::hand_over)
     }
 
     pub(super) fn announce(&self, invoice: &Invoice, at_most: Option<Typed>) -> Result<()> {
@@ -47,7 +47,7 @@ impl Session {
             }
             // That the wallet has seen it collected must not change what a repeated command gives.
             (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token))
-                if name.is_some() || payment.settling.is_none() =>
+                if name.is_some() || payment.order.is_some() || payment.settling.is_none() =>
             {
                 eprintln!("This token has been collected.");
                 token
@@ -69,8 +69,7 @@ impl Session {
                 Given::Id(id) => Key::Out(*id),
                 Given::Whole(invoice) => shop.payment_for(invoice)?.unwrap_or(Key::Out(invoice.id())),
             };
-            // The scan may yet find a payment that another copy of the wallet made.
-            if shop.order(key)?.is_none() && shop.scan_gap().is_some() { Err(Error::NotReady) } else { Ok(key) }
+            shop.find_payment(key).map(|_| key)
         };
         self.order(find, |session, key| session.settle_found(key, wait, evidence))
     }

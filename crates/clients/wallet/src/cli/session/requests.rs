@@ -1,11 +1,12 @@
 //! `pay` for a payment request (NUT-18): it makes the token, and posts it to the payee.
 
-use super::Session;
+use super::{Given, Session};
 use crate::cli::EXIT_ALREADY_RECEIVED;
 use crate::cli::report::{Outcome, State};
-use crate::orders::{Ending, Key, OrderId, Standing};
+use crate::orders::{Ending, Key, OrderId, Standing, is_reusable, payment_id};
 use crate::{Delivery, Invoice, InvoiceError, Payee, find_invoice, quoted};
 use anyhow::{Result, ensure};
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 use tallow_cashu::amount::Typed;
@@ -39,7 +40,33 @@ fn delivered_row(invoice: &Invoice) -> String {
     format!("delivered {}", invoice.id())
 }
 
+/// The row which says that a reusable request has been paid with `--order`.
+fn ordered_row(request: &PaymentRequest) -> String {
+    format!("ordered {}", payment_id(request, None))
+}
+
 impl Session {
+    pub fn settle_request(
+        &mut self,
+        request: &PaymentRequest,
+        order: Option<&OrderId>,
+        wait: Duration,
+        evidence: Option<&Path>,
+    ) -> Result<ExitCode> {
+        let has_many = self.online.shop(|shop| shop.remark(&ordered_row(request)))? == Some(());
+        ensure!(
+            order.is_some() || !has_many,
+            "this request has been paid with --order, so give that id. A payment without one is {}",
+            payment_id(request, None)
+        );
+        // A payment that a scan has rebuilt needs the invoice, to tell its payee's spend from another's.
+        let urls = self.online.gateways().to_vec();
+        self.order(
+            |shop| shop.invoice_for(request, order, &urls),
+            |session, invoice| session.settle(&Given::Whole(Box::new(invoice)), wait, evidence),
+        )
+    }
+
     pub fn pay_request(
         &mut self,
         request: &PaymentRequest,
@@ -49,31 +76,26 @@ impl Session {
     ) -> Result<ExitCode> {
         let payee = request.post().map(|post| Payee::new(&post.target)).transpose()?;
         ensure!(payee.is_some() || request.transports.is_empty(), "this wallet can deliver a payment only over HTTP");
-        let is_reusable = !request.single_use.unwrap_or(request.id.is_some());
-        let mut own = request.clone();
-        if let Some(order) = order.filter(|_| is_reusable) {
-            own.id = Some(format!("{}\n{order}", own.id.unwrap_or_default()));
-        }
-        // Its payer may then mean to pay again, and must not be told that it has.
-        let is_told_once = is_reusable && order.is_none();
         let urls = self.online.gateways().to_vec();
+        // Its payer may mean to pay again, and must not be told that it has.
+        let is_told_once = is_reusable(request) && order.is_none();
         self.order(
-            |shop| shop.invoice_for(&own, &urls),
+            |shop| shop.invoice_for(request, order, &urls),
             |session, invoice| {
                 if is_told_once && session.online.shop(|shop| shop.remark(&delivered_row(&invoice)))? == Some(()) {
-                    let json =
-                        session.outcome(Key::Out(invoice.id()), State::Delivered, Some(invoice.amount.into()))?;
-                    let text = "already paid: to pay this request once more, give a new --order";
-                    return session
-                        .format
-                        .print(text, &Outcome { repeat: Some(true), ..json })
-                        .map(|()| EXIT_ALREADY_RECEIVED.into());
+                    return session.paid_before(&invoice);
                 }
                 // The invoice's signature is nobody's.
                 session.announce(&Invoice { lock: None, ..invoice.clone() }, at_most)?;
                 invoice.lock.iter().for_each(|lock| eprintln!("Its coins are locked for {} s.", lock.seconds));
                 session.order(
-                    |shop| shop.pay(&invoice),
+                    |shop| {
+                        let key = shop.pay_as(order, &invoice)?;
+                        if key.id() != payment_id(request, None) {
+                            shop.set_remark(&ordered_row(request), &())?;
+                        }
+                        Ok(key)
+                    },
                     |session, key| match (&payee, session.finish(key)?) {
                         (_, Err(status)) => Ok(status),
                         (Some(payee), Ok(Standing::Handed(_) | Standing::Ended(Ending::Taken { back: 0, .. }))) => {
@@ -85,6 +107,7 @@ impl Session {
                                 key,
                                 &invoice,
                                 is_told_once,
+                                is_reusable(request) && key.id() == payment_id(request, None),
                                 payee.deliver(payload.to_json().as_bytes(), patience),
                             )
                         }
@@ -95,11 +118,18 @@ impl Session {
         )
     }
 
+    fn paid_before(&mut self, invoice: &Invoice) -> Result<ExitCode> {
+        let json = self.outcome(Key::Out(invoice.id()), State::Delivered, Some(invoice.amount.into()))?;
+        let text = "already paid: to pay this request once more, give a new --order";
+        self.format.print(text, &Outcome { repeat: Some(true), ..json }).map(|()| EXIT_ALREADY_RECEIVED.into())
+    }
+
     fn report_delivery(
         &mut self,
         key: Key,
         invoice: &Invoice,
         is_told_once: bool,
+        may_be_earlier_bill: bool,
         delivery: Delivery,
     ) -> Result<ExitCode> {
         let settle = format!("`tallow wallet settle {}` tells who got the money, or takes it back", key.id());
@@ -130,6 +160,7 @@ impl Session {
                 let (text, _) = self.describe(key, &ending, None)?;
                 self.format.refuse(&format!("{reason}; {text}"))
             }
+            Standing::Ended(Ending::Taken { back: 0, .. }) if may_be_earlier_bill => self.paid_before(invoice),
             Standing::Ended(ending) => {
                 eprintln!("Although {reason}, the coins have not come back.");
                 self.report(key, &ending, None)

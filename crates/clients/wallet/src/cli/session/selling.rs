@@ -8,6 +8,7 @@ use crate::{Id, Invoice};
 use anyhow::{Result, bail};
 use std::path::Path;
 use std::process::ExitCode;
+use tallow_cashu::amount::Typed;
 use tallow_cashu::token::Token;
 
 /// An invoice as `--invoice` gave it.
@@ -39,9 +40,11 @@ impl Session {
         token: &Token,
         order: Option<&OrderId>,
         invoice: Option<&Given>,
+        locked_to_key: Option<Typed>,
         evidence: Option<&Path>,
     ) -> Result<ExitCode> {
         self.has_order = order.is_some();
+        let expected = locked_to_key.map(|amount| self.amount(amount)).transpose()?;
         let start = |shop: &mut Shop| {
             let invoice = invoice.map(|given| match given {
                 Given::Id(id) => Ok(*id),
@@ -53,7 +56,7 @@ impl Session {
                 (Some(order), None) => For::Order(order),
                 (Some(order), Some(invoice)) => For::Both(order, invoice),
             };
-            let key = shop.receive(token, sale)?;
+            let key = shop.receive_expecting(token, sale, expected)?;
             let is_open = shop.standing(key)? == Some(Standing::Working);
             unreported::add(shop, is_open.then_some(key)).map(|()| key)
         };
@@ -85,7 +88,11 @@ impl Session {
         };
         // This comes last, so that a run which died before it had reported is not taken for one that had. The new stamp makes
         // a backup from during the command differ from the folder.
-        self.folder.stamp(&mut self.online.wallet, |shop| unreported::remove(shop, key))?;
+        self.folder.stamp(&mut self.online.wallet, |shop| {
+            // Strangers could fill the disk with refused tokens, and the bank gives the same refusal again.
+            shop.forget(key)?;
+            unreported::remove(shop, key)
+        })?;
         Ok(status)
     }
 
