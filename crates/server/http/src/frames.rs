@@ -16,6 +16,11 @@ pub(crate) trait Observer {
 
     /// Takes a piece of a payload. Each frame has a last piece, which may be empty.
     fn payload(&mut self, _piece: &[u8], _is_last: bool) {}
+
+    /// Whether the connection must end before the library sees what has just been read.
+    fn is_too_costly(&self) -> bool {
+        false
+    }
 }
 
 /// Observes nothing: all that passes is one endless frame.
@@ -71,7 +76,12 @@ impl<S: AsyncRead + Unpin, R: Observer, W> AsyncRead for Followed<'_, S, R, W> {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        self.read.borrow_mut().follow(&buffer.filled()[before..]);
+        let mut frames = self.read.borrow_mut();
+        frames.follow(&buffer.filled()[before..]);
+        if frames.observer.is_too_costly() {
+            buffer.set_filled(before);
+            return Poll::Ready(Err(io::ErrorKind::InvalidData.into()));
+        }
         Poll::Ready(Ok(()))
     }
 }

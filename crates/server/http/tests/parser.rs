@@ -127,3 +127,16 @@ fn it_holds_nothing_between_requests() {
         assert_eq!((parser.body(|body| body == b"{}"), parser.bytes()), (Ok(Some(true)), 0));
     }
 }
+
+/// port-8. Its refusal may never be written, and the connection is charged only for that.
+#[test]
+fn a_body_that_cannot_be_read_is_freed_at_once() {
+    for end in ["no size\r\n", "400000\r\n"] {
+        let (mut parser, chunk) = (Parser::default(), " ".repeat(1 << 20));
+        parser.extend(
+            format!("POST / HTTP/1.1\r\ntransfer-encoding: chunked\r\n\r\n100000\r\n{chunk}\r\n{end}").as_bytes(),
+        );
+        assert!(parser.head().unwrap().is_some() && parser.body(|_| ()).is_err());
+        assert_eq!(parser.bytes(), 0);
+    }
+}

@@ -171,3 +171,17 @@ fn responses_that_have_waited_are_charged_after_they_are_gone() {
         }
     });
 }
+
+/// port-2. Each field is one byte: `accept-charset`, from HPACK's static table.
+#[test]
+fn trailers_are_charged() {
+    is_charged_for(1, |client| {
+        client.send(&frame(SETTINGS, 0, 0, &[0, 4, 0, 0, 0, 0]));
+        for _ in 0..30 {
+            client.open(64, |stream| {
+                let head = frame(HEADERS, END_HEADERS, stream, b"\x82\x86\x04\x08/v1/keys");
+                [head, frame(HEADERS, WHOLE, stream, &[0x8f; 340])].concat()
+            });
+        }
+    });
+}

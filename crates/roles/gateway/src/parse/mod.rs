@@ -6,6 +6,7 @@
 
 pub(crate) mod binary;
 pub(crate) mod treasury;
+mod unquoted;
 
 use serde::de::{self, Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
 use smallvec::SmallVec;
@@ -129,7 +130,9 @@ pub(crate) fn hex<const N: usize>(text: &str, name: &str) -> Result<Hex<N>, Refu
 pub(crate) fn json<'a, T: Deserialize<'a>>(body: &'a [u8]) -> Result<T, Refusal> {
     // One pass over the whole body is cheaper than the library's check of each string.
     let text = str::from_utf8(body).map_err(|_| malformed("the body is not UTF-8"))?;
-    serde_json::from_str(text)
+    let mut reader = serde_json::Deserializer::from_str(text);
+    T::deserialize(unquoted::Unquoted(&mut reader))
+        .and_then(|value| reader.end().map(|()| value))
         .map_err(|error| malformed(format!("the body cannot be read: {:.DETAIL_CHARS_MAX$}", error.to_string())))
 }
 

@@ -183,3 +183,25 @@ proptest! {
         }
     }
 }
+
+/// port-3. To quote a string, the library looks each of its characters up in Unicode's tables.
+#[test]
+fn a_long_string_that_is_out_of_place_is_not_quoted() {
+    let (mut rig, long) = (Rig::new(), json!("long".repeat(1000)));
+    for (path, request) in [
+        ("/v1/swap", long.clone()),
+        ("/v1/swap", json!({ "inputs": long })),
+        ("/v1/swap", json!({ "inputs": [long] })),
+        ("/v1/swap", json!({ "inputs": [{ "amount": long }] })),
+        ("/v1/swap", json!({ "inputs": [{ "recoup": long }] })),
+        ("/v1/swap", json!({ "sale_expiry": long })),
+        ("/v1/swaps", json!({ "swaps": long })),
+        ("/v1/checkstate", json!({ "receipts": long })),
+        ("/v1/mint/quote/treasury", json!({ "amount": long })),
+    ] {
+        let refusal = body(&rig.post(path, request.to_string()));
+        assert!(refusal["code"] == 10000 && !refusal["detail"].as_str().unwrap().contains("longlong"), "{refusal}");
+    }
+    let padded = payment(1).replacen('{', &format!(r#"{{"unknown":{long},"#), 1);
+    assert_eq!(rig.post("/v1/swap", padded).status, 200);
+}

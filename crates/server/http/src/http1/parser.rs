@@ -127,7 +127,13 @@ impl Parser {
     }
 
     /// If the body of the last head has all come, lends it to `take` and then frees it.
+    ///
+    /// An error frees everything, since the client is then charged only for a refusal that it need never read.
     pub fn body<T>(&mut self, take: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, BodyError> {
+        self.read_body(take).inspect_err(|_| *self = Self::default())
+    }
+
+    fn read_body<T>(&mut self, take: impl FnOnce(&[u8]) -> T) -> Result<Option<T>, BodyError> {
         let taken = loop {
             self.awaited = match self.awaited {
                 Part::Nothing => break take(&std::mem::take(&mut self.chunks)),

@@ -29,9 +29,9 @@ pub(super) fn serve(
     let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version, asks_for_bank };
     let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
     async move {
-        let (tasks, mut body) = (&worker.tasks, body);
+        let tasks = &worker.tasks;
         let reply = if head.is_for_gateway() {
-            let read = exchange::in_body_time(&worker, read_body(tasks, &mut body, length)).await;
+            let read = exchange::in_body_time(&worker, read_body(tasks, body, length)).await;
             Reply::Json(match read.and_then(|body| progress.submit(&worker, &mut head, &body)) {
                 Ok(mut held) => {
                     let answered = poll_fn(|cx| match held.take_response() {
@@ -55,8 +55,8 @@ pub(super) fn serve(
     }
 }
 
-/// Reads a body whose head may have stated its `length`.
-async fn read_body(tasks: &Tasks, body: &mut RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
+/// Reads a body whose head may have stated its `length`, and frees any trailers.
+async fn read_body(tasks: &Tasks, mut body: RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
     if length > Some(BODY_BYTES_MAX) {
         return Err(BodyError::TooLarge);
     }

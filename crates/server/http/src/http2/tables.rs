@@ -21,7 +21,9 @@ const RESET_BYTES: usize = 1024;
 const DATA_FRAME_BYTES: usize = 640;
 const DATA_FRAMES_FREE: usize = 4;
 /// A header block is decoded as it comes, and 500 bytes of it can make this much.
-const OPEN_BLOCK_BYTES: usize = 128 << 10;
+const BLOCK_BYTES: usize = 128 << 10;
+/// The library visits every open stream for each SETTINGS or GOAWAY, and a step can read a thousand. Clients send one or two.
+const SWEEPS_MAX: usize = 8;
 
 /// From RFC 9113, sections 3.4, 4.1 and 6.
 const PREFACE_BYTES: u64 = 24;
@@ -29,6 +31,8 @@ const HEAD_BYTES: usize = 9;
 const DATA: u8 = 0;
 const HEADERS: u8 = 1;
 const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
 const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
@@ -73,6 +77,8 @@ impl Tables {
         let resets = (self.resets[0] + self.resets[1]).min(RESETS_KEPT_MAX);
         self.stream_bytes = self.stream_bytes.max(streams * STREAM_BYTES + resets * RESET_BYTES);
         self.data_frames = self.data_frames.max(std::mem::take(&mut received.data_frames));
+        received.sweeps = 0;
+        received.trailers = received.trailers.min(streams);
         self.stream_bytes + (self.data_frames - DATA_FRAMES_FREE) * DATA_FRAME_BYTES + received.header_bytes()
     }
 }
@@ -107,6 +113,11 @@ impl Observer for Sent {
 pub(crate) struct Received {
     resets: usize,
     data_frames: usize,
+    /// The frames that touch every stream.
+    sweeps: usize,
+    /// At most so many open streams have trailers, which the library keeps decoded while a stream waits for its turn.
+    trailers: usize,
+    newest_stream: u32,
     /// The flags of the frame that is being read, if it is part of a header block.
     block_flags: Option<u8>,
     block: Vec<u8>,
@@ -118,7 +129,7 @@ pub(crate) struct Received {
 
 impl Received {
     fn header_bytes(&self) -> usize {
-        self.table.bytes() + self.block.capacity() + if self.is_block_open { OPEN_BLOCK_BYTES } else { 0 }
+        self.table.bytes() + self.block.capacity() + (self.trailers + usize::from(self.is_block_open)) * BLOCK_BYTES
     }
 }
 
@@ -127,6 +138,7 @@ impl Observer for Received {
         let (kind, flags, length) = parse_head(bytes)?;
         self.resets += usize::from(kind == RST_STREAM);
         self.data_frames += usize::from(kind == DATA);
+        self.sweeps += usize::from(matches!(kind, SETTINGS | GOAWAY));
         self.stream = stream_id(&bytes[HEAD_BYTES - 4..])?;
         self.table.note_read(HEAD_BYTES + length);
         self.block_flags = match kind {
@@ -153,8 +165,14 @@ impl Observer for Received {
         self.block.drain(..if is_skipped { self.block.len() } else { prefix.min(self.block.len()) });
         self.is_block_open = flags & END_HEADERS == 0;
         if !self.is_block_open {
+            self.trailers += usize::from(self.stream <= self.newest_stream);
+            self.newest_stream = self.newest_stream.max(self.stream);
             self.table.follow(&std::mem::take(&mut self.block));
         }
+    }
+
+    fn is_too_costly(&self) -> bool {
+        self.sweeps > SWEEPS_MAX
     }
 }
 

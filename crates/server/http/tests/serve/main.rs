@@ -404,3 +404,24 @@ fn a_body_that_stops_coming_gets_a_503() {
         assert!(response.starts_with("HTTP/1.1 503") && response.contains("retry-after"), "{response}");
     });
 }
+
+/// port-6. For each of these frames the library visits every open stream.
+#[test]
+fn a_burst_of_settings_is_not_worked_through() {
+    const SETTINGS: &[u8] = &[0, 0, 6, 4, 0, 0, 0, 0, 0, 0, 4, 0, 1, 0, 0];
+    const ACKNOWLEDGEMENT: [u8; 2] = [4, 1];
+    with_bank(None, async |bank| {
+        for (sent, expected) in [(8, 8..=8), (1000, 0..=8)] {
+            let (mut socket, mut head, mut applied) = (bank.connect().await, [0; 9], 0);
+            socket
+                .write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &SETTINGS.repeat(sent)[..]].concat())
+                .await
+                .unwrap();
+            while applied < sent && socket.read_exact(&mut head).await.is_ok() {
+                applied += usize::from(head[3..5] == ACKNOWLEDGEMENT);
+                _ = socket.read_exact(&mut vec![0; head[2].into()]).await;
+            }
+            assert!(expected.contains(&applied), "{applied} of {sent} were applied");
+        }
+    });
+}
