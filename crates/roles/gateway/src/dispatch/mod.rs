@@ -132,6 +132,11 @@ impl Dispatcher {
         })
     }
 
+    /// Whether an operation is in the payments' lane.
+    pub(crate) fn is_payment(&self, id: RequestId) -> bool {
+        self.flights.get(id).is_some_and(|flight| flight.lane == Lane::Payment)
+    }
+
     /// Takes so much work from the end of a full queue. No signer has seen it.
     fn make_room(&mut self, lane: Lane, mut work: u32, now: Duration) {
         while work > 0

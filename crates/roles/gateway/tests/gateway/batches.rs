@@ -91,3 +91,16 @@ fn a_swap_without_an_outcome_gets_a_503_beside_those_that_have_one() {
     rig.signers.iter_mut().for_each(|signer| signer.silent = true);
     assert_eq!(statuses(&rig.post("/v1/swaps", batch(&[payment(1), "7".into(), payment(2)]))), [503, 400, 503]);
 }
+
+/// port-5. Each of the stranger's batches keeps 999 refusals while one swap waits, and smaller ones fill what is left.
+#[test]
+fn a_full_room_ends_the_batches_of_the_network_that_holds_most() {
+    let mut rig = Rig::new();
+    for (junk, count) in [(999, 600), (30, 200), (0, 200)] {
+        let swaps = batch(&[vec![payment(0)], vec![json!("x".repeat(150)).to_string(); junk]].concat());
+        (0..count).for_each(|_| _ = rig.post_from(1, "/v1/swaps", &swaps));
+    }
+    let ticket = rig.start("/v1/swaps", batch(&(1..=50).map(payment).collect::<Vec<_>>()));
+    assert_eq!(statuses(&rig.wait(Answer::Later(ticket))), [200; 50]);
+    assert!(rig.responses.values().rev().any(|(_, it)| statuses(it)[0] == 503), "the room was never full");
+}

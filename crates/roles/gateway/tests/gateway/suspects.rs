@@ -131,3 +131,19 @@ fn a_flood_of_the_largest_forgeries_holds_an_honest_suspect_for_about_a_second()
     }
     assert_eq!(bank.0.responses[&ticket].1.status, 200);
 }
+
+/// port-1. A full thread spares a client that waits with credit, and keeps newcomers out instead.
+#[test]
+fn a_copy_of_a_suspects_spend_waits_without_credit_and_a_copy_of_a_payment_keeps_its_own() {
+    let mut rig = Rig::new();
+    let answer = rig.post_as(FLOOD, "/v1/swap", swap(1, 1, FORGED));
+    assert_eq!(rig.wait(answer).status, 400);
+    let has_credit = [(FLOOD, swap(2, 1, FORGED)), (PAYER, payment(3))].map(|(first, spend)| {
+        let copier = Caller { connection: first.connection + 10, ..first };
+        for caller in [first, copier] {
+            assert!(matches!(rig.post_as(caller, "/v1/swap", &spend), Answer::Later(_)));
+        }
+        rig.gateway.credits().has_credit(copier)
+    });
+    assert_eq!(has_credit, [false, true]);
+}
