@@ -47,6 +47,7 @@ pub(crate) enum Kind {
     Newcomer,
     Client,
     /// A trusted proxy's connection. It speaks for many clients, so it is charged for no step and always stands in front.
+    /// Over HTTP/1.1 it is a `Client` for the length of each request that names one.
     Proxy,
     WebSocket,
     Stream,

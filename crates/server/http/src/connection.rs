@@ -102,6 +102,26 @@ impl Connection {
         Ok((Some(Box::new(tls::Session(stream))), version))
     }
 
+    /// Makes a proxy's HTTP/1.1 connection that of the client whom its request names, who is charged for its steps and
+    /// whose line it stands in. A proxy always stands in front, so a flood would otherwise be parsed there.
+    pub(crate) async fn lend_to_client(&self, forwarded_for: &[u8]) {
+        let (tasks, caller) = (&self.worker.tasks, self.caller_of([forwarded_for].into_iter()));
+        if caller == self.caller {
+            return;
+        }
+        tasks.own(|it| (it.caller, it.kind, it.head_bytes, it.since) = (caller, Kind::Client, 0, tasks.now()));
+        if !self.worker.credits(|credits| credits.has_credit(caller)) {
+            tasks.next_step().await;
+        }
+    }
+
+    /// Between requests a proxy's connection is its own, since the next may be anybody's.
+    pub(crate) fn take_back(&self) {
+        if self.is_proxy {
+            self.worker.tasks.own(|it| (it.caller, it.kind) = (self.caller, Kind::Proxy));
+        }
+    }
+
     /// The client of a request that has these lines of `X-Forwarded-For`. Only a trusted proxy's are believed.
     pub(crate) fn caller_of<'a>(&self, lines: impl DoubleEndedIterator<Item = &'a [u8]>) -> Caller {
         self.is_proxy.then(|| self.worker.callers.forwarded(lines)).flatten().unwrap_or(self.caller)

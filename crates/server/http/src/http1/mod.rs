@@ -36,10 +36,7 @@ pub(crate) async fn serve(connection: &Connection, stream: &mut dyn Stream) -> O
     loop {
         let next = match poll_fn(|cx| client.poll_head(cx)).await {
             Ok(Some(head)) => {
-                connection
-                    .worker
-                    .tasks
-                    .own(|it| it.caller = connection.caller_of([&head.forwarded_for[..]].into_iter()));
+                connection.lend_to_client(&head.forwarded_for).await;
                 client.exchange(head).await?
             }
             Ok(None) => Next::Close,
@@ -50,6 +47,9 @@ pub(crate) async fn serve(connection: &Connection, stream: &mut dyn Stream) -> O
             }
         };
         client.note_buffers_freed();
+        if matches!(next, Next::Request) {
+            connection.take_back();
+        }
         match next {
             Next::Request if client.parser.unread().is_empty() => {}
             // Each pipelined request takes a step of its own, or one read could keep the thread for milliseconds.

@@ -115,3 +115,16 @@ fn unfinished_headers_and_messages_are_charged_though_only_the_libraries_hold_th
         });
     }
 }
+
+/// port-4. Each body is longer than a client's credit, and no response comes that could be charged instead.
+#[test]
+fn a_client_behind_an_http1_proxy_is_charged_for_its_requests() {
+    let limits = Limits { connections: 20, idle_time: HOUR, grace_time: HOUR, ..Limits::default() };
+    with_limits(None, limits, async |bank| {
+        bank.hold(true);
+        let request = crate::sound_requests::status(1000, "x-forwarded-for: 192.0.2.2\r\n");
+        let flood = (0..60).map(|_| Box::pin(bank.raw(request.as_bytes())));
+        let (response, ..) = select_all(flood).await;
+        assert_eq!(response, "", "one that waits without credit makes room");
+    });
+}
