@@ -34,6 +34,7 @@ const RST_STREAM: u8 = 3;
 const SETTINGS: u8 = 4;
 const GOAWAY: u8 = 7;
 const CONTINUATION: u8 = 9;
+const END_STREAM: u8 = 0x1;
 const END_HEADERS: u8 = 0x4;
 const PADDED: u8 = 0x8;
 const PRIORITY: u8 = 0x20;
@@ -140,6 +141,11 @@ impl Observer for Received {
         self.data_frames += usize::from(kind == DATA);
         self.sweeps += usize::from(matches!(kind, SETTINGS | GOAWAY));
         self.stream = stream_id(&bytes[HEAD_BYTES - 4..])?;
+        if kind == HEADERS {
+            // The library refuses trailers that do not end their stream.
+            self.trailers += usize::from(self.stream <= self.newest_stream && flags & END_STREAM != 0);
+            self.newest_stream = self.newest_stream.max(self.stream);
+        }
         self.table.note_read(HEAD_BYTES + length);
         self.block_flags = match kind {
             HEADERS => Some(flags),
@@ -165,8 +171,6 @@ impl Observer for Received {
         self.block.drain(..if is_skipped { self.block.len() } else { prefix.min(self.block.len()) });
         self.is_block_open = flags & END_HEADERS == 0;
         if !self.is_block_open {
-            self.trailers += usize::from(self.stream <= self.newest_stream);
-            self.newest_stream = self.newest_stream.max(self.stream);
             self.table.follow(&std::mem::take(&mut self.block));
         }
     }
