@@ -64,6 +64,7 @@ impl Trimmer {
         }
         let durable = group.durable();
         let (log, spares, may_delete) = group.files();
+        spares.listing.take().into_iter().for_each(|names| log.look_for_missing(&names));
         if !spares.is_idle() {
             return;
         }

@@ -78,6 +78,12 @@ pub trait File: Debug + Send + Sync {
     fn set_size(&self, size: u64) -> io::Result<()>;
     /// Makes the contents and the length durable.
     fn sync(&self) -> io::Result<()>;
+    /// Sees to it that the name under which it was opened still leads to it. If somebody has removed, moved or replaced it,
+    /// this writes it again, durably. The owner must not have renamed or removed it, nor be writing to it.
+    ///
+    /// Writes and syncs succeed on a file without a name, whose blocks are freed when the process ends. So whoever keeps a
+    /// file open calls this before counting it as saved.
+    fn keep_name(&self) -> io::Result<()>;
     /// Hints that the synced bytes in `range` will not be read soon, so the cache may drop them.
     fn evict(&self, _range: Range<u64>) {}
 

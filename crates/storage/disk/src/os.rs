@@ -3,10 +3,10 @@
 use crate::{Disk, File};
 use rustix::io::Errno;
 use std::fs::{self, TryLockError};
-use std::io::{self, ErrorKind};
-use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
+use std::io::{self, ErrorKind, Seek};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
 
 /// What devices and file systems say of bytes that are lost: ext4 and XFS use the second and third, and ZFS the last.
 #[cfg(target_os = "linux")]
@@ -14,12 +14,22 @@ const DAMAGE: [Errno; 4] = [Errno::IO, Errno::BADMSG, Errno::UCLEAN, Errno::BADE
 #[cfg(not(target_os = "linux"))]
 const DAMAGE: [Errno; 1] = [Errno::IO];
 
+/// The name of a file while it is [written again](File::keep_name).
+const DRAFT: &str = "rewritten.new";
+
 /// A folder that this process has to itself, for as long as this value or any file opened through it lives.
 #[derive(Debug)]
 pub struct OsDisk {
-    path: PathBuf,
-    folder: Arc<fs::File>,
+    folder: Arc<Folder>,
     may_write: bool,
+}
+
+#[derive(Debug)]
+struct Folder {
+    path: PathBuf,
+    locked: fs::File,
+    /// Held by whoever writes [`DRAFT`].
+    draft: Mutex<()>,
 }
 
 impl OsDisk {
@@ -30,7 +40,9 @@ impl OsDisk {
         let path = std::path::absolute(path.into())?;
         let folder = create_durably(&path).and_then(|()| fs::File::open(&path)).map_err(naming(&path))?;
         match folder.try_lock() {
-            Ok(()) => Ok(Self { path, folder: Arc::new(folder), may_write: true }),
+            Ok(()) => {
+                Ok(Self { folder: Arc::new(Folder { path, locked: folder, draft: Mutex::default() }), may_write: true })
+            }
             Err(TryLockError::WouldBlock) => {
                 Err(io::Error::new(ErrorKind::ResourceBusy, format!("{} is in use by another process", path.display())))
             }
@@ -47,21 +59,34 @@ impl OsDisk {
         if Path::new(name).file_name().is_none_or(|plain| plain != name) {
             return Err(io::Error::new(ErrorKind::InvalidInput, format!("{name:?} is not a plain file name")));
         }
-        Ok(self.path.join(name))
+        Ok(self.folder.path.join(name))
     }
 
     fn open_with(&self, name: &str, create: bool) -> io::Result<Arc<dyn File>> {
         let path = self.path_of(name)?;
-        let mut options = fs::File::options();
-        let file = options
-            .read(true)
-            .write(self.may_write)
-            .create_new(create)
-            .mode(0o600)
-            .open(&path)
-            .map_err(naming(&path))?;
-        cache::stop_readahead(&file);
-        Ok(Arc::new(OsFile { file, path, _lock: self.folder.clone() }))
+        let file = open(&path, self.may_write, create).map_err(naming(&path))?.into();
+        Ok(Arc::new(OsFile { file, path, folder: self.folder.clone() }))
+    }
+}
+
+fn open(path: &Path, may_write: bool, create: bool) -> io::Result<fs::File> {
+    // Truncating would pull the old contents from under handles that are still open.
+    if create
+        && let Err(error) = fs::remove_file(path)
+        && error.kind() != ErrorKind::NotFound
+    {
+        return Err(error);
+    }
+    let file = fs::File::options().read(true).write(may_write).create_new(create).mode(0o600).open(path)?;
+    cache::stop_readahead(&file);
+    Ok(file)
+}
+
+fn leads_to(path: &Path, file: &fs::File) -> io::Result<bool> {
+    let identity = |it: fs::Metadata| (it.dev(), it.ino());
+    match fs::metadata(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(false),
+        named => Ok(identity(named?) == identity(file.metadata()?)),
     }
 }
 
@@ -85,11 +110,7 @@ fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {
 
 impl Disk for OsDisk {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
-        // Truncating would pull the old contents from under handles that are still open.
-        match self.remove(name) {
-            Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
-            _ => self.open_with(name, true),
-        }
+        self.open_with(name, true)
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
@@ -98,7 +119,7 @@ impl Disk for OsDisk {
 
     fn list(&self) -> io::Result<Vec<String>> {
         let mut names = Vec::new();
-        for entry in fs::read_dir(&self.path).map_err(naming(&self.path))? {
+        for entry in fs::read_dir(&self.folder.path).map_err(naming(&self.folder.path))? {
             let entry = entry?;
             // Folders such as `lost+found`, and names that are not text, cannot be ours.
             if !entry.file_type()?.is_dir() {
@@ -120,45 +141,77 @@ impl Disk for OsDisk {
     }
 
     fn sync_names(&self) -> io::Result<()> {
-        self.folder.sync_all()
+        self.folder.locked.sync_all()
     }
 }
 
 #[derive(Debug)]
 struct OsFile {
-    file: fs::File,
-    /// As it was opened. It is only for errors.
+    file: RwLock<fs::File>,
+    /// As it was opened.
     path: PathBuf,
-    _lock: Arc<fs::File>,
+    folder: Arc<Folder>,
+}
+
+impl OsFile {
+    fn file(&self) -> RwLockReadGuard<'_, fs::File> {
+        self.file.read().expect("nothing panics while it replaces the file")
+    }
+
+    /// Copies the file to its name, and goes on with the copy.
+    fn write_again(&self) -> io::Result<()> {
+        let Folder { path, locked, draft } = &*self.folder;
+        let _turn = draft.lock().expect("nothing panics while it writes a draft");
+        // Another folder at that path may be another process's.
+        if !leads_to(path, locked)? {
+            return Err(io::Error::other("its folder has been removed, moved or replaced"));
+        }
+        let mut copy = open(&path.join(DRAFT), true, true)?;
+        (&*self.file()).rewind()?;
+        io::copy(&mut &*self.file(), &mut copy)?;
+        copy.sync_data()?;
+        fs::rename(path.join(DRAFT), &self.path)?;
+        locked.sync_all()?;
+        *self.file.write().expect("nothing panics while it replaces the file") = copy;
+        Ok(())
+    }
 }
 
 impl File for OsFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.file().metadata()?.len())
     }
 
     fn read_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-        self.file.read_exact_at(buffer, offset).map_err(naming(&self.path))
+        self.file().read_exact_at(buffer, offset).map_err(naming(&self.path))
     }
 
     fn read_cached_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<bool> {
-        cache::read(&self.file, buffer, offset)
+        cache::read(&self.file(), buffer, offset)
     }
 
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.file().write_all_at(bytes, offset)
     }
 
     fn set_size(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.file().set_len(size)
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.file.sync_data()
+        self.file().sync_data()
+    }
+
+    fn keep_name(&self) -> io::Result<()> {
+        if leads_to(&self.path, &self.file()).map_err(naming(&self.path))? {
+            return Ok(());
+        }
+        tracing::error!(file = %self.path.display(), "a file in use has been removed or replaced; writing it again");
+        self.write_again().map_err(naming(&self.path))
     }
 
     fn evict(&self, range: std::ops::Range<u64>) {
-        cache::evict(&self.file, range);
+        cache::evict(&self.file(), range);
     }
 }
 

@@ -326,14 +326,14 @@ impl Disk for Mount {
     fn create(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let inode = Inode::default();
         self.for_writing()?.change_name(None, Some((name, inode.clone())));
-        Ok(Arc::new(Handle { mount: self.clone(), inode }))
+        Ok(Arc::new(Handle { mount: self.clone(), name: name.into(), inode }))
     }
 
     fn open(&self, name: &str) -> io::Result<Arc<dyn File>> {
         let device = self.for_reading()?;
         device.load(name)?;
         let inode = device.find(name)?;
-        Ok(Arc::new(Handle { mount: self.clone(), inode }))
+        Ok(Arc::new(Handle { mount: self.clone(), name: name.into(), inode }))
     }
 
     fn list(&self) -> io::Result<Vec<String>> {
@@ -368,6 +368,7 @@ impl Disk for Mount {
 #[derive(Debug)]
 struct Handle {
     mount: Mount,
+    name: String,
     inode: Inode,
 }
 
@@ -428,5 +429,14 @@ impl File for Handle {
         device.syncs += 1;
         lock(&self.inode).sync();
         Ok(())
+    }
+
+    fn keep_name(&self) -> io::Result<()> {
+        if self.mount.for_reading()?.names.get(&self.name).is_some_and(|inode| Arc::ptr_eq(inode, &self.inode)) {
+            return Ok(());
+        }
+        self.sync()?;
+        self.mount.for_writing()?.change_name(None, Some((&self.name, self.inode.clone())));
+        self.mount.sync_names()
     }
 }

@@ -108,3 +108,25 @@ fn a_copy_is_untouched_by_rot_and_limits() {
     assert_eq!(read(&*sim.mount(), "a").unwrap().iter().map(|byte| byte.count_ones()).sum::<u32>(), 1);
     assert_eq!(read(&*old.mount(), "a").unwrap(), [0; 8]);
 }
+
+/// shelf-1, shelf-3
+#[test]
+fn a_file_that_has_lost_its_name_is_written_again_but_never_into_another_folder() {
+    let scratch = tempfile::tempdir().unwrap();
+    let (path, sim) = (scratch.path().join("data"), SimDisk::new(1).mount());
+    let os = OsDisk::new(&path).unwrap();
+    let harms: [fn(&dyn Disk) -> std::io::Result<()>; 3] =
+        [|it| it.remove("a"), |it| it.rename("a", "b"), |it| it.replace("a", b"old")];
+    for disk in [&*sim, &os] {
+        for harm in harms {
+            let file = disk.create("a").unwrap();
+            file.write_at(b"x", 0).and_then(|()| harm(disk)).and_then(|()| file.keep_name()).unwrap();
+            file.write_at(b"y", 1).unwrap();
+            assert_eq!(read(disk, "a").unwrap(), b"xy");
+        }
+    }
+    let file = os.open("a").unwrap();
+    std::fs::rename(&path, scratch.path().join("moved")).unwrap();
+    let successor = OsDisk::new(&path).unwrap();
+    assert!(file.keep_name().is_err() && successor.list().unwrap().is_empty());
+}

@@ -166,7 +166,7 @@ impl Write {
     /// Does the work.
     pub fn run(self) -> io::Result<()> {
         self.file.write_at(&self.bytes, self.offset)?;
-        if self.syncs { self.file.sync() } else { Ok(()) }
+        if self.syncs { self.file.sync().and_then(|()| self.file.keep_name()) } else { Ok(()) }
     }
 }
 

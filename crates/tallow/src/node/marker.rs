@@ -196,6 +196,10 @@ impl File for Lasting {
         lock(&self.file).read_cached_at(buffer, offset)
     }
 
+    fn keep_name(&self) -> io::Result<()> {
+        lock(&self.file).keep_name()
+    }
+
     fn set_size(&self, size: u64) -> io::Result<()> {
         lock(&self.file).set_size(size)
     }

@@ -220,6 +220,16 @@ impl Log {
         sequences.filter(|&sequence| self.history.is_unreadable(sequence)).map(Segment::name)
     }
 
+    /// Asks for the newest old segment that is not among these names. If its load finds it missing too, that is damage.
+    pub fn look_for_missing(&self, names: &[String]) {
+        let mut old = self.segments.iter().rev().skip(1).map(|segment| segment.sequence);
+        let missing = old.find(|sequence| names.binary_search(&Segment::name(*sequence)).is_err());
+        missing
+            .filter(|sequence| !self.history.is_damaged(*sequence))
+            .into_iter()
+            .for_each(|it| _ = self.history.get(it));
+    }
+
     /// Starts the loads that reads have asked for, and forgets segments that nobody reads any more.
     pub fn start_loads(&mut self, disk: &Arc<dyn Disk>, cx: &mut Context) {
         let (segments, terms) = (&self.segments, &self.terms);

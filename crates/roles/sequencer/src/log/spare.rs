@@ -16,6 +16,8 @@ pub(super) const SPARE_UNFINISHED: &str = "spare.new";
 /// Zeros are synced a piece at a time, so that the log's own syncs never queue behind many of them.
 const FILL_BYTES: u64 = 1 << 20;
 const RETRY: Duration = Duration::from_secs(5);
+/// How often the folder is listed. Old segments are not open, so nothing else would show that one is gone.
+const LISTING_PERIOD: Duration = Duration::from_secs(5);
 
 #[derive(Debug)]
 pub(crate) struct Spares {
@@ -27,6 +29,9 @@ pub(crate) struct Spares {
     is_busy: bool,
     /// The last failure, and when to try again.
     failure: Option<(String, Duration)>,
+    list_at: Duration,
+    /// The names in the folder, until the log has been compared with them.
+    pub listing: Option<Vec<String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +44,16 @@ pub(super) enum Spare {
 
 impl Spares {
     pub(super) fn new(disk: Arc<dyn Disk>, segment_bytes: u64, spare: Spare, strays: Vec<u64>) -> Self {
-        Self { disk, segment_bytes, spare, strays, is_busy: false, failure: None }
+        Self {
+            disk,
+            segment_bytes,
+            spare,
+            strays,
+            is_busy: false,
+            failure: None,
+            list_at: Duration::ZERO,
+            listing: None,
+        }
     }
 
     /// Whether it can start on something.
@@ -61,12 +75,15 @@ impl Spares {
         self.start(if recycles { Chore::Recycle(segment.sequence) } else { Chore::Delete(segment.sequence) }, cx);
     }
 
-    /// Deletes a stray if that is allowed, or makes a spare if there is none.
+    /// Deletes a stray if that is allowed, makes a spare if there is none, or lists the folder.
     pub fn tidy(&mut self, may_delete: bool, cx: &mut Context) {
         if let Some(sequence) = self.strays.pop_if(|_| may_delete) {
             self.start(Chore::Delete(sequence), cx);
         } else if self.wants_spare() && self.failure.as_ref().is_none_or(|(_, retry_at)| cx.now >= *retry_at) {
             self.start(Chore::Fill(self.segment_bytes), cx);
+        } else if cx.now >= self.list_at {
+            self.list_at = cx.now + LISTING_PERIOD;
+            self.start(Chore::List, cx);
         }
     }
 
@@ -78,11 +95,17 @@ impl Spares {
     /// A failure is only an alarm: the log can still grow into a new file, and stops the node if it cannot.
     pub fn handle_tidied(&mut self, Tidied { chore, result }: Tidied, cx: &Context) {
         self.is_busy = false;
+        if matches!(chore, Chore::List) {
+            if self.spare == Spare::Ready && result.as_ref().is_ok_and(|names| !names.iter().any(|it| it == SPARE)) {
+                self.spare = Spare::None;
+            }
+            return self.listing = result.ok();
+        }
         self.failure = result.err().map(|error| (error.to_string(), cx.now + RETRY));
         match (self.failure(), chore) {
             (Some(error), _) => tracing::error!(?chore, error, "cannot tidy the log's folder"),
             (None, Chore::Recycle(_) | Chore::Fill(_)) => self.spare = Spare::Ready,
-            (None, Chore::Delete(_)) => {}
+            (None, Chore::Delete(_) | Chore::List) => {}
         }
     }
 }
@@ -92,6 +115,7 @@ enum Chore {
     Recycle(u64),
     Delete(u64),
     Fill(u64),
+    List,
 }
 
 /// The job of doing one chore.
@@ -104,20 +128,24 @@ pub(crate) struct Tidy {
 #[derive(Debug)]
 pub(crate) struct Tidied {
     chore: Chore,
-    result: io::Result<()>,
+    /// With the names in the folder, if it was to list them.
+    result: io::Result<Vec<String>>,
 }
 
 impl Tidy {
     pub fn run(self) -> Tidied {
         // The newest segment's name may not be synced yet. It must outlast any file that is removed or made the spare.
-        let result = self.disk.sync_names().and_then(|()| match self.chore {
-            Chore::Recycle(sequence) => self.make_spare(&Segment::name(sequence)),
-            Chore::Delete(sequence) => remove_if_present(&*self.disk, &Segment::name(sequence)),
-            Chore::Fill(bytes) => match self.fill(bytes) {
+        let change =
+            |act: &dyn Fn() -> io::Result<()>| self.disk.sync_names().and_then(|()| act()).map(|()| Vec::new());
+        let result = match self.chore {
+            Chore::Recycle(sequence) => change(&|| self.make_spare(&Segment::name(sequence))),
+            Chore::Delete(sequence) => change(&|| remove_if_present(&*self.disk, &Segment::name(sequence))),
+            Chore::Fill(bytes) => change(&|| match self.fill(bytes) {
                 Ok(()) => self.make_spare(SPARE_UNFINISHED),
                 Err(error) => remove_if_present(&*self.disk, SPARE_UNFINISHED).and(Err(error)),
-            },
-        });
+            }),
+            Chore::List => self.disk.list(),
+        };
         Tidied { chore: self.chore, result }
     }
 

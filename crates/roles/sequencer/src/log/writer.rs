@@ -181,6 +181,7 @@ impl Write {
             Step::Append(frame) => tail.append(&frame, note.reach)?,
             Step::Roll(roll) => tail = roll.run(tail.end, note.reach)?,
         }
+        tail.file.keep_name()?;
         marker.write(Note { synced: tail.end, ..note })?;
         Ok(tail)
     }
@@ -226,7 +227,8 @@ impl Tail {
             disk.rename(UNNAMED, &Segment::name(sequence))?;
             disk.sync_names()?;
         }
-        Ok(tail)
+        // A handle keeps only the name under which it was opened.
+        Ok(Self { file: disk.open(&Segment::name(sequence))?, ..tail })
     }
 
     pub(super) fn end(&self) -> FrameEnd {

@@ -3,6 +3,7 @@
 use crate::rejoin::{assert_all_hold, assert_no_leader, committed_on_two, newest_file};
 use crate::rig::*;
 use tallow_disk::SimDisk;
+use tallow_protocol::message::recover::{Donor, Holdings};
 
 const BLOCK: usize = 4096;
 
@@ -75,4 +76,23 @@ fn unreadable_last_frames_on_both_holders_of_a_spend_stop_the_bank() {
     [leader, holder, laggard].into_iter().for_each(|id| rig.start(id));
     assert!(rig.status(holder).alarms.iter().any(|alarm| alarm.contains("not repaired")));
     assert_no_leader(&mut rig);
+}
+
+/// shelf-3
+#[test]
+fn a_commit_after_the_removal_of_every_log_file_outlasts_the_process_and_the_removal_raises_an_alarm() {
+    let mut rig = Rig::new(7);
+    rig.commit(0..100);
+    for id in VOTERS {
+        let disk = rig.node(id).disk.mount();
+        disk.list().unwrap().iter().filter(|name| name.starts_with("log-")).for_each(|it| disk.remove(it).unwrap());
+    }
+    rig.commit(100..101);
+    let has_commit = |id: &u32| {
+        let backup = tallow_sequencer::Backup::open(rig.node(*id).disk.copy().mount(), rig.genesis.charter.bank);
+        backup.is_ok_and(|it| matches!(it.holdings(), Holdings::Log(log) if log.ledger.totals[&1].issued == 808))
+    };
+    assert!(VOTERS.into_iter().filter(has_commit).count() >= 2, "no two disks have the commit");
+    let has_alarm = |rig: &Rig, id| rig.status(id).alarms.iter().any(|it| it.contains("damaged"));
+    assert!(rig.until(ms(10_000), |rig| VOTERS.iter().all(|id| has_alarm(rig, *id)).then_some(())).is_some());
 }

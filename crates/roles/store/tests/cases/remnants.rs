@@ -97,3 +97,22 @@ fn a_run_that_is_newer_than_the_manifest_is_kept_while_one_that_it_lists_is_miss
     rig.run(3000);
     assert!(!rig.store(10).is_ready() && files(&rig, 10).iter().any(|name| name.contains("0000009999.run")));
 }
+
+/// shelf-1
+#[test]
+fn files_that_are_removed_under_every_running_store_are_written_again() {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    let spends = rig.pay_together(100);
+    rig.run(2000);
+    rig.log.trim_all();
+    for store in 10..=12 {
+        files(&rig, store).iter().for_each(|name| rig.disk(store).mount().remove(name).unwrap());
+    }
+    rig.skip_seconds(1);
+    rig.run(2000);
+    (10..=12).for_each(|store| rig.crash(store));
+    assert!(files(&rig, 10).contains(&"seen".into()));
+    rig.start(10);
+    assert!(finds_all(&mut rig, 10, &spends));
+}

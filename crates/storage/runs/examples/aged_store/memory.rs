@@ -46,6 +46,10 @@ impl Disk for Memory {
 }
 
 impl File for Bytes {
+    fn keep_name(&self) -> io::Result<()> {
+        Ok(())
+    }
+
     fn size(&self) -> io::Result<u64> {
         Ok(self.0.read().expect(UNPOISONED).len() as u64)
     }

@@ -48,6 +48,10 @@ impl Disk for Uncached {
 }
 
 impl File for UncachedFile {
+    fn keep_name(&self) -> io::Result<()> {
+        self.0.keep_name()
+    }
+
     fn size(&self) -> io::Result<u64> {
         self.0.size()
     }

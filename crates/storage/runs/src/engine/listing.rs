@@ -3,7 +3,9 @@
 use super::layout::Layout;
 use super::part::Part;
 use crate::format::{Coverage, Manifest, RunId, Settled};
+use std::io;
 use std::sync::Arc;
+use tallow_disk::Disk;
 
 /// An engine's runs at one instant, of which those that a checkpoint covers are to be saved.
 #[derive(Debug)]
@@ -17,7 +19,12 @@ pub(super) struct Listing {
 }
 
 impl Listing {
-    pub fn into_manifest(self) -> Manifest {
+    pub fn save(self, disk: &dyn Disk) -> io::Result<()> {
+        self.layout.parts().chain(&*self.withdrawn).try_for_each(|part| part.run.keep_name())?;
+        self.into_manifest().write(disk)
+    }
+
+    fn into_manifest(self) -> Manifest {
         let Self { checkpoint, settled, layout, withdrawn, next_run, first_packed } = self;
         let (is_covered, list) =
             (|part: &&Part| part.since <= checkpoint, |part: &Part| (part.run.summary, part.slots));

@@ -113,10 +113,13 @@ impl Job for Task {
             }
             Work::Plan(planner) => Ok(Outcome::Planned(planner.plan())),
             Work::Save(listing @ Listing { checkpoint, .. }) => {
-                listing.into_manifest().write(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
+                listing.save(&*folder.disk).map(|()| Outcome::Saved { checkpoint })
             }
             Work::LoadFilter { run, slots } => Ok(Outcome::FilterLoaded(run.id(), run.load_filter(&slots))),
-            Work::Scrub(stretches) => Ok(scrub(&stretches, config.scrub_bytes)),
+            Work::Scrub(stretches) => {
+                let kept = stretches.iter().try_for_each(|(owned, _)| owned.run.keep_name());
+                kept.map(|()| scrub(&stretches, config.scrub_bytes))
+            }
             Work::Sweep(litter) => {
                 litter.runs.iter().try_for_each(|owned| folder.remove_run(owned.run.id())).map(|()| Outcome::Swept)
             }

@@ -186,6 +186,11 @@ impl Run {
         self.summary.id
     }
 
+    /// Writes the file again if it has lost its name.
+    pub fn keep_name(&self) -> io::Result<()> {
+        self.handle.iter().try_for_each(|file| file.keep_name())
+    }
+
     /// The damage, if its file or its index is known to be lost.
     pub fn loss(&self) -> Option<Damage> {
         self.contents.get().is_some_and(|it| it.is_lost).then(|| self.damage(0))
