@@ -16,6 +16,8 @@ pub struct Lot {
     pub route: Route,
     /// The slots.
     pub slots: Slots,
+    /// Those of them of which a store is counted on for every record. It gives nothing while it holds less than that.
+    pub complete: SlotSet,
     /// An entry of the donor's history through which nothing need be read. For a log it is always present, and its hash
     /// may not be known.
     pub after: Option<Mark>,
@@ -26,6 +28,14 @@ pub struct Lot {
     /// Whether the records of [numbered feeds](crate::NUMBERED) are taken too. Two histories give one number to
     /// different items, so a source takes them only if both it and the donor are on the history that goes on.
     pub with_feeds: bool,
+}
+
+impl Lot {
+    /// Whether taking this one takes the other too. A donor that has since become more complete must be read again.
+    pub fn includes(&self, other: &Self) -> bool {
+        other.complete.without(&self.complete).is_empty()
+            && *self == Self { complete: self.complete.clone(), ..other.clone() }
+    }
 }
 
 /// How a source reads a [`Lot`].

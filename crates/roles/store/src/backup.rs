@@ -12,7 +12,7 @@ use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::recover::{Donor, Holdings, Parcel};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Fingerprint, Lot, NodeId, Slots};
-use tallow_runs::{Chunk, Cursor, Damage, Engine, Error};
+use tallow_runs::{Chunk, Cursor, Engine, Error};
 
 /// It answers no look-up, so it needs no room for filters.
 const MEMORY_BYTES: u64 = 64 << 20;
@@ -22,7 +22,6 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Backup {
     replica: Replica,
     remains: Frozen,
-    unreadable: Vec<Damage>,
 }
 
 impl Backup {
@@ -40,7 +39,7 @@ impl Backup {
         let note = Note::read(engine.note().ok_or_else(no_checkpoint)?)?;
         note.check_owner(note.store, bank)?;
         let replica = Replica::new(engine, note);
-        let mut backup = Self { remains: replica.freeze_remains(&[]), replica, unreadable: Vec::new() };
+        let mut backup = Self { remains: replica.freeze_remains(), replica };
         let mut next = Some(Cursor::START);
         while let Some(cursor) = next {
             next = backup.export(Slots::ALL, cursor).map_or(next, |chunk| chunk.next());
@@ -52,10 +51,9 @@ impl Backup {
     fn export(&mut self, slots: Slots, cursor: Cursor) -> Option<Chunk> {
         let chunk = self.remains.snapshot.export(slots, cursor, CHUNK_BYTES);
         if let Err(damage) = chunk {
-            self.unreadable.push(damage);
             self.replica.engine.report_damage(damage);
             self.replica.notice_damage();
-            self.remains = self.replica.freeze_remains(&self.unreadable);
+            self.remains = self.replica.freeze_remains();
         }
         chunk.ok()
     }

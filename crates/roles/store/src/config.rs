@@ -27,6 +27,8 @@ pub struct Config {
     pub scrub_interval: Duration,
     /// A large store pauses less, so that full steps would read all its files in this time. It leaves room for short ones.
     pub scrub_round: Duration,
+    /// For how long a recovery waits for reads that have begun to fail, before it does without their records.
+    pub damage_patience: Duration,
     /// Replicas compare digests whenever log time passes a multiple of this many seconds. All must use the same.
     pub compare_seconds: u64,
     /// An audit has it recount up to so many records and tombstones, which takes under a minute. Past that, summaries will do.
@@ -67,6 +69,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(10),
             scrub_interval: Duration::from_secs(1),
             scrub_round: Duration::from_hours(16),
+            damage_patience: Duration::from_secs(10),
             compare_seconds: 24 * 60 * 60,
             recount_rows_max: 250_000_000,
             threads: 1,
@@ -105,6 +108,7 @@ impl Config {
             engine: tallow_runs::Config::tiny(),
             checkpoint_interval: Duration::from_millis(500),
             scrub_interval: Duration::from_millis(200),
+            damage_patience: Duration::from_millis(500),
             compare_seconds: 5,
             cold_jobs: 4,
             chunk_bytes: 1024,

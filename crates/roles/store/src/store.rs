@@ -190,7 +190,10 @@ impl Store {
             }
             Message::DescentReply(reply) => self.rejoin.iter_mut().for_each(|it| it.handle(from.node, reply)),
             Message::Backfill(backfill) if self.obeys(backfill.generation) => self.backfill(from, backfill, cx),
-            Message::Seal(seal) if self.obeys(seal.generation) => {
+            Message::Seal(seal)
+                if self.obeys(seal.generation) && (seal.orphans.is_empty() || !self.replica.doubts_damage()) =>
+            {
+                self.backfiller.forget_spoilt(self.replica.damaged(), cx);
                 self.backfiller.stop(cx);
                 if seal.freezes {
                     self.leave_log(cx);
@@ -204,7 +207,10 @@ impl Store {
                 cx.spawn(Work::Find { to: from, find, snapshot: self.replica.engine.snapshot() }.into())
             }
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
-            Message::Inspect(inspect) => cx.reply(from, self.inspect(inspect)),
+            Message::Inspect(inspect) => {
+                self.backfiller.forget_spoilt(self.replica.damaged(), cx);
+                cx.reply(from, self.inspect(inspect));
+            }
             Message::StoreStatus(status) => self.peers.handle(from.node, status, cx.now),
             Message::Recount(recount) => self.recounts.handle_query(from, recount, &self.config, &self.replica, cx),
             Message::RecountReply(reply) => self.recounts.handle_reply(from.node, reply, cx.now),
@@ -256,7 +262,7 @@ impl Store {
         }
         // A download begins once all is saved, and nothing that it adds is reported before it ends.
         let is_saved = self.replica.is_saved() || self.backfiller.is_downloading();
-        let is_synced = is_saved && self.seen.is_synced() && self.feed.is_drained();
+        let is_synced = is_saved && self.seen.is_synced() && self.feed.is_drained() && !self.replica.doubts_damage();
         let held = RecordHoldings {
             reread: self.reread.furthest(),
             taken: self.backfiller.taken.clone(),
@@ -440,7 +446,11 @@ impl Store {
             // Turns come late, and that must not add up.
             self.scrub_at = cx.now.max(self.scrub_at + self.config.scrub_pause(self.replica.engine.usage().disk()));
             self.replica.engine.scrub();
+            if !self.backfiller.is_importing() {
+                self.replica.engine.recheck();
+            }
         }
+        self.replica.age_damage(cx.now, self.config.damage_patience);
         while let Some(task) = self.replica.engine.next_task() {
             cx.spawn(Work::Engine(task).into());
         }

@@ -6,28 +6,23 @@ use std::sync::Arc;
 use tallow_disk::{Sidestep, SimDisk};
 use tallow_protocol::message::recover::{Donor, Holdings};
 use tallow_protocol::{Message, NUMBERED, NodeId, Role, Slots};
-use tallow_runs::{Config, Cursor, Damage, Engine, Snapshot};
+use tallow_runs::{Config, Cursor, Engine, Snapshot};
 
 /// All that can be read of a store's last checkpoint.
 fn read_store(disk: &SimDisk, is_rotten: bool) -> Shelved {
     let disk = Sidestep::over(disk.copy().mount()).expect("a copy of a disk works");
-    let Ok(engine) = Engine::open(disk, Config { open_threads: 1, ..Config::tiny() }) else {
+    let Ok(mut engine) = Engine::open(disk, Config { open_threads: 1, ..Config::tiny() }) else {
         return Shelved::default();
     };
-    let mut unreadable = Vec::new();
-    let all = read_rows(&mut unreadable, |unreadable| engine.remains(unreadable, &NUMBERED, true));
-    Shelved {
-        in_use: read_rows(&mut unreadable, |unreadable| engine.remains_in_use(unreadable, &NUMBERED)),
-        all,
-        is_rotten,
-    }
+    let all = read_rows(&mut engine, |engine| engine.remains(&NUMBERED, true));
+    Shelved { in_use: read_rows(&mut engine, |engine| engine.remains_in_use(&NUMBERED)), all, is_rotten }
 }
 
-fn read_rows(unreadable: &mut Vec<Damage>, snapshot: impl Fn(&[Damage]) -> Snapshot) -> Rows {
+fn read_rows(engine: &mut Engine, snapshot: impl Fn(&Engine) -> Snapshot) -> Rows {
     loop {
-        match snapshot(unreadable).export(Slots::ALL, Cursor::START, usize::MAX) {
+        match snapshot(engine).export(Slots::ALL, Cursor::START, usize::MAX) {
             Ok(chunk) => return Rows { records: chunk.records().collect(), tombstones: chunk.tombstones().collect() },
-            Err(damage) => unreadable.push(damage),
+            Err(damage) => engine.report_damage(damage),
         }
     }
 }

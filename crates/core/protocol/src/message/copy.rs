@@ -3,7 +3,7 @@
 //! The store that copies already follows the log for those slots. So any chunk read at or after the position at
 //! which it began will do, and each may come from a different peer. The peer keeps no state for the copy.
 
-use crate::{Generation, Mark, Position, Positions, Slots};
+use crate::{Generation, Mark, Position, Positions, SlotSet, Slots};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -12,7 +12,7 @@ use bytes::Bytes;
 pub struct Fetch {
     /// Comes back in the answer.
     pub id: u64,
-    /// The keys being copied. The peer must hold them completely, unless the asker `takes_remains`.
+    /// The keys being copied. The peer must hold them completely, unless the asker takes its `remains`.
     pub slots: Slots,
     /// The entries whose records are wanted. Others may come too.
     pub written: Positions,
@@ -24,8 +24,8 @@ pub struct Fetch {
     pub cursor: Bytes,
     /// About how large it may be.
     pub bytes_max: u32,
-    /// Whether whatever the peer can read will do.
-    pub takes_remains: bool,
+    /// Present if whatever the peer can read will do, with the slots that it must hold completely all the same.
+    pub remains: Option<SlotSet>,
 }
 
 /// The answer to a [`Fetch`].

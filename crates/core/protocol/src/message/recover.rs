@@ -48,7 +48,7 @@ pub struct Backfill {
 
 /// Tells a node that the sources have saved all that they are to take of it, so that it may give up its data for this
 /// generation. A store saves that, and is a [`Source`] of the generation only on this very disk.
-#[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     /// The generation that the recovery is to begin.
     pub generation: Generation,
@@ -56,6 +56,8 @@ pub struct Seal {
     pub head: Mark,
     /// Whether a store is to stay at that entry, as if it had pooled. More of its own history would make it no source.
     pub freezes: bool,
+    /// A source's [orphans](Source::orphans). No peer can repair them, so it gives up the parts that cannot be read.
+    pub orphans: SlotSet,
 }
 
 /// Asks the command that sent a [`Backfill`] for the next part of a lot.
@@ -64,7 +66,7 @@ pub struct FetchLot {
     /// Comes back in the answer.
     pub id: u64,
     /// The lot.
-    pub lot: Lot,
+    pub lot: Box<Lot>,
     /// From the last [`Parcel`], or empty at the start.
     pub cursor: Bytes,
 }

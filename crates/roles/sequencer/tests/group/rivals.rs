@@ -80,7 +80,11 @@ fn a_rival_stays_out_with_its_log_until_a_recovery_has_read_it() {
         rig.run(ms(5000));
         assert!(rig.status(3).last == held && rig.status(3).stoppage.is_some_and(|it| it.contains("keeps spends")));
         let head = rig.status(3).mark.unwrap().mark;
-        rig.post(CLIENT, 3, Seal { generation: lineage(3, &[]).generation, head, freezes: false });
+        rig.post(
+            CLIENT,
+            3,
+            Seal { generation: lineage(3, &[]).generation, head, freezes: false, orphans: Default::default() },
+        );
         rig.settle();
         assert!(VOTERS.iter().all(|&id| !has_alarm(&rig, id)));
         VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..4)].concat()));

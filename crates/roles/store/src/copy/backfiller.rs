@@ -15,7 +15,7 @@ use tallow_archive::{Archive, Page};
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Span, Unfollow};
 use tallow_protocol::message::recover::{Delivery, FetchLot, Parcel};
-use tallow_protocol::{Generation, Lot, NodeId, Peer, Positions, Record, Route};
+use tallow_protocol::{Generation, Lot, NodeId, Peer, Positions, Record, Route, SlotSet};
 use tallow_runs::{Error, Import};
 
 /// How long it goes on for a command that has fallen silent.
@@ -73,7 +73,16 @@ impl Backfiller {
         if generation != self.taken.0 {
             self.stop(cx);
             self.taken = (generation, Vec::new());
-        } else if self.haul.as_ref().is_some_and(|haul| !lots.contains(&haul.lot)) {
+        }
+        // A donor finds its damage as it is read, and the lot must not start again each time.
+        for begun in
+            self.haul.iter_mut().map(|haul| &mut haul.lot).chain(self.unfinished.iter_mut().map(|it| &mut it.0))
+        {
+            if let Some(lot) = lots.iter().find(|lot| begun.includes(lot)) {
+                begun.clone_from(lot);
+            }
+        }
+        if self.haul.as_ref().is_some_and(|haul| !lots.contains(&haul.lot)) {
             self.stop(cx);
         }
         (self.wanted, self.command) = (lots, Some((command, cx.now)));
@@ -86,6 +95,20 @@ impl Backfiller {
         if let Some(import) = self.haul.take().and_then(|haul| haul.import) {
             cx.spawn(Work::Abandon(import).into());
         }
+    }
+
+    /// Has every lot taken again whose slots are damaged. Taking it replaced all earlier damage, so this may have cost
+    /// records that it brought, or that it left out because they were here.
+    pub(crate) fn forget_spoilt(&mut self, damaged: &SlotSet, cx: &mut Context) {
+        let is_spoilt = |lot: &Lot| !damaged.intersection(&lot.slots.into()).is_empty();
+        if self.taken.1.iter().chain(self.unfinished.iter().map(|(lot, _)| lot)).any(is_spoilt) {
+            self.taken.1.retain(|lot| !is_spoilt(lot));
+            self.stop(cx);
+        }
+    }
+
+    pub(crate) fn is_importing(&self) -> bool {
+        self.haul.is_some()
     }
 
     /// Whether this is the id of the chunk that it waits for.
@@ -179,7 +202,8 @@ impl Backfiller {
                 None => self.taken.1.push(haul.lot),
             }
         }
-        if self.haul.is_none() && replica.is_saved() {
+        self.forget_spoilt(replica.damaged(), cx);
+        if self.haul.is_none() && replica.is_saved() && !replica.doubts_damage() {
             let lot = self.wanted.iter().find(|lot| !self.taken.1.contains(lot));
             let rest = self.unfinished.take().filter(|(begun, _)| Some(begun) == lot).map(|(_, rest)| rest);
             self.haul = lot.map(|lot| Haul::new(lot.clone(), rest, replica, cx));
@@ -200,7 +224,7 @@ impl Backfiller {
                     position_min,
                     cursor,
                     bytes_max: config.chunk_bytes as u32,
-                    takes_remains: true,
+                    remains: Some(haul.lot.complete.clone()),
                 };
                 if donor == config.id {
                     return Some(fetch);
@@ -209,7 +233,7 @@ impl Backfiller {
             }
             Supply::Command { cursor } if is_due => {
                 haul.ask_at = cx.now + config.fetch_timeout;
-                cx.reply(command, FetchLot { id, lot: haul.lot.clone(), cursor: cursor.clone() });
+                cx.reply(command, FetchLot { id, lot: haul.lot.clone().into(), cursor: cursor.clone() });
             }
             Supply::Log { tap, records, bytes } => {
                 let bytes_max = config.engine.memtable_bytes / 4;

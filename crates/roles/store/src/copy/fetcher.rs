@@ -209,7 +209,7 @@ impl Fetcher {
         let (generation, cursor) = (peers.generation, encode(&cursor));
         let bytes = self.strides.entry(peer).or_insert_with(|| Stride::new(config)).bytes;
         let bytes_max = bytes as u32;
-        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, bytes_max, takes_remains: false });
+        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, bytes_max, remains: None });
         let piece = &mut self.pieces[index];
         (piece.peer, piece.asked) = (Some(peer), Some((cx.now, bytes)));
     }

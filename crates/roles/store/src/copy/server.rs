@@ -7,7 +7,7 @@ use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{Mark, Metrics, Peer, Positions};
+use tallow_protocol::{Mark, Metrics, Peer, Positions, SlotSet};
 use tallow_runs::{Cursor, Damage};
 
 /// How many chunks may be being read.
@@ -19,10 +19,8 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 pub(crate) struct Server {
     /// Snapshots and when they expire, by the entries that they are of, and by whether they are of the remains.
     frozen: BTreeMap<(Positions, bool), (Frozen, Duration)>,
-    /// The damage that chunks of the remains have met.
-    unreadable: Vec<Damage>,
-    /// The fetches that are being read, so that one sent again is not read twice, and whether each is of the remains.
-    exports: Vec<((Peer, u64), bool)>,
+    /// The fetches that are being read, so that one sent again is not read twice.
+    exports: Vec<(Peer, u64)>,
     bytes_sent: u64,
 }
 
@@ -36,28 +34,35 @@ impl Server {
         replica: &Replica,
         cx: &mut Context,
     ) -> Option<FetchReply> {
-        let Fetch { id, slots, written, generation, position_min, takes_remains, .. } = *fetch;
-        if self.exports.iter().any(|(export, _)| *export == (from, id)) {
+        let Fetch { id, slots, written, generation, position_min, .. } = *fetch;
+        let takes_remains = fetch.remains.is_some();
+        let is_enough = |complete: &SlotSet| {
+            fetch.remains.as_ref().map_or_else(|| complete.covers(slots), |it| it.without(complete).is_empty())
+        };
+        if self.exports.contains(&(from, id)) {
             return None;
         }
         let has_reached = replica.generation() == generation && replica.position() >= position_min;
         // Until it is saved, records of a history that it has left may not be withdrawn yet.
-        let has_slots = if takes_remains { replica.is_saved() } else { replica.complete().covers(slots) };
+        let has_slots = if takes_remains {
+            replica.is_saved() && !replica.doubts_damage() && is_enough(replica.intact())
+        } else {
+            replica.complete().covers(slots)
+        };
         let able = has_reached && slots.count() > 0 && has_slots;
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return Some(FetchReply { id, chunk: None }) };
 
         let mut frozen = self.frozen.remove(&(written, takes_remains));
-        frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !frozen.complete.covers(slots));
+        frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !is_enough(&frozen.complete));
         // A lot starts on all that this store has by now, which may have grown without its position.
         frozen.take_if(|_| takes_remains && cursor == Cursor::START);
-        let freeze =
-            || if takes_remains { replica.freeze_remains(&self.unreadable) } else { replica.freeze_only(written) };
+        let freeze = || if takes_remains { replica.freeze_remains() } else { replica.freeze_only(written) };
         let frozen = frozen.unwrap_or_else(|| (freeze(), cx.now + SNAPSHOT_LIFE));
         let (frozen, _) = self.frozen.entry((written, takes_remains)).or_insert(frozen);
         let bytes_max = bytes_max.min(fetch.bytes_max as usize);
         let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
-        self.exports.push(((from, id), takes_remains));
+        self.exports.push((from, id));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
         None
     }
@@ -69,15 +74,10 @@ impl Server {
         chunk: Result<(Mark, Bytes), Damage>,
         replica: &mut Replica,
     ) -> FetchReply {
-        let is_of_remains = self.exports.contains(&((to, id), true));
-        self.exports.retain(|(export, _)| *export != (to, id));
+        self.exports.retain(|export| *export != (to, id));
         match &chunk {
             Ok((_, bytes)) => self.bytes_sent += bytes.len() as u64,
-            Err(damage) => {
-                // The engine takes no note of damage to withdrawn records.
-                self.unreadable.extend(is_of_remains.then_some(*damage));
-                self.forget_snapshot();
-            }
+            Err(_) => self.forget_snapshot(),
         }
         FetchReply { id, chunk: chunk.map_err(|damage| replica.engine.report_damage(damage)).ok() }
     }

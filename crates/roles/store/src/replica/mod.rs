@@ -14,7 +14,6 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_disk::Disk;
-use tallow_protocol::NUMBERED;
 use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::Read;
 use tallow_protocol::message::store_admin::RangeCount;
@@ -48,6 +47,8 @@ pub(crate) struct Replica {
     /// an old move may have the last copy.
     leaving: SlotSet,
     damaged: SlotSet,
+    /// Since when it has had damage without a break, and whether that is long enough to believe it.
+    damaged_since: Option<(Duration, bool)>,
     /// What the next checkpoint will empty.
     discarding: SlotSet,
     /// What is held, and neither damaged nor being emptied.
@@ -95,6 +96,7 @@ impl Replica {
             followed: SlotSet::default(),
             leaving: SlotSet::default(),
             damaged: SlotSet::default(),
+            damaged_since: None,
             discarding: SlotSet::default(),
             intact: SlotSet::default(),
             complete: SlotSet::default(),
@@ -272,12 +274,8 @@ impl Replica {
             // Another history may have archived epochs that are still live.
             self.engine.forget_stages();
         }
-        for &slots in orphans.stretches() {
-            self.engine.give_up_feeds_with_damage(slots, &NUMBERED);
-            // No peer can repair an orphan, so it does without the parts that cannot be read, and keeps the rest.
-            let import = self.engine.begin_import(slots).without_chunks();
-            self.engine.adopt(import);
-        }
+        // Damage that is newer than the seal stays, since no recovery has counted it as lost.
+        orphans.stretches().iter().for_each(|slots| self.engine.discard_withdrawn(*slots));
         self.note.pooled = None;
         self.note.held = self.note.held.intersection(keep).union(orphans);
         self.damaged = self.engine.damaged().into_iter().collect();

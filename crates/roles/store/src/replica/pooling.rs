@@ -3,8 +3,8 @@
 use super::{Frozen, Replica};
 use std::time::Duration;
 use tallow_protocol::message::recover::{RecordHoldings, Seal};
-use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, Record, SlotSet, Slots, Summary};
-use tallow_runs::{Damage, Import};
+use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, Record, SlotSet, Summary};
+use tallow_runs::Import;
 
 impl Replica {
     /// What it tells a recovery.
@@ -26,9 +26,20 @@ impl Replica {
     }
 
     /// All that it can read, complete or not.
-    pub(crate) fn freeze_remains(&self, unreadable: &[Damage]) -> Frozen {
-        let snapshot = self.engine.remains(unreadable, &NUMBERED, !self.note.has_foreign_withdrawn);
-        Frozen { head: self.head(), complete: Slots::ALL.into(), snapshot }
+    pub(crate) fn freeze_remains(&self) -> Frozen {
+        let snapshot = self.engine.remains(&NUMBERED, !self.note.has_foreign_withdrawn);
+        Frozen { head: self.head(), complete: self.intact.clone(), snapshot }
+    }
+
+    /// Takes note of how long it has had damage.
+    pub(crate) fn age_damage(&mut self, now: Duration, patience: Duration) {
+        let since = self.damaged_since.map_or(now, |(since, _)| since);
+        self.damaged_since = self.engine.has_damage().then_some((since, now >= since + patience));
+    }
+
+    /// Whether its damage is so new that its disk may only have failed for a moment. A recovery must not go by it yet.
+    pub(crate) fn doubts_damage(&self) -> bool {
+        self.engine.has_damage() && self.damaged_since.is_none_or(|(_, is_believed)| !is_believed)
     }
 
     /// Whether its records may be ahead of its position. It then serves nothing, and takes records only from lots.
@@ -54,9 +65,15 @@ impl Replica {
     pub(crate) fn begin_pooling(&mut self, lot: &Lot) -> Import {
         let is_expected = self.note.pooled.as_ref().is_some_and(|pooled| pooled.slots.covers(lot.slots));
         assert!(is_expected && self.is_saved(), "a store saves that it pools before it does");
-        // The import may delete what is damaged, and after that nothing would show that records are missing.
-        self.note.held = self.note.held.without(&self.damaged.intersection(&lot.slots.into()));
+        self.disown_damaged(&lot.slots.into());
         self.engine.begin_pooling(lot.slots, &NUMBERED, if lot.with_feeds { &[] } else { &NUMBERED })
+    }
+
+    /// Must come before damage in these slots is deleted, since after that nothing would show that records are missing.
+    fn disown_damaged(&mut self, slots: &SlotSet) {
+        let damaged = self.damaged.intersection(slots);
+        self.note.held = self.note.held.without(&damaged);
+        self.forget_missed(&damaged);
     }
 
     pub(crate) fn pool(&mut self, import: Import) {
@@ -86,11 +103,14 @@ impl Replica {
     }
 
     /// Saves that a recovery has no more need of this disk, or has made it a source.
-    pub(crate) fn seal(&mut self, Seal { generation, head, freezes }: Seal) {
+    pub(crate) fn seal(&mut self, Seal { generation, head, freezes, orphans }: Seal) {
         if generation > self.note.sealed && head == self.head() {
             if freezes && !self.has_pooled() {
                 self.expect_lots(&[], Bequest::default());
             }
+            self.disown_damaged(&orphans);
+            orphans.stretches().iter().for_each(|slots| self.engine.give_up_damage(*slots, &NUMBERED));
+            self.notice_damage();
             (self.note.sealed, self.note.has_outgrown_seal) = (generation, false);
             self.save_soon();
         }

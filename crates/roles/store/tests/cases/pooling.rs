@@ -9,7 +9,7 @@ use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Posit
 use tallow_store::Backup;
 
 /// The bank commits nothing more, as under a fence.
-fn fence(rig: &mut Rig) {
+pub fn fence(rig: &mut Rig) {
     let end = rig.log.end();
     rig.log.sequencers.values_mut().for_each(|sequencer| sequencer.stuck_at = Some(end));
     rig.run(1000);
@@ -28,7 +28,16 @@ pub fn begin_generation(rig: &mut Rig) {
 fn lot(rig: &mut Rig, donor: u32, after: Option<Position>) -> Lot {
     let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
     let (route, after) = (after.map_or(Route::Store, |_| Route::Log), after.map(|at| History::before_chain(at).head()));
-    Lot { donor: NodeId(donor), route, slots: Slots::ALL, after, head, origins: vec![head], with_feeds: true }
+    Lot {
+        donor: NodeId(donor),
+        route,
+        slots: Slots::ALL,
+        complete: Default::default(),
+        after,
+        head,
+        origins: vec![head],
+        with_feeds: true,
+    }
 }
 
 /// A fenced bank with early spends and late ones, and a log that has only the late. `harm` is given a store, its runs
@@ -178,7 +187,7 @@ fn a_store_that_returns_with_records_that_were_given_up_keeps_them_until_a_recov
         let spend = rig.pay();
         fence(&mut rig);
         if was_read {
-            rig.seal(11);
+            rig.seal(11, Default::default());
         }
         rig.stop(11);
         rig.log.recover();
@@ -296,4 +305,89 @@ fn a_backup_shows_its_damage_and_gives_the_rest() {
     disk.flip(&files(&rig, 11).into_iter().filter(|it| it.ends_with(".run")).max_by_key(size).unwrap(), 800);
     let (is_damaged, rest) = read();
     assert!(is_damaged && (whole / 2..whole).contains(&rest), "{rest} of {whole}");
+}
+
+/// Flips a bit in the first block of each of a store's runs. Doing so again undoes it.
+fn flip_runs(rig: &Rig, store: u32, runs: &[String]) {
+    let present = files(rig, store);
+    runs.iter().filter(|it| it.ends_with(".run") && present.contains(it)).for_each(|it| rig.disk(store).flip(it, 800));
+}
+
+/// Store 10 has pooled all its records from store 11, and then finds them damaged.
+fn pooled_and_spoilt(is_sealed: bool) -> (Rig, Vec<Lookup>, [Lot; 1]) {
+    let (mut rig, spends, _) = damaged(|rig, store, old, _| remove(rig, store, if store == 10 { old } else { &[] }));
+    let lots = [lot(&mut rig, 11, None)];
+    rig.backfill(10, &lots);
+    if is_sealed {
+        rig.seal(10, Slots::ALL.into());
+    }
+    flip_runs(&rig, 10, &files(&rig, 10));
+    rig.run_until("it finds the damage", |rig| rig.store(10).status().alarms.iter().any(|it| it.contains("checksum")));
+    (rig, spends, lots)
+}
+
+/// tomb-1
+#[test]
+fn a_source_takes_a_lot_again_if_what_it_pooled_is_damaged() {
+    let (mut rig, spends, lots) = pooled_and_spoilt(false);
+    assert_eq!(rig.inspect(10).taken.1, []);
+    rig.run(20_000);
+    rig.backfill(10, &lots);
+    begin_generation(&mut rig);
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+/// tomb-1
+#[test]
+fn damage_after_the_seal_is_not_taken_for_part_of_the_loss() {
+    let (mut rig, spends, _) = pooled_and_spoilt(true);
+    (11..=12).for_each(|store| rig.crash(store));
+    rig.log.recover();
+    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
+    rig.run_until("it skips", |rig| rig.metric(10, "store_rebuilds") > 0.0);
+    rig.run(2000);
+    let is_right = |spend: &Lookup| matches!(rig.look_up(10, *spend), Answer::Found(_) | Answer::Unavailable);
+    assert!(spends.iter().all(is_right), "a spent coin has no record");
+}
+
+/// tomb-4
+#[test]
+fn stores_whose_reads_failed_for_a_while_answer_again() {
+    let (mut rig, spends, _) = damaged(|_, _, _, _| ());
+    rig.run(5000);
+    let runs = [10, 11, 12].map(|store| (store, files(&rig, store)));
+    for is_well in [false, true] {
+        runs.iter().for_each(|(store, runs)| flip_runs(&rig, *store, runs));
+        rig.cut_off = if is_well { Default::default() } else { [10, 11, 12].map(NodeId).into() };
+        rig.run(20_000);
+        assert!((10..=12).all(|store| rig.store(store).status().complete.covers(Slots::ALL) == is_well));
+    }
+    assert!(finds_all(&mut rig, 10, &spends));
+}
+
+/// tomb-4
+#[test]
+fn runs_that_could_not_be_read_at_the_start_count_again_once_they_can() {
+    let rename = |rig: &Rig, store, from: &str, to: &str| rig.disk(store).mount().rename(from, to).unwrap();
+    let (mut rig, spends, _) =
+        damaged(|rig, store, old, _| old.iter().for_each(|it| rename(rig, store, it, &format!("{it}.away"))));
+    rig.run(2000);
+    assert!(!finds_all(&mut rig, 10, &spends));
+    for name in files(&rig, 10) {
+        name.strip_suffix(".away").into_iter().for_each(|run| rename(&rig, 10, &name, run));
+    }
+    rig.run_until("a peer has copied them", |rig| rig.store(11).status().complete.covers(Slots::ALL));
+    assert!(finds_all(&mut rig, 10, &spends) && finds_all(&mut rig, 11, &spends));
+}
+
+/// tomb-7
+#[test]
+fn a_donor_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
+    let (mut rig, ..) = damaged(|rig, store, old, _| remove(rig, store, old));
+    let lots = [Lot { complete: Slots::ALL.into(), ..lot(&mut rig, 11, None) }];
+    rig.ask_to_backfill(10, &lots);
+    rig.run(5000);
+    assert_eq!(rig.inspect(10).taken.1, []);
+    let lots = [Lot { complete: rig.inspect(11).complete, ..lot(&mut rig, 11, None) }];
+    rig.backfill(10, &lots);
 }

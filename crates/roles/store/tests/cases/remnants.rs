@@ -52,11 +52,11 @@ fn stores_that_all_lack_a_run_read_it_from_a_log_that_reaches_back_to_its_start(
 fn a_source_that_lacks_a_run_keeps_all_of_its_others() {
     let mut rig = Rig::new(1, 1);
     let (early, _) = lose_the_newest_runs(&mut rig);
-    rig.run(1000);
     rig.log.trim_all();
-    (rig.log.orphaned, rig.excused) = (Some(NodeId(10)), Some(NodeId(10)));
     rig.start(10);
-    rig.run_until_whole(10);
+    crate::pooling::fence(&mut rig);
+    rig.seal(10, Slots::ALL.into());
+    crate::pooling::begin_generation(&mut rig);
     rig.run(500);
     rig.crash(10);
     rig.start(10);

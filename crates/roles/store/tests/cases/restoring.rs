@@ -31,7 +31,19 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
         }
     }
     let (donor, route, head) = (NodeId(u32::MAX - 2), Route::Command, summary.history.head());
-    (bucket, Lot { donor, route, slots: Slots::ALL, after: None, head, origins: vec![head], with_feeds: true })
+    (
+        bucket,
+        Lot {
+            donor,
+            route,
+            slots: Slots::ALL,
+            complete: Default::default(),
+            after: None,
+            head,
+            origins: vec![head],
+            with_feeds: true,
+        },
+    )
 }
 
 /// Has store 10 begin to take the lot, with the archive in its bundle or without.

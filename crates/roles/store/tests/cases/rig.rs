@@ -313,9 +313,9 @@ impl Rig {
     }
 
     /// Tells a store that the recovery has read it.
-    pub fn seal(&mut self, store: u32) {
+    pub fn seal(&mut self, store: u32, orphans: tallow_protocol::SlotSet) {
         let head = self.inspect(store).head();
-        self.send(OPERATOR, NodeId(store), Seal { generation: RECOVERY, head, freezes: false }.into());
+        self.send(OPERATOR, NodeId(store), Seal { generation: RECOVERY, head, freezes: false, orphans }.into());
         self.run(200);
     }
 

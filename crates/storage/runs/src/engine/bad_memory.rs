@@ -147,9 +147,7 @@ fn a_filter_that_is_built_again_passes_the_records_that_are_withdrawn() {
     let mut engine = Engine::open(disk.mount(), Config::default()).unwrap();
     settle(&mut engine);
     let mut import = engine.begin_pooling(slots, &[], &[]);
-    import
-        .pool_chunk(&engine.remains(&[], &[], true).export(slots, crate::Cursor::START, usize::MAX).unwrap())
-        .unwrap();
+    import.pool_chunk(&engine.remains(&[], true).export(slots, crate::Cursor::START, usize::MAX).unwrap()).unwrap();
     import.finish_pooling().unwrap();
     engine.pool(import);
     assert!((0..1000).all(|key| matches!(answer(&mut engine, &record(key)), Answer::Found(_))));

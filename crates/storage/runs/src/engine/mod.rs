@@ -15,6 +15,7 @@ mod part;
 mod plan;
 mod planner;
 mod pooling;
+mod recheck;
 mod removal;
 mod repair;
 mod report;
@@ -68,6 +69,9 @@ pub struct Engine {
     /// In order. See [`Self::set_fences`].
     fences: Vec<Position>,
     damage: Vec<Damage>,
+    /// Damage to withdrawn parts. It puts no answer in doubt.
+    withdrawn_damage: Vec<Damage>,
+    rechecks: recheck::Rechecks,
     /// Damage to cut out once this checkpoint, which saves its replacement, is flushed.
     repairs: Vec<(u64, Damage)>,
     removals: Vec<removal::Removal>,

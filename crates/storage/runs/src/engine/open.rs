@@ -73,6 +73,8 @@ impl Engine {
             position: Position::MAX,
             fences: Vec::new(),
             damage: Vec::new(),
+            withdrawn_damage: Vec::new(),
+            rechecks: Default::default(),
             repairs: Vec::new(),
             removals: Vec::new(),
             importing: Arc::default(),

@@ -9,27 +9,27 @@ use crate::copy::{Extent, Imported, Sound};
 use crate::format::Run;
 use crate::memtable::Memtable;
 use crate::rows::Place;
-use crate::{Damage, Import, Snapshot};
+use crate::{Import, Snapshot};
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use tallow_protocol::{EpochNumber, Positions, Shelf, SlotSet, Slots, Table};
 
 impl Engine {
-    /// All that can still be read, in use or withdrawn. It leaves out the damage that is known, and the `unreadable`.
+    /// All that can still be read, in use or withdrawn. It leaves out the damage that is known.
     ///
     /// In an epoch of `feeds`, an output says that a serial is there. So where such serials are damaged, it leaves out the
     /// outputs too. Withdrawn records of those epochs count only `with_withdrawn_feeds`.
-    pub fn remains(&self, unreadable: &[Damage], feeds: &[EpochNumber], with_withdrawn_feeds: bool) -> Snapshot {
+    pub fn remains(&self, feeds: &[EpochNumber], with_withdrawn_feeds: bool) -> Snapshot {
         let is_feed = |part: &Part| part.shelf().is_some_and(|shelf| feeds.contains(&shelf.epoch));
         let withdrawn = self.shelves.withdrawn().iter().filter(|part| with_withdrawn_feeds || !is_feed(part));
-        let mut parts = self.readable(self.shelves.parts(), unreadable, feeds);
-        parts.extend(self.readable(withdrawn, unreadable, feeds));
+        let mut parts = self.readable(self.shelves.parts(), feeds);
+        parts.extend(self.readable(withdrawn, feeds));
         self.snapshot_with(parts)
     }
 
     /// The same without any withdrawn record.
-    pub fn remains_in_use(&self, unreadable: &[Damage], feeds: &[EpochNumber]) -> Snapshot {
-        self.snapshot_with(self.readable(self.shelves.parts(), unreadable, feeds))
+    pub fn remains_in_use(&self, feeds: &[EpochNumber]) -> Snapshot {
+        self.snapshot_with(self.readable(self.shelves.parts(), feeds))
     }
 
     fn snapshot_with(&self, parts: Vec<(Arc<Run>, Slots)>) -> Snapshot {
@@ -56,9 +56,10 @@ impl Engine {
     pub fn begin_pooling(&mut self, slots: Slots, feeds: &[EpochNumber], left_out: &[EpochNumber]) -> Import {
         let is_flushed = self.memtables().all(|memtable| memtable.bytes() == 0) && self.discarding().is_empty();
         assert!(is_flushed, "a pooling import must see every key that is in use");
+        self.rechecks.call_off();
         self.give_up_feeds_with_damage(slots, feeds);
         let mut sound = Sound::by_key();
-        self.readable(self.shelves.parts(), &[], feeds).iter().for_each(|(run, slots)| sound.add(run, *slots));
+        self.readable(self.shelves.parts(), feeds).iter().for_each(|(run, slots)| sound.add(run, *slots));
         self.begin_import(slots).beside(sound).pooling(left_out)
     }
 
@@ -75,22 +76,23 @@ impl Engine {
         damage_met.into_iter().for_each(|damage| self.report_damage(damage));
     }
 
+    /// Has the next checkpoint delete the damage known in these slots, with its records.
+    pub fn give_up_damage(&mut self, slots: Slots, feeds: &[EpochNumber]) {
+        self.give_up_feeds_with_damage(slots, feeds);
+        self.cut_out_with_checkpoint(self.damage_in(slots), self.last_checkpoint() + 1);
+    }
+
     /// Counts the outputs of each feed as damaged wherever its serials are, within these slots.
-    pub fn give_up_feeds_with_damage(&mut self, slots: Slots, feeds: &[EpochNumber]) {
+    fn give_up_feeds_with_damage(&mut self, slots: Slots, feeds: &[EpochNumber]) {
         for &epoch in feeds {
             self.spread_damage(Shelf { epoch, table: Table::Serials }, Shelf { epoch, table: Table::Outputs }, slots);
         }
     }
 
-    fn readable<'a>(
-        &self,
-        parts: impl Iterator<Item = &'a Part>,
-        unreadable: &[Damage],
-        feeds: &[EpochNumber],
-    ) -> Vec<(Arc<Run>, Slots)> {
+    fn readable<'a>(&self, parts: impl Iterator<Item = &'a Part>, feeds: &[EpochNumber]) -> Vec<(Arc<Run>, Slots)> {
         let parts = Vec::from_iter(parts.filter(|part| part.run.summary.place != Place::Locator));
         let damaged = |part: &Part| {
-            let all = self.known_damage().chain(unreadable).copied().chain(part.run.loss());
+            let all = self.known_damage().chain(&self.withdrawn_damage).copied().chain(part.run.loss());
             all.filter(|it| it.run == part.run.id()).filter_map(|it| it.slots.overlap(part.slots)).collect::<SlotSet>()
         };
         let mut readable = Vec::new();

@@ -40,6 +40,11 @@ impl Engine {
         self.remove(slots, Kind::Withdraw);
     }
 
+    /// Deletes the withdrawn records of some slots, with the next checkpoint.
+    pub fn discard_withdrawn(&mut self, slots: Slots) {
+        self.remove(slots, Kind::Replace);
+    }
+
     /// Forgets how far its epochs had got. That is the only way for a stage to go back, so every slot must be
     /// [discarding](Self::discarding).
     pub fn forget_stages(&mut self) {

@@ -1,6 +1,6 @@
 //! Damage, and the imports that bring in slots from a peer.
 //!
-//! Damage is not saved. A damaged block stays where it is, and fails again for whoever reads it, until the
+//! Damage is not saved. A damaged block stays where it is, and is [read again](super::recheck), until the
 //! checkpoint that also saves its replacement.
 
 use super::Engine;
@@ -19,6 +19,11 @@ impl Engine {
         self.damage.iter().flat_map(|damage| self.live_slots(*damage)).collect::<SlotSet>().stretches().to_vec()
     }
 
+    /// Whether any damage is known, in use or withdrawn, that no import has replaced.
+    pub fn has_damage(&self) -> bool {
+        !self.damage.is_empty() || !self.withdrawn_damage.is_empty()
+    }
+
     /// Counts the runs of one shelf as damaged wherever another's are within these slots.
     pub(super) fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
         let is_from = |damage: &&Damage| self.shelves.parts_of(damage.run).any(|part| part.shelf() == Some(from));
@@ -32,6 +37,9 @@ impl Engine {
     pub fn report_damage(&mut self, damage: Damage) {
         if self.shelves.run(damage.run).is_some_and(|owned| owned.run.summary.place == Place::Locator) {
             return self.drop_damaged_locator(damage.run);
+        }
+        if self.is_withdrawn(damage) && !self.withdrawn_damage.contains(&damage) {
+            self.withdrawn_damage.push(damage);
         }
         let known = self.known_damage().filter(|known| known.run == damage.run).map(|known| known.slots).collect();
         for &slots in self.live_slots(damage).collect::<SlotSet>().without(&known).stretches() {
@@ -52,11 +60,13 @@ impl Engine {
     /// records that are here, so it must be dropped if any of its slots are given up or removed meanwhile.
     pub fn begin_import(&mut self, slots: Slots) -> Import {
         self.upkeep.is_stale = true;
-        let repairs =
-            self.damage.iter().filter_map(|damage| Some(Damage { slots: damage.slots.overlap(slots)?, ..*damage }));
-        let repairs: Vec<_> = repairs.collect();
+        let repairs = self.damage_in(slots);
         let sound = if repairs.is_empty() { Sound::default() } else { self.sound_in(slots) };
         Import::new(self.folder.clone(), self.config, slots, repairs, self.importing.clone()).beside(sound)
+    }
+
+    pub(super) fn damage_in(&self, slots: Slots) -> Vec<Damage> {
+        self.damage.iter().filter_map(|it| Some(Damage { slots: it.slots.overlap(slots)?, ..*it })).collect()
     }
 
     fn sound_in(&self, slots: Slots) -> Sound {
@@ -107,6 +117,12 @@ impl Engine {
     pub(super) fn forget_dead_damage(&mut self) {
         let damage = std::mem::take(&mut self.damage);
         self.damage = damage.into_iter().filter(|damage| self.live_slots(*damage).next().is_some()).collect();
+        let withdrawn = std::mem::take(&mut self.withdrawn_damage);
+        self.withdrawn_damage = withdrawn.into_iter().filter(|damage| self.is_withdrawn(*damage)).collect();
+    }
+
+    fn is_withdrawn(&self, Damage { run, slots }: Damage) -> bool {
+        self.shelves.withdrawn().iter().any(|part| part.run.id() == run && part.slots.overlap(slots).is_some())
     }
 
     pub(super) fn known_damage(&self) -> impl Iterator<Item = &Damage> {

@@ -177,6 +177,15 @@ impl Shelves {
         self.own(&run, filter)
     }
 
+    /// Puts a run that has been opened anew in the place of its old self.
+    pub fn replace_run(&mut self, run: Arc<Run>) {
+        let Some(Owned { run: old, filter }) = self.run(run.id()).cloned() else { return };
+        self.edit_run(run.id(), |part| part.run = run.clone());
+        let withdrawn = Arc::make_mut(&mut self.withdrawn).iter_mut().filter(|part| part.is_of(&old));
+        withdrawn.for_each(|part| part.run = run.clone());
+        self.own(&run, filter);
+    }
+
     /// Takes note that no record was written after this position.
     pub fn bound_ages(&mut self, position: Position) {
         let bound = |Part { written, .. }: &mut Part| {

@@ -3,6 +3,7 @@
 use super::listing::Listing;
 use super::plan::Merge;
 use super::planner::{Plan, Planner};
+use super::recheck::{Healed, recheck};
 use super::shelves::Owned;
 use crate::epochs::Stages;
 use crate::error::changed_in_memory;
@@ -48,6 +49,7 @@ pub(super) enum Work {
     },
     /// Checks these prefixes of these runs, as far as one step goes. There is at least one.
     Scrub(Vec<(Owned, (u64, u64))>),
+    Recheck(Vec<(Owned, Damage)>),
     Sweep(Litter),
 }
 
@@ -85,6 +87,7 @@ pub(super) enum Outcome {
     FilterLoaded(RunId, Result<Filter, Damage>),
     /// With the run and the last prefix that is done with.
     Scrubbed((RunId, u64), Option<Damage>),
+    Rechecked(Vec<Healed>),
     Swept,
 }
 
@@ -95,7 +98,7 @@ impl Job for Task {
     fn pool(&self) -> Pool {
         match self.work {
             Work::Merge { is_urgent: false, .. } => Pool::Background,
-            Work::Scrub(_) => Pool::Transfer,
+            Work::Scrub(_) | Work::Recheck(_) => Pool::Transfer,
             Work::Merge { is_urgent: true, .. } | Work::Plan(_) => Pool::Disk,
             Work::Flush { .. } | Work::Save(_) | Work::LoadFilter { .. } | Work::Sweep(_) => Pool::Disk,
         }
@@ -119,6 +122,10 @@ impl Job for Task {
             Work::Scrub(stretches) => {
                 let kept = stretches.iter().try_for_each(|(owned, _)| owned.run.keep_name());
                 kept.map(|()| scrub(&stretches, config.scrub_bytes))
+            }
+            Work::Recheck(stretches) => {
+                let healed = stretches.iter().filter_map(|(owned, damage)| recheck(&*folder.disk, owned, *damage));
+                Ok(Outcome::Rechecked(healed.collect()))
             }
             Work::Sweep(litter) => {
                 litter.runs.iter().try_for_each(|owned| folder.remove_run(owned.run.id())).map(|()| Outcome::Swept)

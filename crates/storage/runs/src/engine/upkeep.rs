@@ -80,6 +80,7 @@ impl Engine {
             .or_else(|| self.next_plan())
             .or_else(|| self.next_filter())
             .or_else(|| self.next_scrub())
+            .or_else(|| self.next_recheck())
             .or_else(|| self.next_sweep())?;
         Some(Task { folder: self.folder.clone(), config: self.config, work })
     }
@@ -99,6 +100,7 @@ impl Engine {
                 (self.upkeep.is_scrubbing, self.upkeep.scrubbed) = (false, Some(scrubbed));
                 damage.into_iter().for_each(|damage| self.report_damage(damage));
             }
+            Outcome::Rechecked(healed) => self.finish_recheck(healed),
             Outcome::Swept => self.upkeep.is_sweeping = false,
         }
         Ok(())

@@ -378,6 +378,13 @@ impl Run {
         is_sound.then_some(None).ok_or_else(|| self.total_damage())
     }
 
+    /// Whether the blocks of these slots and the index can all be read from the disk.
+    pub fn is_sound_in(&self, slots: Slots, filter: Option<&Filter>) -> bool {
+        // A scrub ends with the index. The last block goes first, so that a bad index does not cost a read of the whole run.
+        let (first, last) = slots.prefixes();
+        [last, first].into_iter().all(|from| self.scrub((from, last), filter, FILE_BYTES_MAX).is_ok())
+    }
+
     /// Reads the filter, or builds it if it is damaged or not stored. That reads every block, since withdrawn slots may come back
     /// into use, but only damage in the live `slots` stops it.
     pub fn load_filter(&self, slots: &[Slots]) -> Result<Filter, Damage> {

@@ -23,7 +23,7 @@ fn pool(rig: &mut Rig, slots: Slots, donor: &Snapshot, left_out: &[u32]) {
 }
 
 fn pool_own(rig: &mut Rig, slots: Slots) {
-    let remains = rig.engine.remains(&[], &[], true);
+    let remains = rig.engine.remains(&[], true);
     pool(rig, slots, &remains, &[]);
 }
 

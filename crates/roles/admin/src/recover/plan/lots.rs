@@ -96,7 +96,8 @@ impl<'r, 'a> Reading<'r, 'a> {
         let route = if self.inventory.known.is_folder(lot.donor) { Route::Command } else { lot.route };
         let lot = Lot { route, with_feeds: lot.with_feeds && self.source.descends, ..lot };
         let is_open = !self.source.held.refused.contains(&lot.donor);
-        self.lots.extend(slots.stretches().iter().filter(|_| is_open).map(|&slots| Lot { slots, ..lot.clone() }));
+        let part = |&slots: &Slots| Lot { slots, complete: lot.complete.intersection(&slots.into()), ..lot.clone() };
+        self.lots.extend(slots.stretches().iter().filter(|_| is_open).map(part));
         is_open
     }
 
@@ -128,8 +129,9 @@ impl<'r, 'a> Reading<'r, 'a> {
         let is_onward =
             wanted.without(&own.slots).is_empty() && Assurance::of_store(held, &wanted).has(&own.ends[0], self.choice);
         let after = (is_onward && !is_own && wanted.intersection(&pooled).is_empty()).then_some(own.ends[0]);
-        let slots = Slots::ALL;
-        let lot = Lot { donor: *node, route: Route::Store, slots, after, head, origins, with_feeds: *descends };
+        let (slots, complete) = (Slots::ALL, if is_own { SlotSet::default() } else { held.complete.clone() });
+        let lot =
+            Lot { donor: *node, route: Route::Store, slots, complete, after, head, origins, with_feeds: *descends };
         if self.add(&wanted, lot) && !is_own {
             self.assurances.push(Assurance::of_store(held, &wanted));
         }
@@ -154,6 +156,7 @@ impl<'r, 'a> Reading<'r, 'a> {
             donor: copy.node,
             route: Route::Log,
             slots: Slots::ALL,
+            complete: SlotSet::default(),
             after: Some(Mark { term: copy.history.term_at(position).unwrap_or_default(), position, hash: [0; 16] }),
             head: ends[0],
             origins: vec![ends[1]],
@@ -184,7 +187,16 @@ impl<'r, 'a> Reading<'r, 'a> {
     fn add_tails(&mut self, KeptTails { origins, slots, .. }: &KeptTails) {
         for (donor, slots) in [TAIL_INPUTS, TAIL_OUTPUTS].into_iter().zip(slots) {
             let (head, origins, all) = (self.choice.parent.history.head(), origins.clone(), Slots::ALL);
-            let lot = Lot { donor, route: Route::Command, slots: all, after: None, head, origins, with_feeds: true };
+            let lot = Lot {
+                donor,
+                route: Route::Command,
+                slots: all,
+                complete: SlotSet::default(),
+                after: None,
+                head,
+                origins,
+                with_feeds: true,
+            };
             // One lot for each range costs less than one for each claim.
             let ranges =
                 self.share.stretches().iter().filter(|range| !slots.intersection(&(**range).into()).is_empty());

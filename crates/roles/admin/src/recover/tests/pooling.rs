@@ -343,3 +343,36 @@ fn a_fork_brings_back_no_freeze_that_the_bank_has_seen_and_ended() {
         assert_eq!(bank.plan().unwrap().view().epochs[0].frozen, is_kept);
     }
 }
+
+/// tomb-7
+#[test]
+fn a_donor_that_is_repaired_after_it_was_read_is_read_again() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 9), (14, 5), (15, 1)].into_iter().for_each(|(id, records)| _ = bank.partial(id, records));
+    bank.store(13, 3);
+    (1..=3).for_each(|id| bank.log(id, 3, 3).after_min = 3);
+    // Store 14 is on a fork, so it stays a donor once it is complete.
+    let mut fork = summary(1, 20, 2);
+    fork.history.push(Some(Term { number: 1, nonce: 7, ..Term::default() }), [77; 16]);
+    bank.store_on(14, fork);
+    let owned = std::mem::take(&mut bank.store_of(14).complete);
+
+    let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+    let mut installs = |bank: &mut Bank| {
+        (0..400).any(|_| {
+            cx.now += Duration::from_millis(25);
+            bank.serve(&mut admin, &mut cx).is_some()
+        })
+    };
+    let take_lots = |bank: &mut Bank| {
+        let generation = bank.log_of(1).report.fence;
+        bank.plan().unwrap().lots.into_iter().for_each(|(id, lots)| bank.store_of(id.0).taken = (generation, lots));
+    };
+    assert!(!installs(&mut bank) && bank.lots().contains(&(13, 14, None, 3)));
+    take_lots(&mut bank);
+    bank.store_of(14).complete = owned;
+    assert!(!installs(&mut bank), "it passes for having been read whole");
+    take_lots(&mut bank);
+    assert!(installs(&mut bank));
+}

@@ -40,7 +40,16 @@ fn verdict(bank: &Bank, tails: Vec<Tail>, stored: &[Record]) -> Verdict {
 
 fn keys(verdict: &Verdict, donor: NodeId) -> Vec<Key> {
     let (route, slots, head) = (Route::Command, Slots::ALL, Mark::default());
-    let lot = Lot { donor, route, slots, after: None, head, origins: Vec::new(), with_feeds: true };
+    let lot = Lot {
+        donor,
+        route,
+        slots,
+        complete: Default::default(),
+        after: None,
+        head,
+        origins: Vec::new(),
+        with_feeds: true,
+    };
     verdict.read(&lot, &[], &History::default()).records.iter().map(|record| record.key).collect()
 }
 
