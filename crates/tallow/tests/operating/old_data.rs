@@ -5,6 +5,7 @@
 
 mod killed;
 mod making;
+mod recovered;
 mod rolled_back;
 mod unpacked;
 

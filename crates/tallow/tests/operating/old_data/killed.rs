@@ -13,7 +13,7 @@ pub const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
 /// The fixture of each release in turn.
 pub fn each_release() -> impl Iterator<Item = Unpacked> {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0"].into_iter().map(|release| {
+    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().map(|release| {
         println!("the fixture of {release}");
         Unpacked::new(&super::fixtures().join(format!("killed-{release}.tar.gz")))
     })

@@ -1,0 +1,76 @@
+//! A bank of 0.5.0 with a fee, change, a recovery and an archive, as `recovered.sh` describes it.
+
+use crate::bank::{Bank, PATIENCE, until};
+use crate::rig::Rig;
+use serde_json::{Value, json};
+use std::fs;
+use tallow_wallet::serial;
+use tempfile::TempDir;
+
+fn unpack() -> TempDir {
+    let scratch = TempDir::new().unwrap();
+    super::tar("-xzpf", &super::fixtures().join("recovered-0.5.0.tar.gz"), scratch.path(), &["--no-same-owner"]);
+    let plan = scratch.path().join("bank.toml");
+    fs::write(&plan, fs::read_to_string(&plan).unwrap().replace("/FOLDER", scratch.path().to_str().unwrap())).unwrap();
+    scratch
+}
+
+fn open() -> Bank {
+    let bank = Bank::start_in(unpack(), &["--no-restart"]);
+    // Unpacking has moved the archive.
+    bank.run(&["apply"]);
+    crate::bank::confirm_time(bank.dir());
+    bank
+}
+
+fn values(text: &str) -> Vec<Value> {
+    serde_json::Deserializer::from_str(text).into_iter().map(Result::unwrap).collect()
+}
+
+fn ask(bank: &Bank, path: &str, request: &Value) -> Value {
+    let mut reply = None;
+    until("an answer", || {
+        reply = bank.client().attempt(path, Some(request.to_string().as_bytes()), PATIENCE).ok();
+        reply.as_ref().is_some_and(|(status, _)| *status != 503)
+    });
+    serde_json::from_slice(&reply.unwrap().1).unwrap()
+}
+
+/// Checks the books, the payouts and every answer against the release's. Returns the money of both audits, the old first.
+fn keeps_its_word(bank: &Bank) -> [Value; 2] {
+    let saved = |name| values(&fs::read_to_string(bank.dir().join(name)).unwrap());
+    // The audit goes first, since a retry would write a lost record again.
+    let [before, now] = [saved("audit.json").remove(0), bank.run(&["audit", "--json"]).parse().unwrap()];
+    assert_eq!(now["records"], before["records"]);
+    for field in ["outstanding", "payouts_owed", "fees", "loss_accepted", "mints_held"] {
+        assert_eq!(now["money"][field], before["money"][field], "{field}");
+    }
+    for call in saved("calls.jsonl") {
+        let coin = serial(call["request"]["inputs"][0]["secret"].as_str().unwrap());
+        assert_eq!(ask(bank, "/v1/checkstate", &json!({ "Ys": [coin] }))["states"][0]["state"], "SPENT");
+        assert_eq!(ask(bank, call["path"].as_str().unwrap(), &call["request"]), call["answer"]);
+    }
+    let listed = values(&bank.run(&["treasury", "payouts", "--after=0"]));
+    let gist = |feed: &[Value]| Vec::from_iter(feed.iter().map(|it| json!([it["number"], it["quote"], it["time"]])));
+    assert_eq!((gist(&listed), listed.len()), (gist(&saved("feed.jsonl")), 2));
+    [before, now].map(|mut audit| audit["money"].take())
+}
+
+#[test]
+fn it_opens_with_its_loss_and_its_hold_on_mints() {
+    let [before, now] = keeps_its_word(&open());
+    assert_eq!((&now["mint_hold"], &now["doubtful_payouts"]), (&before["mint_hold"], &before["doubtful_payouts"]));
+}
+
+#[test]
+fn its_archive_restores_it_whole() {
+    let (untouched, mut rig) = (unpack(), Rig::take_over(open()));
+    rig.erase("all");
+    fs::remove_dir_all(rig.dir().join("archive")).unwrap();
+    fs::rename(untouched.path().join("archive"), rig.dir().join("archive")).unwrap();
+    rig.start("all");
+    let report: Value = rig.run(&["recover", "--accept-loss=0", "--last-payout=2", "--json"]).parse().unwrap();
+    assert_eq!(report["origin"], "the archive");
+    rig.run(&["apply"]);
+    keeps_its_word(&rig);
+}
