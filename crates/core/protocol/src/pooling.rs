@@ -45,6 +45,8 @@ pub enum Route {
     Store,
     /// From a sequencer that runs.
     Log,
+    /// From the [former log](crate::message::recover::FormerLog) that ends at the lot's head, on a sequencer that runs.
+    FormerLog,
     /// From the command, which reads a [`Donor`](crate::message::recover::Donor).
     Command,
 }

@@ -18,7 +18,7 @@ use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Barrier, Claims};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
-use tallow_protocol::message::recover::{Backfill, Inspect};
+use tallow_protocol::message::recover::{Backfill, Delivery, FetchLot, Inspect};
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{
@@ -161,6 +161,9 @@ impl Sequencer {
                 if std::mem::replace(&mut self.backfillers, stores) != self.backfillers {
                     self.announced = None;
                 }
+            }
+            Message::FetchLot(FetchLot { id, lot, cursor }) => {
+                cx.reply(from, Delivery { id, parcel: self.group.log().read_former(&lot, &cursor) });
             }
             Message::Seal(seal) => self.group.seal(seal),
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),

@@ -61,6 +61,9 @@ impl Trimmer {
             let followers = membership::replicas(&group.state().membership).into_iter();
             let matched = followers.filter(|&node| group.is_in_contact(node)).filter_map(|node| group.matched(node));
             self.horizon.unneeded = matched.fold(self.horizon.unneeded, Position::min);
+            let saved = (group.generation(), self.horizon.saved);
+            let (log, spares, _) = group.files();
+            log.release_former(saved, spares);
         }
         let durable = group.durable();
         let (log, spares, may_delete) = group.files();

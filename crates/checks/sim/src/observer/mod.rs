@@ -758,6 +758,7 @@ fn count(message: &Message, coverage: &mut Coverage) {
                 Route::Store => "wire: a source pools from a store",
                 Route::Log => "wire: a source pools from a log",
                 Route::Command => "wire: a source pools from the command",
+                Route::FormerLog => "wire: a source pools from a former log",
             })
         }),
         Message::Find(_) => coverage.hit("wire: tails are judged"),

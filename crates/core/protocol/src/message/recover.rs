@@ -60,7 +60,7 @@ pub struct Seal {
     pub orphans: SlotSet,
 }
 
-/// Asks the command that sent a [`Backfill`] for the next part of a lot.
+/// Asks the command that sent a [`Backfill`], or the sequencer that has a [`FormerLog`], for the next part of a lot.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct FetchLot {
     /// Comes back in the answer.
@@ -205,6 +205,22 @@ pub struct LogHoldings {
     pub sources: Vec<Source>,
     /// That generation.
     pub sources_of: Generation,
+    /// The logs that this one has replaced, oldest first.
+    pub former: Vec<FormerLog>,
+}
+
+/// The committed part of a log that a recovery or a snapshot has replaced. A sequencer keeps it until two zones of stores
+/// have saved what took its place, since until then one lost disk could take its records.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct FormerLog {
+    /// Its outline.
+    pub history: crate::History,
+    /// The totals as of its last entry.
+    pub totals: BTreeMap<EpochNumber, Totals>,
+    /// It can supply the entries after this position.
+    pub after_min: Position,
+    /// As [`LogHoldings::written`].
+    pub written: Mark,
 }
 
 /// The entries of a log that it does not know to be committed.

@@ -153,8 +153,18 @@ impl Group {
     fn begin_generation(&mut self, Install { parent_id, parent, recovery, .. }: Install) -> Result<(), Error> {
         let head = parent.history.head();
         if recovery.sources.is_some() {
+            // The recovery commits as much of the tail as leads to its parent.
+            if self.log().hash(head.position) == Some(head.hash) && parent.history.covers(&self.state.mark()) {
+                let count = head.position.saturating_sub(self.state.position()) as usize;
+                self.node
+                    .log_mut()
+                    .entries_after(self.state.position())
+                    .take(count)
+                    .try_for_each(|entry| self.state.apply(entry))?;
+            }
+            let former = self.state.as_former(self.log());
             self.state = State::new(parent_id, parent, recovery.voters.clone());
-            self.node.log_mut().replace(&self.state, encode(&self.state).into());
+            self.node.log_mut().replace(former, &self.state, encode(&self.state).into());
         } else if !self.can_go_on_from(parent_id, head.hash) {
             self.cut_back_to(&parent.history);
             return Ok(());
@@ -180,6 +190,7 @@ impl Group {
         };
         let mut kept: Vec<_> =
             self.log().entries_after(self.state.position()).take_while(is_covered).cloned().collect();
+        let former = self.state.as_former(self.log());
         if !history.covers(&self.state.mark()) {
             tracing::error!(position = self.state.position(), "setting aside a log that a recovery has left behind");
             (self.state, kept) = (State::genesis(&self.genesis), Vec::new());
@@ -187,7 +198,7 @@ impl Group {
             return;
         }
         let log = self.node.log_mut();
-        log.replace(&self.state, encode(&self.state).into());
+        log.replace(former, &self.state, encode(&self.state).into());
         log.append(self.state.position(), kept);
     }
 }

@@ -183,10 +183,10 @@ impl Group {
         let mut ready = self.node.ready();
         self.output.batch = ready.number();
         if !ready.snapshot().is_empty() {
-            let encoded = ready.snapshot().data.clone();
+            let (encoded, former) = (ready.snapshot().data.clone(), self.state.as_former(self.log()));
             self.state = borsh::from_slice(&encoded).expect("the snapshot was decoded when it arrived");
             tracing::info!(position = self.state.position(), "replacing the log with the leader's snapshot");
-            self.node.log_mut().replace(&self.state, encoded);
+            self.node.log_mut().replace(former, &self.state, encoded);
         }
         ready.take_entries().into_iter().for_each(|entry| self.take_entry(entry));
         for message in ready.take_messages() {

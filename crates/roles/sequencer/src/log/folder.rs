@@ -2,19 +2,16 @@
 //!
 //! A removed sequencer's certificate never counts again. So `tallow recover` reads its files itself, and changes none.
 
+use super::former::{PARCEL_BYTES, add_records};
 use super::recover::{Owner, Replay, name_used_spare, replay_newest, sequences};
 use super::{Load, Loaded, Segment};
 use crate::Error;
-use crate::packed::unpack;
 use std::sync::Arc;
 use tallow_disk::{Disk, Sidestep, Untouched};
-use tallow_protocol::message::peer::{LogEntry, Payload, Report};
+use tallow_protocol::message::peer::{LogEntry, Report};
 use tallow_protocol::message::recover::{Donor, Holdings, LogHoldings, Parcel};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, Key, Lot, NodeId, Position, Records};
-
-/// About how many bytes of records a parcel has.
-const PARCEL_BYTES: usize = 1 << 20;
+use tallow_protocol::{Fingerprint, Lot, NodeId, Position, Records};
 
 /// A sequencer's log, as that sequencer would find it at a start.
 pub struct Backup {
@@ -36,7 +33,12 @@ impl Backup {
         let disk = Sidestep::over(Untouched::over(disk)?)?;
         name_used_spare(&*disk)?;
         let (replay, lost, _) = replay_newest(Owner { bank, node: None }, &*disk, &sequences(&*disk)?)?;
-        let replay = replay.ok_or(Error::NoCheckpoint)?;
+        let mut replay = replay.ok_or(Error::NoCheckpoint)?;
+        for former in &mut replay.log.former {
+            let lost =
+                Vec::from_iter(former.loads(&disk).map(Load::run).filter(|it| !it.is_whole).map(|it| it.sequence));
+            former.do_without(|sequence| lost.contains(&sequence));
+        }
         let Replay { log, state, promises, .. } = &replay;
         let mut holdings = state.holdings(log, state.through_end_of(log)?, true);
         holdings.report = Report {
@@ -87,6 +89,12 @@ impl Donor for Backup {
 
     /// It gives what can be read before a damaged file too, unless the source has got past that.
     fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+        if let Some((sequence, after, through)) = self.replay.log.find_former(lot, cursor) {
+            let mut loads = self.replay.log.former.iter().flat_map(|former| former.loads(&self.disk));
+            let load = loads.find(|load| load.segment.sequence == sequence)?;
+            self.loaded.take_if(|loaded| loaded.sequence != sequence);
+            return self.loaded.get_or_insert_with(|| load.run()).parcel(lot, after, through);
+        }
         let had = lot.after.map(|it| it.position).filter(|it| *it > self.holdings.after_min);
         let mut position = match cursor {
             [] => had.unwrap_or(self.replay.log.trimmed()),
@@ -95,13 +103,8 @@ impl Donor for Backup {
         let (end, mut records) = (lot.head.position.min(self.replay.log.last().position), Records::default());
         while position < end && records.bytes() < PARCEL_BYTES {
             position += 1;
-            if let Some(LogEntry { payload: Payload::Entry(bytes), .. }) = self.entry(position) {
-                let keep = |write: &tallow_protocol::EncodedWrite| {
-                    if lot.slots.contains(&Key(*write.key)) {
-                        records.push_encoded(write);
-                    }
-                };
-                unpack(position, bytes, keep).ok()?;
+            if let Some(entry) = self.entry(position) {
+                add_records(position, entry, lot.slots, &mut records)?;
             }
         }
         Some(Parcel { chunks: Vec::new(), records, next: (position < end).then(|| crate::encode(&position).into()) })

@@ -4,6 +4,7 @@
 //! any frame after it was once whole. Frames start on block boundaries, so a torn write cannot reach into the
 //! frame before it, and the kernel never has to read a page in order to change part of it.
 
+use super::former::Former;
 use super::{v1, v2, v4, v5};
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -80,6 +81,7 @@ pub(super) struct Checkpoint {
     pub terms: Vec<LogId>,
     /// The segments so far, ending with this one.
     pub segments: Vec<Segment>,
+    pub former: Vec<Former>,
 }
 
 /// One synced write.

@@ -112,7 +112,7 @@ pub(crate) struct Loaded {
     pub(super) sequence: u64,
     pub(super) state: Option<Bytes>,
     entries: BTreeMap<Position, LogEntry>,
-    is_whole: bool,
+    pub(super) is_whole: bool,
     /// Whether the read failed for a reason that says nothing of the file, such as a lack of descriptors. It is soon read again.
     is_in_doubt: bool,
 }

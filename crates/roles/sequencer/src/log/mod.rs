@@ -5,6 +5,7 @@
 //! back through [`History`].
 
 mod folder;
+mod former;
 mod frame;
 mod history;
 mod marker;
@@ -29,11 +30,13 @@ pub(crate) use writer::{Tail, Write, Writer};
 use crate::Context;
 use crate::state::State;
 use bytes::Bytes;
+use former::Former;
 use history::History;
 use std::collections::VecDeque;
 use std::sync::Arc;
 use tallow_disk::Disk;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
+use tallow_protocol::message::recover::FormerLog;
 use tallow_protocol::{ChainHash, Position};
 use terms::Terms;
 
@@ -41,6 +44,8 @@ use terms::Terms;
 pub(crate) struct Log {
     /// Oldest first. The last is being written.
     segments: VecDeque<Segment>,
+    /// Oldest first.
+    former: Vec<Former>,
     /// The newest segment whose checkpoint is on disk. Those before it are complete.
     sequence_durable: u64,
     /// The state in the last segment's checkpoint.
@@ -140,8 +145,11 @@ impl Log {
         }
     }
 
-    /// Replaces the whole log with a snapshot: a state, and its encoding.
-    pub fn replace(&mut self, state: &State, encoded: Bytes) {
+    /// Replaces the whole log with a snapshot: a state, and its encoding. The files stay as a former log, which `held` describes.
+    pub fn replace(&mut self, held: FormerLog, state: &State, encoded: Bytes) {
+        if !self.replaced && held.after_min < held.history.head().position {
+            self.former.push(Former { held, segments: self.segments.drain(..).collect(), terms: self.terms.0.clone() });
+        }
         let id = state.id;
         self.hot.clear();
         self.next_checkpoint = None;
@@ -200,7 +208,7 @@ impl Log {
     }
 
     fn droppable_through(&self, position: Position) -> impl Iterator<Item = &Segment> {
-        let pairs = self.segments.iter().zip(self.segments.range(1..));
+        let pairs = self.segments.iter().zip(self.segments.iter().skip(1));
         let free =
             move |next: &Segment| !self.replaced && next.after <= position && next.sequence <= self.sequence_durable;
         pairs.take_while(move |(_, next)| free(next)).map(|(segment, _)| segment)
@@ -220,9 +228,14 @@ impl Log {
         sequences.filter(|&sequence| self.history.is_unreadable(sequence)).map(Segment::name)
     }
 
+    /// Those of the former logs too, oldest first.
+    fn all_segments(&self) -> impl DoubleEndedIterator<Item = &Segment> {
+        self.former.iter().flat_map(|former| &former.segments).chain(&self.segments)
+    }
+
     /// Asks for the newest old segment that is not among these names. If its load finds it missing too, that is damage.
     pub fn look_for_missing(&self, names: &[String]) {
-        let mut old = self.segments.iter().rev().skip(1).map(|segment| segment.sequence);
+        let mut old = self.all_segments().rev().skip(1).map(|segment| segment.sequence);
         let missing = old.find(|sequence| names.binary_search(&Segment::name(*sequence)).is_err());
         missing
             .filter(|sequence| !self.history.is_damaged(*sequence))
@@ -234,15 +247,20 @@ impl Log {
     pub fn start_loads(&mut self, disk: &Arc<dyn Disk>, cx: &mut Context) {
         let (segments, terms) = (&self.segments, &self.terms);
         self.history.start_loads(cx, |sequence| {
-            let index = segments.iter().position(|segment| segment.sequence == sequence)?;
+            let Some(index) = segments.iter().position(|segment| segment.sequence == sequence) else {
+                let mut loads = self.former.iter().flat_map(|former| former.loads(disk));
+                return loads.find(|load| load.segment.sequence == sequence && sequence < self.sequence_durable);
+            };
             let through = segments.get(index + 1).filter(|next| next.sequence <= self.sequence_durable)?.after;
             Some(Load { disk: disk.clone(), segment: segments[index], through, terms: terms.clone() })
         });
     }
 
     pub fn handle_loaded(&mut self, loaded: Loaded, cx: &Context) {
-        let is_held = self.segments.iter().any(|segment| segment.sequence == loaded.sequence);
-        self.history.insert(loaded, is_held, self.segments[0].sequence, cx.now);
+        let sequence_min = self.all_segments().next().map_or(0, |segment| segment.sequence);
+        let is_held = self.all_segments().any(|segment| segment.sequence == loaded.sequence);
+        self.history.insert(loaded, is_held, sequence_min, cx.now);
+        self.former.iter_mut().for_each(|former| former.do_without(|sequence| self.history.is_damaged(sequence)));
     }
 
     fn evict_through(&mut self, position: Position) {

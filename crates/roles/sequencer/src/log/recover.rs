@@ -39,6 +39,7 @@ pub fn create(disk: &dyn Disk, id: NodeId, genesis: &View) -> Result<(), Error> 
         state: encode(&state).into(),
         terms: vec![state.id],
         segments: vec![segment],
+        former: Vec::new(),
     };
     let promises = Promises::default();
     let first = Frame { checkpoint: Some(checkpoint), promises, committed: 0, after: 0, entries: Vec::new() };
@@ -94,6 +95,8 @@ pub(crate) fn recover(
     });
     let held = log.segments.iter().rposition(|segment| sequences.binary_search(&segment.sequence).is_err());
     log.segments.drain(..held.map_or(0, |missing| missing + 1));
+    log.former.iter_mut().for_each(|former| former.do_without(|sequence| sequences.binary_search(&sequence).is_err()));
+    log.former.retain(|former| former.held.after_min < former.held.history.head().position);
 
     let is_anchored = state.ledger.timekeeping.anchors.iter().any(|it| (it.node, it.uptime.boot) == (config.id, boot));
     let is_younger = config.marker_created_at > state.ledger.view.time;
@@ -113,7 +116,7 @@ pub(crate) fn recover(
 
     remove_if_present(&*disk, SPARE_UNFINISHED)?;
     let has_spare = disk.open(SPARE).and_then(|file| file.size()).is_ok_and(|size| size >= config.segment_bytes);
-    let is_stray = |sequence: &u64| log.segments.iter().all(|segment| segment.sequence != *sequence);
+    let is_stray = |sequence: &u64| log.all_segments().all(|segment| segment.sequence != *sequence);
     let strays = sequences.iter().copied().filter(is_stray).collect();
     let spare = if has_spare && !is_spare_unreadable { Spare::Ready } else { Spare::None };
     let spares = Spares::new(disk.clone(), config.segment_bytes, spare, strays);
@@ -205,6 +208,7 @@ fn replay(owner: Owner, checkpoint: Checkpoint, frames: Vec<(Frame, FrameEnd)>) 
         return Err(Error::Inconsistent);
     }
     let mut log = Log::starting_at(&state, checkpoint.terms, checkpoint.segments);
+    log.former = checkpoint.former;
     let (mut promises, mut committed, mut ends) = (Promises::default(), 0, [checkpoint.predecessor; 2]);
     for (frame, end) in frames {
         if !(state.position()..=log.last().position).contains(&frame.after) {
@@ -238,6 +242,7 @@ impl Log {
     pub(super) fn starting_at(state: &State, terms: Vec<LogId>, segments: Vec<Segment>) -> Self {
         Self {
             segments: segments.into(),
+            former: Vec::new(),
             sequence_durable: 0,
             checkpoint: encode(state).into(),
             next_checkpoint: None,

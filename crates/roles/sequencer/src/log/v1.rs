@@ -58,6 +58,6 @@ impl Checkpoint {
         let audits = audits.into_iter().map(|(position, ledger)| (position, ledger.into())).collect();
         let (history, ledger) = (History::before_chain(id.position), ledger.into());
         let state = crate::state::State { id, history, ledger, membership, membership_since, audits, restart: None };
-        Some(frame::Checkpoint { node, predecessor, state: encode(&state).into(), terms, segments })
+        Some(frame::Checkpoint { node, predecessor, state: encode(&state).into(), terms, segments, former: Vec::new() })
     }
 }

@@ -9,6 +9,7 @@ pub(super) const VERSION: u32 = 2;
 
 #[derive(BorshDeserialize)]
 struct Frame {
+    #[borsh(deserialize_with = "super::v5::checkpoint")]
     checkpoint: Option<Checkpoint>,
     term: u64,
     vote: u64,

@@ -1,6 +1,6 @@
 //! Log files of format version 5, which are converted as they are read. The readers follow the rules of [`v5`].
 
-use super::frame::{Frame, Promises};
+use super::frame::{Checkpoint, Frame, Promises};
 use crate::encode;
 use crate::state::{Restart, State};
 use std::io::{self, Read};
@@ -23,11 +23,18 @@ pub(super) fn convert(mut frame: Frame) -> Option<Frame> {
 
 fn frame(reader: &mut impl Read) -> io::Result<Frame> {
     Ok(Frame {
-        checkpoint: read(reader)?,
+        checkpoint: checkpoint(reader)?,
         promises: promises(reader)?,
         committed: read(reader)?,
         after: read(reader)?,
         entries: read(reader)?,
+    })
+}
+
+pub(super) fn checkpoint(reader: &mut impl Read) -> io::Result<Option<Checkpoint>> {
+    option(reader, |reader| {
+        let (node, predecessor, state, terms, segments) = read(reader)?;
+        Ok(Checkpoint { node, predecessor, state, terms, segments, former: Vec::new() })
     })
 }
 

@@ -130,6 +130,7 @@ impl Writer {
             state: log.checkpoint.clone(),
             terms: log.terms.0.clone(),
             segments: log.segments.iter().copied().collect(),
+            former: log.former.clone(),
         };
         let frame = Frame { checkpoint: Some(checkpoint), ..log.frame(after, promises, state.position()) };
         Roll { disk: self.disk.clone(), segment, takes_spare, frame }

@@ -58,7 +58,7 @@ enum Supply {
         records: Vec<Record>,
         bytes: usize,
     },
-    Command {
+    Parcels {
         cursor: Bytes,
     },
     Archive(Box<Download>),
@@ -133,11 +133,11 @@ impl Backfiller {
         let Some(Parcel { chunks, records, next }) = parcel else { return haul.ask_at = cx.now + RETRY };
         // A long stretch of an archive may hold no record, and must not look like a standstill.
         self.bytes += next.as_ref().map_or(0, Bytes::len) as u64;
-        if let Supply::Command { cursor } = &haul.supply {
+        if let Supply::Parcels { cursor } = &haul.supply {
             let own = archive.zip(next.clone()).filter(|(archive, next)| cursor.is_empty() && archive.has_cursor(next));
             haul.rest = own.map(|(archive, next)| Supply::Archive(Box::new(Download::new(archive.clone(), next, cx))));
             haul.supply =
-                next.filter(|_| haul.rest.is_none()).map_or(Supply::Ended, |cursor| Supply::Command { cursor });
+                next.filter(|_| haul.rest.is_none()).map_or(Supply::Ended, |cursor| Supply::Parcels { cursor });
         }
         self.bytes += (chunks.iter().map(Bytes::len).sum::<usize>() + records.bytes()) as u64;
         haul.write(chunks, records.iter().collect(), cx);
@@ -231,9 +231,10 @@ impl Backfiller {
                 }
                 cx.send(donor, fetch);
             }
-            Supply::Command { cursor } if is_due => {
+            Supply::Parcels { cursor } if is_due => {
                 haul.ask_at = cx.now + config.fetch_timeout;
-                cx.reply(command, FetchLot { id, lot: haul.lot.clone().into(), cursor: cursor.clone() });
+                let to = if haul.lot.route == Route::FormerLog { Peer::dialled(donor) } else { command };
+                cx.reply(to, FetchLot { id, lot: haul.lot.clone().into(), cursor: cursor.clone() });
             }
             Supply::Log { tap, records, bytes } => {
                 let bytes_max = config.engine.memtable_bytes / 4;
@@ -266,7 +267,7 @@ impl Backfiller {
                         haul.rest = match end {
                             End::Complete => None,
                             End::OtherOrigin => Some(Supply::Archive(Box::new(download.sequel(cx)))),
-                            End::Failed(cursor) => Some(Supply::Command { cursor }),
+                            End::Failed(cursor) => Some(Supply::Parcels { cursor }),
                         };
                         haul.supply = Supply::Ended;
                     }
@@ -287,7 +288,7 @@ impl Haul {
     fn new(lot: Lot, rest: Option<Supply>, replica: &mut Replica, cx: &mut Context) -> Self {
         let supply = rest.unwrap_or_else(|| match lot.route {
             Route::Store => Supply::Store,
-            Route::Command => Supply::Command { cursor: Bytes::new() },
+            Route::Command | Route::FormerLog => Supply::Parcels { cursor: Bytes::new() },
             Route::Log => {
                 let stretch = (lot.after.unwrap_or_default(), lot.head);
                 let tap = Box::new(Tap::new(lot.donor, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));

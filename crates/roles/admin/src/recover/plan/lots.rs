@@ -9,8 +9,8 @@ use crate::recover::choose::Choice;
 use crate::recover::survey::{Holder, Inventory, TAIL_INPUTS, TAIL_OUTPUTS};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
-use tallow_protocol::{Generation, Lot, Mark, NodeId, Position, Retention, Route, SlotSet, Slots};
+use tallow_protocol::message::recover::{FormerLog, LogHoldings, RecordHoldings};
+use tallow_protocol::{Generation, History, Lot, Mark, NodeId, Position, Retention, Route, SlotSet, Slots};
 
 /// The source has, or will have, every record of these slots that a history wrote up to an entry.
 struct Assurance<'a> {
@@ -47,6 +47,7 @@ pub(super) fn lots<'r, 'a>(
         let mut logs = Vec::from_iter(inventory.donors().filter_map(|copy| Some((copy, copy.log?))));
         logs.sort_by_key(|(copy, log)| Reverse((copy.node == choice.origin, log.settled)));
         logs.into_iter().for_each(|(copy, log)| reading.add_log(copy, log));
+        reading.add_former_logs();
         kept.into_iter().for_each(|kept| reading.add_tails(kept));
         reading.lots
     };
@@ -181,6 +182,35 @@ impl<'r, 'a> Reading<'r, 'a> {
         }
         if self.add(&open, from_start) {
             self.whole_logs.push((assurance(open), log.after_min));
+        }
+    }
+
+    /// Reads each former log whole, those of the lead's history first, unless it has read one that has all of it.
+    fn add_former_logs(&mut self) {
+        let (choice, lead) = (self.choice, self.choice.lead(self.inventory));
+        let is_in = |history: &History, mark: &Mark| {
+            *mark == history.head() || history.covers(mark) && !choice.written_twice.contains(&mark.term)
+        };
+        let logs = self.inventory.logs().flat_map(|(node, log)| log.former.iter().map(move |it| (node, log, it)));
+        let mut logs = Vec::from_iter(logs.filter(|(.., former)| former.written.position > former.after_min));
+        logs.sort_by_key(|(.., it)| (!is_in(lead.history, &it.written), Reverse(it.history.head()), it.after_min));
+        let mut read = Vec::<&FormerLog>::new();
+        for (donor, log, former @ FormerLog { history, after_min, written, .. }) in logs {
+            let has_all = |it: &&FormerLog| it.after_min <= *after_min && is_in(&it.history, written);
+            let open = self.share.without(&self.assured(&[*written], (history.head(), log.report.lineage.generation)));
+            let lot = Lot {
+                donor,
+                route: Route::FormerLog,
+                slots: Slots::ALL,
+                complete: SlotSet::default(),
+                after: Some(Mark { position: *after_min, ..Mark::default() }),
+                head: history.head(),
+                origins: vec![*written],
+                with_feeds: is_in(lead.history, written),
+            };
+            if !read.iter().any(has_all) && !open.is_empty() && self.add(&open, lot) {
+                read.push(former);
+            }
         }
     }
 

@@ -7,7 +7,7 @@ use crate::recover::choose::Choice;
 use crate::recover::survey::Inventory;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use tallow_protocol::message::recover::{LogHoldings, RecordHoldings};
+use tallow_protocol::message::recover::{FormerLog, LogHoldings, RecordHoldings};
 use tallow_protocol::{EpochNumber, Mark, NodeId, Position, Retention, SlotSet, Slots, Source, Totals, View};
 
 /// A store or a store's folder, as it will be once it has replayed what it can.
@@ -57,9 +57,9 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
         true => (head.position, own_books),
         false => (held.written.position, own_books),
     };
-    let onward = || {
-        let logs = inventory.logs().filter(|(_, log)| is_on_lead(&head) && head.position >= log.after_min);
-        logs.filter(|(_, log)| log.settled > head && is_on_lead(&log.settled))
+    let onward = |from: Mark| {
+        let logs = inventory.logs().filter(move |(_, log)| is_on_lead(&from) && from.position >= log.after_min);
+        logs.filter(move |(_, log)| log.settled > from && is_on_lead(&log.settled))
     };
     let end_of = |(_, log): (NodeId, &'a LogHoldings)| (log.settled.position, Some(&log.committed_totals));
     // A sequencer that was replaced may still be running, but no store asks it for anything.
@@ -69,17 +69,28 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
     let is_fed = !inventory.known.is_folder(node) && !inventory.known.is_removed(node, Some(&choice.later));
     let is_fed = is_fed && held.pooled.is_none();
     let replayed =
-        onward().filter(|log| is_fed && inventory.expects_replay && feeds(log)).map(end_of).max_by_key(|it| it.0);
+        onward(head).filter(|log| is_fed && inventory.expects_replay && feeds(log)).map(end_of).max_by_key(|it| it.0);
     let (position, books) = replayed.unwrap_or(own);
     let is_whole = |(node, log): (NodeId, &'a LogHoldings)| match node == lead.node {
         true => (lead.history.head().position, Some(&lead.ledger.totals)),
         false => end_of((node, log)),
     };
-    let through_lead =
-        lead.log.filter(|log| is_on_lead(&head) && head.position >= log.after_min).map(|it| (lead.node, it));
     // The source may refuse a log whose removal is remembered.
-    let readable = onward().chain(through_lead).filter(|(node, _)| !inventory.known.is_shunned(*node));
-    let reach = readable.map(is_whole).max_by_key(|it| it.0);
+    let is_readable = |(node, _): &(NodeId, &LogHoldings)| !inventory.known.is_shunned(*node);
+    let former_from = |from: Mark| {
+        let leads_on = |it: &&FormerLog| {
+            it.after_min <= from.position && from < it.history.head() && is_on_lead(&it.history.head())
+        };
+        let all = inventory.logs().filter(is_readable).flat_map(|(_, log)| &log.former);
+        all.filter(leads_on).max_by_key(|it| it.history.head()).filter(|_| is_on_lead(&from))
+    };
+    let former = std::iter::successors(former_from(head), |it| former_from(it.history.head())).last();
+    let from = former.map_or(head, |it| it.history.head());
+    let through_lead =
+        lead.log.filter(|log| is_on_lead(&from) && from.position >= log.after_min).map(|it| (lead.node, it));
+    let ends = onward(from).chain(through_lead).filter(is_readable).map(is_whole);
+    let reach =
+        ends.max_by_key(|it| it.0).or(former.map(|it| (from.position, (!has_pooled_since).then_some(&it.totals))));
     Replica {
         node,
         held,

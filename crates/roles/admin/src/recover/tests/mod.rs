@@ -110,6 +110,7 @@ impl Bank {
         let (known, Summary { history, ledger }) = (summary(1, self.busy, committed), summary(1, self.busy, last));
         let (last, voters) = (LogId { term: last.min(1), position: last }, [1, 2, 3].map(NodeId).into());
         let log = LogHoldings {
+            former: Vec::new(),
             incarnation: Default::default(),
             report: Report { last, history, committed: Some(known.history.head()), voters, ..Report::default() },
             has_marker: false,
