@@ -117,7 +117,16 @@ impl Bank {
     fn restore(&self, skips_damage: bool) -> Option<BTreeSet<Key>> {
         let mut donor = ArchiveDonor::open(self.archive.clone(), |call| call(), skips_damage, |_| {}).ok()??;
         let (route, slots, head, origins) = (Route::Command, Slots::ALL, Mark::default(), Vec::new());
-        let lot = Lot { donor: NodeId(0), route, slots, after: None, head, origins, with_feeds: true };
+        let lot = Lot {
+            donor: NodeId(0),
+            route,
+            slots,
+            complete: Default::default(),
+            after: None,
+            head,
+            origins,
+            with_feeds: true,
+        };
         let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
         while let Some(cursor) = next.as_deref() {
             let Parcel { chunks, records, next: following } = donor.read(&lot, cursor)?;
