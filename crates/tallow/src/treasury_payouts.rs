@@ -99,10 +99,13 @@ impl<'a> Payouts<'a> {
         let again = again || numbered.try_exists()?;
         let request: DepositRequest = self.treasury.ask(|core| core.reject(number, &quote, again))?;
         let paths = [self.quote_path(&quote), numbered];
-        paths.iter().try_for_each(|path| write_atomically(path, quote.to_string().as_bytes())).map_err(|error| {
-            Failure::Unknown(format!("it is rejected, but that cannot be noted: {:#}", anyhow::Error::new(error)))
-        })?;
-        print_item(&json!({ "number": number, "amount": quote.amount, "quote": quote, "request": request }))
+        let noted = paths.iter().try_for_each(|path| write_atomically(path, quote.to_string().as_bytes()));
+        let item = json!({ "number": number, "amount": quote.amount, "quote": quote, "request": request });
+        // Any other failure would say that nothing was done, and the core system might then pay the payout too.
+        noted
+            .map_err(anyhow::Error::new)
+            .and_then(|()| print_item(&item))
+            .map_err(|error| Failure::Unknown(format!("it is rejected, but that cannot be noted: {error:#}")).into())
     }
 
     /// The one payout that has had this number. Rejecting another's would give back money that has been paid.

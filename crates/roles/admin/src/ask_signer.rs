@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::treasury::{Answer, Call};
 use tallow_protocol::flow::{Charge, Lane};
-use tallow_protocol::message::operation::{Operation, Outcome, RequestId, Requests};
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome, RequestId, Requests};
 use tallow_protocol::{Context, Message, NoJob, Role};
 
 /// How long a signer is given before another is asked.
@@ -19,6 +19,8 @@ const CHARGE: Charge = Charge { lane: Lane::Status, work: 100 };
 pub(crate) struct Asking {
     asked: Vec<RequestId>,
     ask_at: Duration,
+    /// Why a signer last gave no answer.
+    pub doubt: Option<Doubt>,
 }
 
 impl Asking {
@@ -40,6 +42,10 @@ impl Asking {
         let Message::Replies(replies) = message else { return None };
         let answer = replies.outcomes.iter().find_map(|(id, outcome)| match outcome {
             Outcome::Treasury(answer) if self.asked.contains(id) => Some(&**answer),
+            Outcome::Unknown(doubt) if self.asked.contains(id) => {
+                self.doubt = Some(*doubt);
+                None
+            }
             _ => None,
         });
         answer.inspect(|_| *self = Self::default())

@@ -4,6 +4,7 @@ use crate::ask_signer::Asking;
 use crate::{Error, Procedure, Progress, Step, Survey};
 use std::ops::Range;
 use tallow_cashu::treasury::{Answer, Call, Statement};
+use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::{Context, Day, Message, NoJob, NodeId, format_day};
 
 /// Yields the statements of some days, in order.
@@ -61,7 +62,11 @@ impl Procedure for ReadStatements {
             return Ok(Step::Done(std::mem::take(&mut self.read)));
         }
         self.asking.ask(Call::Statements(days.start + done..days.end), bank, cx);
-        Ok(Step::Working(Progress { text: "waiting for a signer to sign the statements".into(), done, total }))
+        let text = match self.asking.doubt {
+            Some(Doubt::NotArchived) => "waiting for the archive, which must hold the books before a signer signs them",
+            _ => "waiting for a signer to sign the statements",
+        };
+        Ok(Step::Working(Progress { text: text.into(), done, total }))
     }
 
     fn handle(&mut self, _: NodeId, message: &Message) {

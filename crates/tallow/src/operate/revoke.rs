@@ -19,7 +19,6 @@ pub fn run(folder: BankFolder) -> Result<()> {
     operator.folder.add_successors(&view.later_receipt_keys)?;
     operator.folder.add_successors(&[receipt_key])?;
     operator.folder.keep_last_seen_in_vault()?;
-    operator.await_archive()?;
     let since = view.epochs.iter().find(|epoch| epoch.seed == keep).map_or(view.time, |first| first.starts_at);
     print(format_args!(
         "Every seed from before {} is revoked, and its coins are accepted only with their blinding factors.\n\
@@ -27,5 +26,6 @@ pub fn run(folder: BankFolder) -> Result<()> {
          The bank now signs with {receipt_key}.\n\
          Back up vault/. Give the core system that key, or the file successors.json in treasury/ and feeds/.",
         format_time(since)
-    ))
+    ))?;
+    operator.await_archive()
 }

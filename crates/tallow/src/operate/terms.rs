@@ -119,13 +119,16 @@ enum Pausable {
 /// `tallow pause` and `tallow resume`.
 pub fn pause(PauseOptions { bank, what }: PauseOptions, paused: bool) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
+    let mut done = Vec::new();
     for each in what {
         let service = match each {
             Pausable::Deposits => Service::Deposits,
             Pausable::Payouts => Service::Payouts,
         };
-        operator.change(Change::Pause { service, paused })?;
-        print(format_args!("The bank has {} {}.", if paused { "paused" } else { "resumed" }, service.name()))?;
+        operator.run(Change::Pause { service, paused })?;
+        done.push(format!("The bank has {} {}.", if paused { "paused" } else { "resumed" }, service.name()));
     }
-    Ok(())
+    // Every change comes first, so that neither the archive nor a closed output can stop one.
+    print(done.join("\n"))?;
+    operator.await_archive()
 }

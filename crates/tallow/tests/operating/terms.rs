@@ -131,3 +131,24 @@ fn a_new_fee_and_schedule_come_with_a_new_keyset_and_wallets_pay_across_both() {
     let fees = run(&bank, "audit --json").parse::<Value>().unwrap()["money"]["fees"].as_u64().unwrap();
     assert!(fees > 0 && held + fees == 1001, "{held} is held, and {fees} was paid in fees");
 }
+
+/// coffer-15, coffer-16
+#[test]
+fn without_its_archive_a_bank_is_paused_in_full_and_says_what_a_statement_waits_for() {
+    let share = tempfile::tempdir().unwrap();
+    let archive = share.path().join("archive");
+    let bank = Bank::start(&["--archive", &format!("file://{}", archive.display())]);
+    run(&bank, "statement");
+    until("the archive to be out of reach", || {
+        _ = std::fs::rename(&archive, tempfile::tempdir_in(&share).unwrap().keep());
+        std::fs::write(&archive, "").is_ok()
+    });
+    bank.issue(1);
+    let command = |words| crate::bank::tallow(bank.dir(), words);
+    let (pause, statement) = std::thread::scope(|scope| {
+        let statement = scope.spawn(|| command(&["statement"]));
+        (command(&["pause", "deposits", "payouts"]), statement.join().unwrap())
+    });
+    assert_eq!(bank.status()["paused"], serde_json::json!(["deposits", "payouts"]), "{pause:?}");
+    assert!(String::from_utf8_lossy(&statement.stderr).contains("waiting for the archive"), "{statement:?}");
+}

@@ -342,3 +342,16 @@ fn commands_that_run_at_once_all_succeed() {
         }
     });
 }
+
+/// coffer-9
+#[test]
+fn a_rejection_that_cannot_be_printed_does_not_pass_for_one_that_failed() {
+    let bank = Bank::start(&[]);
+    melt(&bank, &bank.issue(8), "Alice");
+    let mut reject = std::process::Command::new(crate::bank::TALLOW);
+    reject
+        .current_dir(bank.dir())
+        .args(["treasury", "reject", "1"])
+        .stdout(std::fs::File::create("/dev/full").unwrap());
+    assert_eq!(reject.status().unwrap().code(), Some(4));
+}
