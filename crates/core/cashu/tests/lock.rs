@@ -614,3 +614,12 @@ fn the_most_outputs_with_ordinary_points_have_one_reading() {
         assert_eq!(sig_all_verdict(&outputs(amount), Some("melt1-")), Unlocked);
     }
 }
+
+/// spec-23
+#[test]
+fn a_witness_that_cdk_cannot_read_is_not_kept() {
+    let kept = |text: &str| {
+        lock::witness_to_record(&[Proof { witness: Some(text.into()), ..coin(p2pk(json!([]))) }], 0).is_some()
+    };
+    assert_eq!(["{}", "", r#"{"signatures":null}"#, r#"{"signatures":[]}"#].map(kept), [false, false, false, true]);
+}

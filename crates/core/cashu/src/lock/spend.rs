@@ -268,7 +268,10 @@ fn kept_witness(inputs: &[Proof], index: usize, sig_all: Option<bool>) -> Option
         return inputs[index].witness.as_deref().filter(|text| Witness::is_mark(text));
     };
     // Wallets parse the witnesses in a status, and one that they cannot read might spoil it all.
-    inputs[if sig_all { 0 } else { index }].witness.as_deref().filter(|text| Spelled::parse(Some(text)).is_ok())
+    inputs[if sig_all { 0 } else { index }]
+        .witness
+        .as_deref()
+        .filter(|text| Spelled::parse(Some(text)).is_ok_and(|it| it.has_field()))
 }
 
 /// Gives each locked input its witness: a signature from each of `keys` that its condition names, and the

@@ -37,6 +37,11 @@ impl<'a> Spelled<'a> {
         }
     }
 
+    /// cdk tells the kinds of witness apart by their fields, and cannot read one that has neither.
+    pub(super) fn has_field(&self) -> bool {
+        self.preimage.is_some() || self.signatures.is_some()
+    }
+
     fn witness(&self) -> Witness {
         Witness {
             preimage: self.preimage.as_ref().and_then(|text| text.parse().ok()),
