@@ -408,7 +408,7 @@ paths:
               properties:
                 request: { type: string, description: Case and white space are ignored. }
                 payment: { type: string, description: "The core system's id for the transfer, of 1 to 1,024 bytes." }
-                challenge: { type: string, pattern: "^[0-9a-fA-F]{64}$", description: Random bytes that ask for a signed 200. }
+                challenge: { $ref: "#/components/schemas/Challenge" }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200":
@@ -441,6 +441,7 @@ paths:
                 request: { type: string, description: The request as it was reported. }
                 expiry: { type: integer, minimum: 0, description: "Seconds since 1970, judged by log time." }
                 again: { type: boolean, description: "It was cancelled before, so record that even if a recovery has lost the deposit." }
+                challenge: { $ref: "#/components/schemas/Challenge" }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200":
@@ -471,6 +472,7 @@ paths:
               required: [signature]
               properties:
                 seen: { anyOf: [{ $ref: "#/components/schemas/Mark" }, { type: "null" }] }
+                challenge: { $ref: "#/components/schemas/Challenge" }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200":
@@ -722,7 +724,7 @@ components:
             properties:
               code: { type: integer, minimum: 10000 }
               detail: { type: string }
-              signature: { $ref: "#/components/schemas/Schnorr", description: Only with code 20006 to a deposit. }
+              signature: { $ref: "#/components/schemas/Schnorr", description: "Only with code 20006 to a deposit, or for a call with a challenge." }
     Unauthorized:
       description: The signature is not by the present treasury key, or the query has expired. This is no answer.
       content:
@@ -775,6 +777,7 @@ components:
       properties:
         mark: { type: string, description: Names an entry of the bank's log. Keep it as it is. }
         signature: { $ref: "#/components/schemas/Schnorr" }
+        fresh_signature: { $ref: "#/components/schemas/Schnorr", description: Only in the answer to a query with a challenge. }
     Schnorr: { type: string, pattern: "^[0-9a-fA-F]{128}$", description: A BIP-340 signature. }
     Amount: { type: integer, minimum: 1, description: A power of two up to 2^63. }
     Problem:
@@ -885,11 +888,17 @@ components:
         type: object
         required: [key, signature]
         properties: { key: { $ref: "#/components/schemas/Point" }, signature: { $ref: "#/components/schemas/Schnorr" } }
+    Challenge:
+      type: string
+      pattern: "^[0-9a-fA-F]{64}$"
+      description: Random bytes, to which the bank's signature ties its answer or refusal.
+
     FeedQuery:
       type: object
       required: [after, expiry, signature]
       properties:
         after: { type: integer, minimum: 0 }
+        challenge: { $ref: "#/components/schemas/Challenge" }
         expiry: { type: integer, description: The Unix time at which this query stops being good. }
         signature: { $ref: "#/components/schemas/Schnorr" }
     Deposit:

@@ -1,4 +1,4 @@
-//! The treasury's way to the bank, and the mark in `treasury/` that covers every answer. A core system runs its commands
+//! The treasury's way to the bank, and the mark beside its key that covers every answer. A core system runs its commands
 //! far more often than an operator does, so it is the first to meet a bank that has gone back to a fresh backup.
 
 use anyhow::{Context, Result, bail, ensure};
@@ -15,6 +15,7 @@ use tallow_protocol::LastSeen;
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::{Client, CoreSystem, Failure, Outcome};
 
+const SEEN: &str = "seen.json";
 /// Another command holds the file only while it writes, unless it has been suspended there.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(30);
 const TURN_POLL: Duration = Duration::from_millis(2);
@@ -37,8 +38,6 @@ pub struct Treasury {
     bank: Point,
     /// The keys that have replaced that one.
     successors: Vec<Point>,
-    /// A feed key gets no mark.
-    keeps_mark: bool,
     path: PathBuf,
     /// The mark that it last knew to be saved.
     mark: RefCell<Option<SignedMark>>,
@@ -47,36 +46,22 @@ pub struct Treasury {
 impl Treasury {
     /// Succeeds once the bank has shown that it holds all that earlier commands saw.
     pub fn open(folder: &BankFolder) -> Result<Self> {
-        let plan = folder.plan()?;
-        let treasury = Self {
-            client: Client::new(&plan.urls, plan.public_authority.as_deref())?
-                .with_successor(folder.successors()?.pop()),
-            key: folder.treasury_key()?,
-            bank: folder.receipt_key()?,
-            successors: folder.successors()?,
-            keeps_mark: true,
-            path: path_in(folder),
-            mark: RefCell::default(),
-        };
-        treasury.renew("nothing was done")?;
-        Ok(treasury)
+        Self::open_with(folder, (folder.treasury_key()?, folder.receipt_key()?), path_in(folder))
     }
 
     /// Like [`Self::open`], for a command that only reads a feed, for which `feeds/` will do.
     pub fn open_to_read(folder: &BankFolder) -> Result<Self> {
-        let Some((key, bank)) = folder.lone_feed_key()? else { return Self::open(folder) };
-        let plan = folder.plan()?;
+        let Some(keys) = folder.lone_feed_key()? else { return Self::open(folder) };
+        Self::open_with(folder, keys, folder.feeds_path().join(SEEN))
+    }
+
+    fn open_with(folder: &BankFolder, (key, bank): (SecretKey, Point), path: PathBuf) -> Result<Self> {
+        let (plan, successors) = (folder.plan()?, folder.successors()?);
         let client =
-            Client::new(&plan.urls, plan.public_authority.as_deref())?.with_successor(folder.successors()?.pop());
-        Ok(Self {
-            client,
-            key,
-            bank,
-            successors: Vec::new(),
-            keeps_mark: false,
-            path: path_in(folder),
-            mark: RefCell::default(),
-        })
+            Client::new(&plan.urls, plan.public_authority.as_deref())?.with_successor(successors.last().copied());
+        let treasury = Self { client, key, bank, successors, path, mark: RefCell::default() };
+        treasury.renew("nothing was done")?;
+        Ok(treasury)
     }
 
     /// The URL that tokens name.
@@ -95,7 +80,7 @@ impl Treasury {
             let in_doubt =
                 |error: anyhow::Error| error.downcast().unwrap_or_else(|it| Failure::Unknown(format!("{it:#}")));
             // Between marks of two terms the bank may have been restored, and the later would then not cover the answer.
-            if !self.keeps_mark || self.renew("it may be done").map_err(in_doubt)? {
+            if self.renew("it may be done").map_err(in_doubt)? {
                 return answer;
             }
         }
@@ -157,7 +142,7 @@ pub fn kept(folder: &BankFolder) -> Result<Option<LastSeen>> {
 }
 
 fn path_in(folder: &BankFolder) -> PathBuf {
-    folder.treasury_key_path().with_file_name("seen.json")
+    folder.treasury_key_path().with_file_name(SEEN)
 }
 
 /// One that a bank which was in this folder before has left counts for nothing.

@@ -122,9 +122,9 @@ fn the_bank_does_what_its_description_says() {
 
     let expiry = unix_now() + 300;
     let signature = sign(PayoutQuery::digest(&pubkey, 0, expiry));
-    let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { after: 0, expiry, signature }));
+    let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { challenge: None, after: 0, expiry, signature }));
     assert_eq!(page["payouts"][0]["destination"], "an account");
-    let page = api.post("/v1/treasury/doubtful", json!(PayoutQuery { after: 0, expiry, signature }));
+    let page = api.post("/v1/treasury/doubtful", json!(PayoutQuery { challenge: None, after: 0, expiry, signature }));
     assert_eq!(page["payouts"], json!([]));
     let melted = serde_json::from_value(quote["quote"].clone()).unwrap();
     let mut order = Rejection { number: 1, quote: melted, expiry, again: true, signature };
@@ -132,7 +132,7 @@ fn the_bank_does_what_its_description_says() {
     order.signature = sign(order.digest(&pubkey));
     api.post("/v1/treasury/reject", json!(order));
     assert_eq!(api.get("/v1/melt/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["rejected"], true);
-    let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { after: 0, expiry, signature }));
+    let page = api.post("/v1/treasury/payouts", json!(PayoutQuery { challenge: None, after: 0, expiry, signature }));
     assert_eq!((&page["payouts"], &page["rejected"][0]["number"]), (&json!([]), &json!(1)));
     let signature = sign(Acknowledgement::digest(&pubkey, 1));
     api.post("/v1/treasury/acknowledge", json!(Acknowledgement { through: 1, signature }));
@@ -159,7 +159,7 @@ fn the_bank_does_what_its_description_says() {
         400,
     );
     let signature = sign(DepositQuery::digest(&pubkey, 0, expiry));
-    let page = api.post("/v1/treasury/deposits", json!(DepositQuery { after: 0, expiry, signature }));
+    let page = api.post("/v1/treasury/deposits", json!(DepositQuery { challenge: None, after: 0, expiry, signature }));
     assert_eq!(page["deposits"][1]["request"], quote["request"]);
     for path in ["/v1/treasury/deposits", "/v1/treasury/payouts", "/v1/treasury/doubtful", "/v1/treasury/acknowledge"] {
         api.call(path, "", Some(json!({ "after": 1, "expiry": expiry, "through": 1, "signature": signature })), 403);
@@ -168,8 +168,14 @@ fn the_bank_does_what_its_description_says() {
 
     let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
     let request = serde_json::from_value(quote["request"].clone()).unwrap();
-    api.call("/v1/treasury/cancel", "", Some(json!(Cancellation { request, expiry, again: true, signature })), 403);
+    api.call(
+        "/v1/treasury/cancel",
+        "",
+        Some(json!(Cancellation { challenge: None, request, expiry, again: true, signature })),
+        403,
+    );
     let cancel = json!(Cancellation {
+        challenge: None,
         request,
         expiry,
         again: false,
@@ -184,9 +190,9 @@ fn the_bank_does_what_its_description_says() {
     api.post("/v1/treasury/cancel", cancel);
     assert_eq!(api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap())["cancelled"], true);
 
-    api.call("/v1/treasury/mark", "", Some(json!(MarkQuery { seen: None, signature })), 403);
+    api.call("/v1/treasury/mark", "", Some(json!(MarkQuery { challenge: None, seen: None, signature })), 403);
     let show = |seen: Option<SignedMark>| {
-        json!(MarkQuery { signature: sign(MarkQuery::digest(&pubkey, seen.as_ref())), seen })
+        json!(MarkQuery { challenge: None, signature: sign(MarkQuery::digest(&pubkey, seen.as_ref())), seen })
     };
     let seen: SignedMark = serde_json::from_value(api.post("/v1/treasury/mark", show(None))).unwrap();
     api.call("/v1/treasury/mark", "", Some(show(Some(SignedMark { signature, ..seen.clone() }))), 400);

@@ -9,10 +9,10 @@ use std::time::Duration;
 use tallow_cashu::treasury::{
     Acknowledgement, Attested, Cancellation, Deposit, DepositPage, DepositQuery, DepositRequest,
 };
+use tallow_cashu::treasury::{Call, FreshMark, Rejected, Rejection, SignedMark, SignedPage, challenged};
 use tallow_cashu::treasury::{
     DoubtfulPage, FreshPayoutPage, MarkQuery, MeltQuote, PayoutList, PayoutPage, PayoutQuery,
 };
-use tallow_cashu::treasury::{Rejected, Rejection, SignedMark, SignedPage};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
@@ -52,11 +52,13 @@ impl CoreSystem<'_> {
     /// [`Code::PaymentReused`], its money has already been credited to another request.
     pub fn deposit(&self, request: DepositRequest, payment: &str) -> Outcome<()> {
         let signature = self.sign(Deposit::digest(&self.bank, &request, payment));
-        let deposit = Deposit { request, payment: payment.to_owned(), challenge: Some(Hex(random())), signature };
+        let deposit = Deposit { request, payment: payment.to_owned(), challenge: challenge(), signature };
         let needs = |outcome: &Outcome<_>| match outcome {
             Outcome::Cleared(_) => Some(deposit.answer_digest()),
             Outcome::Refused(it) if it.is(Code::QuotePaid) => Some(Deposit::refusal_digest(&request, payment)),
-            _ => None,
+            // A gateway gives this one, and the form of the report says whether it has grounds.
+            Outcome::Refused(it) if it.is(Code::Malformed) => None,
+            other => refusal_digest(Call::Deposit(deposit.clone()), other),
         };
         let form = if deposit.has_valid_id() && request.has_checksum() { Form::Sound } else { Form::Doubtful };
         self.post_attested("/v1/treasury/deposit", &deposit, form, needs).map(|_: Attested| ())
@@ -79,31 +81,37 @@ impl CoreSystem<'_> {
     fn send_cancellation(&self, request: DepositRequest, again: bool) -> Outcome<()> {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
         let signature = self.sign(Cancellation::digest(&self.bank, &request, expiry, again));
-        let order = Cancellation { request, expiry, again, signature };
-        let needs = |outcome: &Outcome<_>| matches!(outcome, Outcome::Cleared(_)).then(|| order.answer_digest());
+        let order = Cancellation { request, expiry, again, challenge: challenge(), signature };
+        let needs = |outcome: &Outcome<_>| match outcome {
+            Outcome::Cleared(_) => Some(order.answer_digest()),
+            other => refusal_digest(Call::Cancel(order.clone()), other),
+        };
         self.post_attested("/v1/treasury/cancel", &order, Form::Sound, needs).map(|IgnoredAny| ())
     }
 
     /// The next deposits after a number. A page that the bank has not signed is no answer.
     pub fn deposits(&self, after: u64) -> Outcome<DepositPage> {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
-        let query =
-            DepositQuery { after, expiry, signature: self.sign(DepositQuery::digest(&self.bank, after, expiry)) };
-        self.page("/v1/treasury/deposits", &query, |page: &DepositPage| page.digest(after, expiry))
+        let query = DepositQuery {
+            after,
+            expiry,
+            challenge: challenge(),
+            signature: self.sign(DepositQuery::digest(&self.bank, after, expiry)),
+        };
+        self.page("/v1/treasury/deposits", &query, |page: &DepositPage| {
+            challenged(page.digest(after, expiry), query.challenge)
+        })
     }
 
     /// The next payouts after a number. A page that the bank has not signed is no answer.
     pub fn payouts(&self, after: u64) -> Outcome<PayoutPage> {
-        match self.payout_page(after, Form::Doubtful) {
-            refusal @ Outcome::Refused(_) => self.if_feed_shows(refusal, |feed| after < feed.acknowledged),
-            outcome => outcome,
-        }
-    }
-
-    fn payout_page(&self, after: u64, form: Form) -> Outcome<PayoutPage> {
         let query = self.payout_query(after);
-        self.post("/v1/treasury/payouts", &query, form).and_then(|FreshPayoutPage { page, full_signature, .. }| {
-            self.if_signed(page.full_digest(PayoutList::Feed, &query), full_signature, page)
+        let needs = |outcome: &Outcome<FreshPayoutPage>| refusal_digest(Call::Payouts(query.clone()), outcome);
+        // The bank refuses only a number whose payout it has dropped.
+        let form = if after == u64::MAX { Form::Sound } else { Form::Doubtful };
+        self.post_attested("/v1/treasury/payouts", &query, form, needs).and_then(|answer| {
+            let digest = challenged(answer.page.full_digest(PayoutList::Feed, &query), query.challenge);
+            self.if_signed(digest, answer.full_signature, answer.page)
         })
     }
 
@@ -113,7 +121,11 @@ impl CoreSystem<'_> {
         let query = self.payout_query(after);
         self.post("/v1/treasury/doubtful", &query, Form::Sound).and_then(
             |DoubtfulPage { page, full_signature, .. }| {
-                self.if_signed(page.full_digest(PayoutList::Doubtful, &query), full_signature, page)
+                self.if_signed(
+                    challenged(page.full_digest(PayoutList::Doubtful, &query), query.challenge),
+                    full_signature,
+                    page,
+                )
             },
         )
     }
@@ -137,7 +149,7 @@ impl CoreSystem<'_> {
     ///
     /// One that is past the feed's end is refused without being sent, since a copy that was held up would count later.
     pub fn acknowledge(&self, through: u64) -> Outcome<()> {
-        self.payout_page(u64::MAX, Form::Sound).and_then(|PayoutPage { last, .. }| {
+        self.payouts(u64::MAX).and_then(|PayoutPage { last, .. }| {
             if through > last {
                 let detail = format!("the last payout is number {last}");
                 return Outcome::Refused(Refused { code: Code::Malformed.number(), detail });
@@ -158,7 +170,7 @@ impl CoreSystem<'_> {
 
     /// Believes an unsigned answer about the payout feed if the signed page at the feed's end agrees.
     fn if_feed_shows<T>(&self, answer: Outcome<T>, agrees: impl FnOnce(PayoutPage) -> bool) -> Outcome<T> {
-        match self.payout_page(u64::MAX, Form::Sound).map(agrees) {
+        match self.payouts(u64::MAX).map(agrees) {
             Outcome::Cleared(true) => answer,
             Outcome::Unknown(reason) => Outcome::Unknown(reason),
             _ => Outcome::Unknown("a gateway gave an answer that the signed feed does not bear out".into()),
@@ -168,11 +180,16 @@ impl CoreSystem<'_> {
     /// Shows the bank the last mark that it gave, and returns a new one to keep. A bank that has gone back to before `seen`
     /// stops instead of answering.
     pub fn mark(&self, seen: Option<&SignedMark>) -> Outcome<SignedMark> {
-        let query = MarkQuery { seen: seen.cloned(), signature: self.sign(MarkQuery::digest(&self.bank, seen)) };
+        let signature = self.sign(MarkQuery::digest(&self.bank, seen));
+        let query = MarkQuery { seen: seen.cloned(), challenge: challenge(), signature };
         let form = if seen.is_some() { Form::Doubtful } else { Form::Sound };
-        self.post("/v1/treasury/mark", &query, form).and_then(|mark| match Self::is_signed_by(&self.signer(), &mark) {
-            true => Outcome::Cleared(mark),
-            false => Outcome::Unknown("a gateway gave a mark that the bank has not signed".into()),
+        let needs = |outcome: &Outcome<FreshMark>| refusal_digest(Call::Mark(query.clone()), outcome);
+        self.post_attested("/v1/treasury/mark", &query, form, needs).and_then(|FreshMark { mark, fresh_signature }| {
+            let is_fresh = |digest: Digest| schnorr::verify(&self.signer().0, &digest.0, &fresh_signature.0);
+            match Self::is_signed_by(&self.signer(), &mark) && query.answer_digest(&mark.mark).is_some_and(is_fresh) {
+                true => Outcome::Cleared(mark),
+                false => Outcome::Unknown("a gateway gave a mark that the bank has not signed for this call".into()),
+            }
         })
     }
 
@@ -188,7 +205,12 @@ impl CoreSystem<'_> {
 
     fn payout_query(&self, after: u64) -> PayoutQuery {
         let expiry = unix_now() + QUERY_LIFE.as_secs();
-        PayoutQuery { after, expiry, signature: self.sign(PayoutQuery::digest(&self.bank, after, expiry)) }
+        PayoutQuery {
+            after,
+            expiry,
+            challenge: challenge(),
+            signature: self.sign(PayoutQuery::digest(&self.bank, after, expiry)),
+        }
     }
 
     fn sign(&self, digest: Digest) -> Signature {
@@ -250,4 +272,13 @@ impl CoreSystem<'_> {
         let answer = self.client.insist(path, Some(&to_json(call)), read);
         answer.and_then(|answer| answer.map_or_else(Outcome::Unknown, Outcome::Cleared))
     }
+}
+
+fn challenge() -> Option<Digest> {
+    Some(Hex(random()))
+}
+
+/// The hash that the bank must have signed, if the outcome is a refusal.
+fn refusal_digest<T>(call: Call, outcome: &Outcome<T>) -> Option<Digest> {
+    if let Outcome::Refused(refused) = outcome { call.refusal_digest(refused.code.into()) } else { None }
 }

@@ -4,7 +4,7 @@ use crate::Keyset;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, CoinDleq};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Dleq, Hex, KeysetId, Point, Proof};
-use tallow_cashu::{SaleNames, SpendId, SwapRequest, lock, note_digest, side_digest};
+use tallow_cashu::{SaleId, SaleNames, SpendId, SwapRequest, bound_note_digest, lock, note_digest, side_digest};
 use tallow_curve::{Backend, Proven, Unblinding, schnorr, wallet};
 
 /// The point Y by which the bank knows the coin with this secret.
@@ -139,6 +139,14 @@ impl Swap {
     ) -> Self {
         let note = |coin: Denomination| note(treasury, id, coin.amount(), Hex(random()).to_string());
         Self::new(Denomination::split(amount).map(note).collect(), Output::split(id, amount, random))
+    }
+
+    /// Gives an issue a name, and signs its notes again so that they are good in no other swap.
+    pub fn bound_to(mut self, name: SaleId, treasury: &schnorr::SecretKey) -> Self {
+        self.sale = Some(name.into());
+        let signature = Hex(treasury.sign(&bound_note_digest(&self.id(), self.sale.as_ref()).0));
+        self.inputs.iter_mut().for_each(|note| note.backing = Backing::Note(signature));
+        self
     }
 
     /// Exchanges `coins` for new ones worth `amount`, which must be their value less the fee.

@@ -34,7 +34,8 @@ pub enum Backing {
     /// The bank's unblinded signature.
     #[serde(rename = "C")]
     Coin(Point),
-    /// The treasury's signature over [`note_digest`](crate::note_digest). This is how money enters.
+    /// The treasury's signature over [`note_digest`](crate::note_digest) or [`bound_note_digest`](crate::bound_note_digest).
+    /// This is how money enters.
     #[serde(rename = "note")]
     Note(Signature),
     /// A coin with proof that it was paid for, which it needs once its keyset is revoked.

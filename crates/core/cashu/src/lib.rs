@@ -25,5 +25,5 @@ pub use error::{Code, Reason, Refusal, Unanswered};
 pub use hex::{Digest, Hex, Point, Signature};
 pub use keyset::{DENOMINATIONS, Denomination, KeysetId, keyset_id};
 pub use sale::{Sale, SaleId, SaleNames, SaleState, SalesRequest, SalesResponse};
-pub use spend::{SpendId, fee, note_digest, side_digest};
+pub use spend::{SpendId, bound_note_digest, fee, note_digest, side_digest};
 pub use status::{Receipt, Spent, StatusRequest, Successor};

@@ -1,6 +1,6 @@
 //! The identity of a spend, and the other values that payer, payee and bank each work out for themselves.
 
-use crate::{Digest, Hex, KeysetId, Point};
+use crate::{Digest, Hex, KeysetId, Point, SaleNames};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
@@ -37,6 +37,13 @@ pub fn side_digest(items: impl IntoIterator<Item = (KeysetId, u64, Point)>) -> D
 /// The hash that the treasury signs to make a note. The keyset id ties it to one bank and one epoch.
 pub fn note_digest(id: &KeysetId, amount: u64, y: &Point) -> Digest {
     Hex(Sha256::new_with_prefix("Tallow_Note_v1").chain_update(coin_bytes(id, amount, y)).finalize().into())
+}
+
+/// The hash that the treasury signs to make notes that are good in this one spend, under these names. Whoever sees them
+/// can neither take the money nor have it made twice.
+pub fn bound_note_digest(spend: &SpendId, names: Option<&SaleNames>) -> Digest {
+    let terms = borsh::to_vec(&(spend, names)).expect("encoding to memory does not fail");
+    Hex(Sha256::new_with_prefix("Tallow_BoundNote_v1").chain_update(terms).finalize().into())
 }
 
 /// The fee for a swap, from the `input_fee_ppk` of each input's keyset (NUT-02).

@@ -68,8 +68,9 @@ mod tests {
     use crate::{Command, Figure, Ledger, Objection};
     use tallow_cashu::Hex;
 
+    /// coffer-4
     #[test]
-    fn honest_coins_come_back_with_a_voucher_even_if_forgeries_took_all_that_was_issued() {
+    fn coins_of_a_keyset_that_forgeries_emptied_come_back_with_a_voucher_and_up_to_the_accepted_loss() {
         let mut ledger = Ledger::new(fixture::view(1));
         ledger.apply_claim(&claim([write(Note, 1, 1, 8), write(Output, 1, 2, 8)]));
         ledger.apply_claim(&claim([write(Coin, 1, 3, 8), write(Output, 2, 4, 8)]));
@@ -84,6 +85,8 @@ mod tests {
             let voucher = vouched.map(|epoch| voucher(epoch, key(7)));
             claim([write(Coin, 1, 5, amount), write(Output, new, 6, amount)].into_iter().chain(voucher))
         };
+        assert_eq!(ledger.check(&spend(8, Some(1))), Err(Objection::Overdraft(1)), "revoking raised the limit");
+        ledger.apply_command(2, &Command::RaiseLoss(8));
         let verdicts = [None, Some(2), Some(1)].map(|vouched| ledger.check(&spend(8, vouched)));
         assert_eq!(verdicts, [Err(Objection::Epoch(1)), Err(Objection::Epoch(1)), Ok(())]);
         ledger.apply_claim(&spend(8, Some(1)));

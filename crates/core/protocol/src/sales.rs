@@ -2,7 +2,7 @@
 //!
 //! A used name is an output of 1 in an epoch that has no keys, and whose totals count sales and are not money. A name
 //! without an expiry is in [`SALES`] for ever. The others are in one epoch for each period of expiry, so that a whole
-//! epoch is deleted once nobody looks in it any more.
+//! epoch is deleted once its names may be forgotten.
 //!
 //! A name has the same key in each of these epochs, and is looked up in all that are in use. So it cannot be used again
 //! with another expiry, and the leader, which goes by key alone, sends back the loser of a race.
@@ -39,6 +39,12 @@ impl View {
     pub fn sale_epochs(&self) -> impl Iterator<Item = EpochNumber> + use<> {
         let near @ [.., next] = sale_epochs(self.time);
         near.into_iter().chain(next + 1..self.last_sale_epoch() + 1)
+    }
+
+    /// The earlier epochs, whose names the bank may have forgotten. They are looked in too, since after a leap of log time
+    /// their names have not really expired, and are not deleted.
+    pub fn past_sale_epochs(&self) -> std::ops::Range<EpochNumber> {
+        epoch_at(self.epochs[0].starts_at)..sale_epochs(self.time)[1]
     }
 
     fn last_sale_epoch(&self) -> EpochNumber {

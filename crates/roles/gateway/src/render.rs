@@ -24,6 +24,7 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
                     serde_json::json!({ "code": code, "detail": detail, "signature": signature }).to_string(),
                 )
             }
+            Answer::Refused(refusal) => Response { status: 400, ..json(&refusal, 1) },
             Answer::Recorded { signature } => {
                 Response { signature: Some(signature.into()), ..Response::new(200, "{}") }
             }

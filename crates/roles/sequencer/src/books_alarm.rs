@@ -43,10 +43,7 @@ impl BooksAlarm {
     /// An overdraft is a danger only while the coins of its epoch can be spent.
     pub fn objection(&self, ledger: &Ledger) -> Option<Objection> {
         let is_open = |number: &EpochNumber| {
-            ledger
-                .view
-                .epoch(*number)
-                .is_some_and(|epoch| epoch.state <= EpochState::Retired && !epoch.frozen && !epoch.revoked)
+            ledger.view.epoch(*number).is_some_and(|epoch| epoch.state <= EpochState::Retired && !epoch.frozen)
         };
         let overdraft = ledger.refused_overdrafts.iter().copied().find(is_open).map(Objection::Overdraft);
         overdraft.or(self.latest.map(|(objection, _)| objection))

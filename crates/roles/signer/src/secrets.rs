@@ -85,6 +85,12 @@ impl Secrets {
         [older, rest]
     }
 
+    /// The keys for receipts that no revocation can have replaced. That takes a later seed, which every signer gets first.
+    pub(crate) fn unrevoked_receipt_keys(&self) -> Vec<Point> {
+        let count = if self.seeds.len() > 1 { 1 } else { self.receipt_keys.len() };
+        self.receipt_keys.iter().rev().take(count).map(|(key, _)| *key).collect()
+    }
+
     /// The key under which a recoup vouches for its coins of one epoch.
     pub(crate) fn voucher_key(&self, recoup: &SpendId, epoch: EpochNumber) -> Key {
         let label = [&recoup.0.0[..], b"voucher", &epoch.to_le_bytes()].concat();

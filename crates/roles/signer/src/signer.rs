@@ -535,6 +535,7 @@ fn is_too_old(sent_after: Moment, now: Duration) -> bool {
 fn known<'a>(follower: &'a Follower, tools: &'a Tools, cx: &Context) -> Known<'a> {
     let (position, clock) = (follower.position, cx.wall_clock.as_secs());
     Known {
+        is_synced: follower.synced,
         view: &follower.view,
         position,
         clock,

@@ -14,9 +14,14 @@ const FEEDS: &str = "feeds";
 const KEY: &str = "key.json";
 
 impl BankFolder {
+    /// The folder of a reader of the feeds.
+    pub fn feeds_path(&self) -> PathBuf {
+        self.path().join(FEEDS)
+    }
+
     /// The key in `feeds/` and the bank's receipt key, if that folder is here and `treasury/` is not.
     pub fn lone_feed_key(&self) -> Result<Option<(SecretKey, Point)>, Error> {
-        let path = self.path().join(FEEDS);
+        let path = self.feeds_path();
         if !path.exists() || self.treasury_path().exists() {
             return Ok(None);
         }

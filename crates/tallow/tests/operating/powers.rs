@@ -95,7 +95,14 @@ fn a_feed_key_reads_the_feeds_and_does_nothing_else() {
     let request = quote["request"].as_str().unwrap();
     bank.run(&["treasury", "deposit", request, "wire-1"]);
     assert!(succeed(reader.path(), &["treasury", "deposits", "--after=0"]).contains(request));
+    // trail-8
+    let mark = || {
+        std::fs::read_to_string(reader.path().join("feeds/seen.json")).unwrap().parse::<Value>().unwrap()["seen"].take()
+    };
+    let first = mark();
+    bank.issue(1);
     succeed(reader.path(), &["treasury", "payouts", "--after=0"]);
+    assert_ne!(mark(), first);
 
     let posing = copy_of(&bank, &[]);
     copy_folder(&reader.path().join("feeds"), &posing.path().join("treasury"));

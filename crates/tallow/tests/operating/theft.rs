@@ -5,6 +5,7 @@ use crate::keys::copy_of;
 use crate::terms::{balance, open_wallet, run};
 use serde_json::Value;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::Statement;
 use tallow_cashu::{Backing, Code, Denomination, Hex, KeysetId};
@@ -94,11 +95,11 @@ fn after_a_revocation_no_forgery_clears_and_every_honest_coin_comes_back_once() 
         }
     }
     earlier.still_stands(&bank.gateways());
-    // What the thief bought in time is as good as any other coin.
-    for coin in loot.iter().chain([honest]) {
+    let recoup_once = |coin| {
         recoup(&client, coin, factor(coin)).into_result().unwrap();
         assert_refused(recoup(&client, coin, factor(coin)), Code::AlreadySpent);
-    }
+    };
+    recoup_once(honest);
 
     let mut stripped: Token = sent.parse().unwrap();
     stripped.coins.iter_mut().for_each(|coin| coin.dleq = None);
@@ -111,6 +112,16 @@ fn after_a_revocation_no_forgery_clears_and_every_honest_coin_comes_back_once() 
         ["alice", "shop", "asleep", "payer"].map(|name| balance(&bank, name)),
         [1000 - sales, 1012 + sales, 1000, 988]
     );
+
+    // coffer-4. What the thief bought in time is as good as any other coin, but the keyset has taken back all that it issued.
+    let hasty = bank.client().with_patience(Duration::from_secs(1));
+    until("the books' alarm", || {
+        assert!(matches!(recoup(&hasty, &loot[0], factor(&loot[0])), Outcome::Unknown(_)), "revoking raised the limit");
+        String::from_utf8_lossy(&crate::bank::tallow(bank.dir(), &["status"]).stdout).contains("than was issued")
+    });
+    run(&bank, "recover --accept-loss 48");
+    run(&bank, "resume-mints");
+    loot.iter().for_each(recoup_once);
 
     let audit: Value = run(&bank, "audit --json").parse().unwrap();
     assert_eq!((&audit["money"]["forged"], &audit["money"]["outstanding"]), (&48.into(), &(4008 + 48).into()));

@@ -270,7 +270,7 @@ fn a_gateway_cannot_hide_a_deposit_behind_an_old_page() {
     let folder = BankFolder::new(bank.dir()).unwrap();
     let (key, pubkey) = (folder.treasury_key().unwrap(), folder.receipt_key().unwrap());
     let signature = Hex(key.sign(&DepositQuery::digest(&pubkey, 0, u64::MAX).0));
-    let query = DepositQuery { after: 0, expiry: u64::MAX, signature };
+    let query = DepositQuery { challenge: None, after: 0, expiry: u64::MAX, signature };
     let old: Value = bank.client().post("/v1/treasury/deposits", &query).into_result().unwrap();
     let replayed = CoreSystem { client: &liar(old.to_string()), key: &key, bank: pubkey }.deposits(0);
     assert!(replayed.into_result().unwrap_err().to_string().contains("has not signed"));
@@ -325,7 +325,7 @@ fn a_gateway_cannot_change_or_hide_a_payout() {
     let (bank_key, expiry) = (folder.receipt_key().unwrap(), u64::MAX);
     let query = |after| {
         let signature = Hex(folder.treasury_key().unwrap().sign(&PayoutQuery::digest(&bank_key, after, expiry).0));
-        PayoutQuery { after, expiry, signature }
+        PayoutQuery { challenge: None, after, expiry, signature }
     };
     let [whole, rest] = [0, 1].map(|after| post("/v1/treasury/payouts", json!(query(after))).to_string());
     let truth_and_lies = move |page: String| {

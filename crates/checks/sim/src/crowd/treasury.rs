@@ -51,7 +51,7 @@ impl Crowd {
     pub(super) fn cancel(&mut self, world: &mut World, quote: MintQuote) {
         let (request, expiry, key) = (quote.request(), u64::MAX, world.treasury_key());
         let signature = Hex(key.sign(&Cancellation::digest(&bank(world), &request, expiry, false).0));
-        let form = Form::Cancel(quote, Cancellation { request, expiry, again: false, signature });
+        let form = Form::Cancel(quote, Cancellation { challenge: None, request, expiry, again: false, signature });
         self.submit(world, Spend::new(form, Vec::new(), Vec::new(), Standing::Note(Hex(key.public()))));
     }
 
@@ -244,13 +244,13 @@ fn sign(digest: &Digest, key: &mut Point, world: &World) -> Signature {
 pub(super) fn deposits_call(after: u64, key: &mut Point, world: &World) -> Call {
     let expiry = u64::MAX;
     let signature = sign(&DepositQuery::digest(&bank(world), after, expiry), key, world);
-    Call::post("/v1/treasury/deposits", &DepositQuery { after, expiry, signature })
+    Call::post("/v1/treasury/deposits", &DepositQuery { challenge: None, after, expiry, signature })
 }
 
 pub(super) fn payouts_call(path: &str, after: u64, key: &mut Point, world: &World) -> Call {
     let expiry = u64::MAX;
     let signature = sign(&PayoutQuery::digest(&bank(world), after, expiry), key, world);
-    Call::post(path, &PayoutQuery { after, expiry, signature })
+    Call::post(path, &PayoutQuery { challenge: None, after, expiry, signature })
 }
 
 pub(super) fn acknowledge_call(through: u64, key: &mut Point, world: &World) -> Call {
@@ -260,7 +260,7 @@ pub(super) fn acknowledge_call(through: u64, key: &mut Point, world: &World) -> 
 
 pub(super) fn mark_call(seen: Option<SignedMark>, key: &mut Point, world: &World) -> Call {
     let signature = sign(&MarkQuery::digest(&bank(world), seen.as_ref()), key, world);
-    Call::post("/v1/treasury/mark", &MarkQuery { seen, signature })
+    Call::post("/v1/treasury/mark", &MarkQuery { challenge: None, seen, signature })
 }
 
 /// Asks for the state of the quote that a spend is about.

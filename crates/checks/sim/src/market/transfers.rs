@@ -155,7 +155,7 @@ impl Market {
             }
             Stage::Listing => {
                 let signature = sign(PayoutQuery::digest(&bank, 0, expiry));
-                Call::post("/v1/treasury/payouts", &PayoutQuery { after: 0, expiry, signature })
+                Call::post("/v1/treasury/payouts", &PayoutQuery { challenge: None, after: 0, expiry, signature })
             }
             Stage::Rejecting(number, quote) => {
                 let order =

@@ -60,6 +60,9 @@ pub struct Cancellation {
     /// as cancelled, so that its report can be sent again without making it mintable.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub again: bool,
+    /// Random bytes, which ask the bank to [sign a refusal](super::Call::refusal_digest).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Digest>,
     /// Over [`Cancellation::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
@@ -91,6 +94,9 @@ pub struct DepositQuery {
     pub after: u64,
     /// When, in seconds since 1970, this query stops being good.
     pub expiry: u64,
+    /// Random bytes, which the bank's signature on its answer then [covers](super::challenged).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Digest>,
     /// Over [`DepositQuery::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,

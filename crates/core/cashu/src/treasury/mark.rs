@@ -11,6 +11,9 @@ pub struct MarkQuery {
     /// The last mark, if there is one.
     #[serde(default)]
     pub seen: Option<SignedMark>,
+    /// Random bytes, which ask for a [`FreshMark`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Digest>,
     /// Over [`MarkQuery::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,
@@ -21,6 +24,21 @@ impl MarkQuery {
     pub fn digest(bank: &Point, seen: Option<&SignedMark>) -> Digest {
         digest("Tallow_MarkQuery_v1", &(bank, seen.map(|seen| &seen.mark)))
     }
+
+    /// The hash that ties a new mark to this query, if it has a challenge.
+    pub fn answer_digest(&self, mark: &str) -> Option<Digest> {
+        Some(digest("Tallow_FreshMark_v1", &(self.challenge?, self.seen.as_ref().map(|seen| &seen.mark), mark)))
+    }
+}
+
+/// A new mark, with the bank's word that it was given for one query, and so after the bank had met that query's mark.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct FreshMark {
+    /// What to keep.
+    #[serde(flatten)]
+    pub mark: SignedMark,
+    /// By the key that signs receipts, over [`MarkQuery::answer_digest`].
+    pub fresh_signature: Signature,
 }
 
 /// The bank's word that it has committed some entry. A false one would stop the bank, so it takes back only its own.

@@ -9,6 +9,7 @@
 //! Every call is safe to send again. The core system signs its own with a treasury key. Each of their digests covers
 //! `bank`, the `pubkey` of `/v1/info`, so a signature is good at one bank only.
 
+mod challenge;
 mod deposits;
 mod mark;
 mod payouts;
@@ -19,10 +20,11 @@ mod request;
 mod statement;
 mod text;
 
+pub use challenge::{SignedRefusal, challenged};
 pub use deposits::{
     Cancellation, Deposit, DepositPage, DepositQuery, DepositSums, Gap, PAYMENT_BYTES_MAX, RecordedDeposit,
 };
-pub use mark::{MarkQuery, SignedMark};
+pub use mark::{FreshMark, MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion};
 pub use refund::PasswordSource;
@@ -103,6 +105,10 @@ pub enum Answer {
     Deposits(SignedPage<DepositPage>),
     /// The furthest commit.
     Mark(SignedMark),
+    /// The same, for a query that has a challenge.
+    FreshMark(FreshMark),
+    /// It goes out as a refusal.
+    Refused(SignedRefusal),
     /// The deposit or acknowledgement is committed. The body is `{}`, and the signature goes in [`SIGNATURE_HEADER`].
     Recorded {
         /// Over [`Deposit::answer_digest`] or [`Acknowledgement::answer_digest`].

@@ -12,6 +12,9 @@ pub struct PayoutQuery {
     pub after: u64,
     /// When, in seconds since 1970, this query stops being good.
     pub expiry: u64,
+    /// Random bytes, which the bank's signature on its answer then [covers](super::challenged).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub challenge: Option<Digest>,
     /// Over [`PayoutQuery::digest`].
     #[serde(default = "super::no_signature", deserialize_with = "super::read_signature")]
     pub signature: Signature,

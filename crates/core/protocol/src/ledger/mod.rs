@@ -144,12 +144,12 @@ impl Ledger {
         self.balance(epoch).max(0).cast_unsigned()
     }
 
-    /// The value by which epochs are overdrawn beyond [forgeries](Self::forged), which only an accepted loss allows.
+    /// The value by which epochs are overdrawn beyond [forgeries](Self::forged). Only an accepted loss allows either.
     pub fn overdraft(&self) -> u128 {
         self.totals
             .keys()
             .filter(|epoch| is_money(**epoch))
-            .map(|&epoch| self.balance(epoch).min(0).unsigned_abs().saturating_sub(self.allowance(epoch)))
+            .map(|&epoch| self.balance(epoch).min(0).unsigned_abs().saturating_sub(self.forged_max(epoch)))
             .sum()
     }
 
@@ -160,7 +160,12 @@ impl Ledger {
 
     /// Whether an operator has accepted that this commit may be lost. Only an unknown loss gives one up.
     pub fn has_given_up(&self, mark: &Mark) -> bool {
-        self.losses.iter().any(|loss| loss.generation > mark.generation() && loss.bound.is_none())
+        mark.generation() < self.given_up_before()
+    }
+
+    /// The generation that the latest unknown loss began.
+    pub(crate) fn given_up_before(&self) -> crate::Generation {
+        self.losses.iter().filter(|loss| loss.bound.is_none()).map(|loss| loss.generation).max().unwrap_or_default()
     }
 
     /// Whether the claim could be the next thing applied. That its keys are unwritten is checked elsewhere.
@@ -204,14 +209,10 @@ impl Ledger {
         }
         // A deposit that is recorded as cancelled spends only what it brings itself.
         let brought = |epoch| if epoch == BOOKS && claim.payout.is_none() { booked(claim) } else { 0 };
-        let excess = |&(epoch, amount): &(EpochNumber, u128)| match amount
-            .saturating_sub(self.spendable(epoch) + brought(epoch))
-        {
-            0 => 0,
-            excess => excess.saturating_sub(self.allowance(epoch).saturating_add_signed(self.balance(epoch).min(0))),
-        };
+        let excess =
+            |&(epoch, amount): &(EpochNumber, u128)| amount.saturating_sub(self.spendable(epoch) + brought(epoch));
         if let Some(&(epoch, _)) = spent.iter().find(|spent| excess(spent) > 0)
-            && self.overdraft() + spent.iter().map(excess).sum::<u128>() > self.losses_accepted()
+            && self.overdraft() + self.forged() + spent.iter().map(excess).sum::<u128>() > self.losses_accepted()
         {
             return Err(Objection::Overdraft(epoch));
         }

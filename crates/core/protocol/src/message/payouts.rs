@@ -1,7 +1,7 @@
 //! Between a signer and the leader: which numbers the two feeds have given out. The stores hold their items.
 
 use super::view::Stamp;
-use crate::{DEPOSIT_FEED, Day, Doubtful, EarlyRejections, History, Ledger, Numbers, Position};
+use crate::{DEPOSIT_FEED, Day, Doubtful, EarlyRejections, Generation, History, Ledger, Numbers, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::{Range, RangeInclusive};
 use tallow_cashu::treasury::{Gap, PAGE_ITEMS_MAX, Statement};
@@ -51,8 +51,12 @@ pub struct PayoutNumbers {
     pub may_count_unlisted: bool,
     /// Those that the books know to be rejected. It is empty until a loss, since the stores then say the same.
     pub rejected_early: EarlyRejections,
-    /// Present once an operator has accepted a loss, since the stores may then hold payouts of other histories too.
-    pub history: Option<History>,
+    /// The outline of the log.
+    pub history: History,
+    /// Whether an operator has ever accepted a loss. The stores may then hold payouts of other histories too.
+    pub has_loss: bool,
+    /// Any commit of an earlier generation than this has been [given up](Ledger::has_given_up), unless the log has it.
+    pub given_up_before: Generation,
 }
 
 impl PayoutNumbers {
@@ -69,18 +73,15 @@ impl PayoutNumbers {
             has_rejections: payouts.rejected_value() > 0,
             may_count_unlisted: ledger.losses.iter().any(|loss| loss.unrecorded.contains_key(&DEPOSIT_FEED)),
             rejected_early: if ledger.losses.is_empty() { Default::default() } else { payouts.rejected_early.clone() },
-            history: (!ledger.losses.is_empty()).then(|| history.clone()),
+            history: history.clone(),
+            has_loss: !ledger.losses.is_empty(),
+            given_up_before: ledger.given_up_before(),
         })
     }
 
     /// Whether there has been a loss, and the books surely count this payout of their own as owed.
     pub fn owes_after_loss(&self, number: u64) -> bool {
-        self.has_loss() && number > self.acknowledged && self.rejected_early.lacks(number)
-    }
-
-    /// Whether an operator has ever accepted a loss.
-    pub fn has_loss(&self) -> bool {
-        self.history.is_some()
+        self.has_loss && number > self.acknowledged && self.rejected_early.lacks(number)
     }
 }
 

@@ -4,6 +4,7 @@ use super::rounds::{Indexes, Round, RoundId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
+use tallow_protocol::message::read::LOOKUPS_MAX;
 use tallow_protocol::{Class, NodeId, Placement};
 
 /// Those look-ups of one round that the same stores can answer.
@@ -58,7 +59,8 @@ impl Backlog {
             let slot = round.query.lookups[usize::from(index)].key.slot();
             let line =
                 self.ranges[self.ranges.partition_point(|(last, _)| *last < slot)].1 + round.query.class as usize;
-            match parts.iter_mut().find(|(other, _)| *other == line) {
+            // A part goes in one read, and a store drops a read that is too long.
+            match parts.iter_mut().find(|(other, indexes)| *other == line && indexes.len() < LOOKUPS_MAX) {
                 Some((_, indexes)) => indexes.push(index),
                 None => parts.push((line, Indexes::from_slice(&[index]))),
             }

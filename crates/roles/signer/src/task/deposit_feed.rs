@@ -57,7 +57,7 @@ impl DepositFeed {
                     let is_whole = draft.answers.len() == draft.feed.page_into_gap(query.after).count();
                     if is_whole || draft.paging.is_over(known) {
                         let page = page(query.after, &draft.feed, &draft.answers).ok_or(Doubt::Unavailable)?;
-                        let digest = page.digest(query.after, query.expiry);
+                        let digest = api::challenged(page.digest(query.after, query.expiry), query.challenge);
                         (Self::Signing(page), Need::Attest(smallvec![digest]))
                     } else {
                         draft.read_on(query.after, known)

@@ -41,8 +41,8 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
+use tallow_cashu::treasury::{self as api, PAGE_ITEMS_MAX, PayoutList, SignedRefusal, Statement};
 use tallow_cashu::treasury::{Call, Cancellation, Deposit, DepositRequest, MeltQuote, MintQuote, RefundQuery};
-use tallow_cashu::treasury::{PAGE_ITEMS_MAX, PayoutList, Statement};
 use tallow_cashu::{BlindSignature, Code, Digest, Dleq, Hex, KeysetId, Refusal, Signature};
 use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -131,6 +131,8 @@ pub(crate) struct Known<'a> {
     pub view: &'a View,
     /// The committed position as of which it has the view.
     pub position: Position,
+    /// Whether a leader has confirmed the view since this signer started. Until then it may be the bank's first.
+    pub is_synced: bool,
     /// The time by this machine's clock, which may be wrong.
     pub clock: Timestamp,
     /// The time by its steady clock.
@@ -170,6 +172,8 @@ enum State {
     Mark(mark::MarkExchange),
     DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
+    /// It signs its refusal.
+    Refusing(Refusal),
 }
 
 /// Ends the usual course of a task.
@@ -238,6 +242,10 @@ impl Task {
                 self.begin(known)
             }
             (State::Refreshing, _, Progress::Unrefreshed) => self.begin(known),
+            (State::Refusing(refusal), _, Progress::Attested(signatures)) => {
+                let (code, detail) = (refusal.code.number().into(), refusal.detail.to_string());
+                Ok(treasury::reply(api::Answer::Refused(SignedRefusal { code, detail, signature: signatures[0] })))
+            }
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
             (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
                 task.advance(progress, report, known)
@@ -303,6 +311,10 @@ impl Task {
                 Call::Deposit(_) | Call::Cancel(_) | Call::Reject(_) if self.refreshed.is_none() => {
                     (State::Refreshing, Need::Refresh)
                 }
+                // An old view would miss a pause, and could put a refund under a seed that has been revoked.
+                Call::NewMintQuote(_) | Call::NewMeltQuote(_) if self.refreshed.is_none() => {
+                    (State::Refreshing, Need::Refresh)
+                }
                 Call::Deposit(report) => {
                     deposit::Deposit::start(report, &setting).map(|(task, need)| (State::Deposit(task), need))?
                 }
@@ -352,6 +364,13 @@ impl Task {
             Err(Stop::Unsure(_)) if !self.has_doubted => {
                 (self.state, self.has_doubted) = (State::Refreshing, true);
                 Need::Refresh
+            }
+            Err(Stop::Reply(Outcome::Refused(refusal)) | Stop::Unsure(Outcome::Refused(refusal)))
+                if let Operation::Treasury(call) = &*self.operation
+                    && let Some(digest) = call.refusal_digest(refusal.code.number().into()) =>
+            {
+                self.state = State::Refusing(refusal);
+                Need::Attest(smallvec::smallvec![digest])
             }
             Err(Stop::Reply(outcome) | Stop::Unsure(outcome)) => Need::Reply(outcome),
         }

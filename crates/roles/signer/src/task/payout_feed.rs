@@ -4,7 +4,6 @@ use super::paging::Paging;
 use super::payout_search::PayoutSearch;
 use super::traces::TraceSearch;
 use super::{Known, Need, Progress, Stop, refund, treasury, unexpected};
-use smallvec::smallvec;
 use std::collections::VecDeque;
 use std::mem::take;
 use tallow_cashu::treasury::{
@@ -114,7 +113,8 @@ impl PayoutFeed {
                     PayoutList::Feed => self.page.fresh_digest(query),
                     PayoutList::Doubtful => self.page.doubtful_digest(query),
                 };
-                Ok(Need::Attest(smallvec![first, self.page.full_digest(self.list, query)]))
+                let digests = [first, self.page.full_digest(self.list, query)];
+                Ok(Need::Attest(digests.into_iter().map(|it| api::challenged(it, query.challenge)).collect()))
             }
         }
     }
@@ -153,7 +153,7 @@ impl PayoutFeed {
 
     /// Looks for the refunds of the next few. Any trace of one counts, since a loss can take its listing and leave its money.
     fn sift(&mut self, known: &Known) -> Need {
-        let count = if self.feed.has_rejections || self.feed.has_loss() { TraceSearch::REQUESTS_MAX } else { 0 };
+        let count = if self.feed.has_rejections || self.feed.has_loss { TraceSearch::REQUESTS_MAX } else { 0 };
         let refunds = self.unsifted.iter().take(count).map(|payout| refund::request(&payout.quote, known));
         let (search, need) = TraceSearch::start(refunds, Some(self.confirmed), known);
         self.stage = Stage::Sifting(search);

@@ -18,10 +18,10 @@ pub(super) struct PayoutSearch {
 
 impl PayoutSearch {
     pub fn start(numbers: &[u64], feed: &PayoutNumbers) -> (Self, Need) {
-        let slots = &payout_file::SLOTS[..if feed.has_loss() { 2 } else { 1 }];
+        let slots = &payout_file::SLOTS[..if feed.has_loss { 2 } else { 1 }];
         let open = slots.iter().flat_map(|slot| numbers.iter().map(|number| payout_file::lookup(*slot, *number)));
         let search =
-            Self { open: open.collect(), position: feed.position, is_thorough: feed.has_loss(), found: Vec::new() };
+            Self { open: open.collect(), position: feed.position, is_thorough: feed.has_loss, found: Vec::new() };
         let need = search.read();
         (search, need)
     }
@@ -47,7 +47,7 @@ impl PayoutSearch {
     /// Each payout once for each number that it has, in order, and whether the bank's present history gave it that number.
     pub fn finish(&mut self, feed: &PayoutNumbers) -> Vec<(FiledPayout, bool)> {
         let judge = |payout: FiledPayout| {
-            let is_own = feed.history.as_ref().is_none_or(|history| payout.is_of(history));
+            let is_own = !feed.has_loss || payout.is_of(&feed.history);
             (payout, is_own)
         };
         let mut all: Vec<_> = self.found.drain(..).map(judge).collect();

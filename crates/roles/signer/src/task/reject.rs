@@ -156,11 +156,11 @@ impl Reject {
 impl Filing {
     /// `filed` has the payouts of the order's number, and whether each is this history's.
     fn of(order: &Rejection, filed: &[(FiledPayout, bool)], feed: &PayoutNumbers) -> Self {
-        let may_lack = order.number <= if feed.has_loss() { feed.last } else { feed.forgotten };
+        let may_lack = (1..=if feed.has_loss { feed.last } else { feed.forgotten }).contains(&order.number);
         match filed.iter().find(|(payout, _)| payout.quote == order.quote) {
             Some((_, true)) => Self::Own,
             Some((_, false)) => Self::Elsewhere,
-            None if order.again && feed.has_loss() => Self::Elsewhere,
+            None if order.again && feed.has_loss => Self::Elsewhere,
             None if may_lack && filed.iter().all(|(_, is_own)| !is_own) => Self::Lacking,
             None => Self::Wrong,
         }

@@ -6,8 +6,8 @@ use super::{Known, Need, Progress, Setting, Stop, within_limit};
 use tallow_cashu::limits::SALE_NAMES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
-use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Scope};
-use tallow_protocol::{Kind, Shelf, Table, Timestamp, Write};
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
+use tallow_protocol::{EpochNumber, Kind, Shelf, Table, Timestamp, Write};
 
 pub(super) fn check_names(deal: Deal) -> Result<(), Refusal> {
     let Some(names) = deal.sale() else { return Ok(()) };
@@ -32,9 +32,24 @@ pub(super) fn write(sale: &Sale, known: &Known) -> Write {
 
 /// Finds whether the name is used, with whatever expiry: it is if any of these is found.
 pub(super) fn lookups(sale: &Sale, known: &Known) -> impl Iterator<Item = Lookup> + use<> {
+    known.view.sale_epochs().map(lookup_of(sale, known))
+}
+
+/// The same for the periods that may be deleted, in which a name that cannot be looked up counts as unused.
+pub(super) fn past_lookups(sale: &Sale, known: &Known) -> impl Iterator<Item = Lookup> + use<> {
+    known.view.past_sale_epochs().map(lookup_of(sale, known))
+}
+
+fn lookup_of(sale: &Sale, known: &Known) -> impl Fn(EpochNumber) -> Lookup + use<> {
     let key = known.secrets.sale_key(&sale.name);
-    let lookup = move |epoch| Lookup { key, scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }) };
-    known.view.sale_epochs().map(lookup)
+    move |epoch| Lookup { key, scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }) }
+}
+
+/// Whether these answers, of which the last few are to [`past_lookups`], leave every key free.
+pub(super) fn are_free(answers: &[Answer], past_count: usize) -> bool {
+    let (present, past) = answers.split_at(answers.len() - past_count);
+    present.iter().all(|it| *it == Answer::Absent)
+        && past.iter().all(|it| matches!(it, Answer::Absent | Answer::Archived))
 }
 
 /// A query for some names.
@@ -43,6 +58,7 @@ pub(super) struct Sales {
     /// Log time before the first read. A name that had expired by then, and is absent, can no longer be used.
     time: Timestamp,
     lookups_per_name: usize,
+    past_count: usize,
 }
 
 impl Sales {
@@ -50,15 +66,17 @@ impl Sales {
     pub fn start(request: &SalesRequest, setting: &Setting) -> Result<(Self, Need), Stop> {
         within_limit(request.sales.len(), Code::TooManyInputs, "sales")?;
         let Setting { known, refreshed, .. } = setting;
-        let lookups_per_name = known.view.sale_epochs().count();
-        if request.sales.len() * lookups_per_name > LOOKUPS_MAX {
-            // Only while log time is back.
+        let past_count = known.view.past_sale_epochs().len();
+        let lookups_per_name = known.view.sale_epochs().count() + past_count;
+        if request.sales.len() * lookups_per_name > u16::MAX.into() {
+            // No read takes more. Only a leap of log time by decades leads here.
             return Err(Doubt::Unavailable.into());
         }
-        let lookups = request.sales.iter().flat_map(|sale| lookups(sale, known)).collect();
+        let lookups =
+            request.sales.iter().flat_map(|sale| lookups(sale, known).chain(past_lookups(sale, known))).collect();
         // The view may be newer than the refresh, and a name must be absent as of the time that is read from it.
         let (survey, need) = Survey::start(lookups, refreshed.map(|position| position.max(known.position)));
-        Ok((Self { survey, time: known.view.time, lookups_per_name }, need))
+        Ok((Self { survey, time: known.view.time, lookups_per_name, past_count }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, request: &SalesRequest) -> Result<Need, Stop> {
@@ -68,8 +86,8 @@ impl Sales {
         let state = |(sale, answers): (&Sale, &[Answer])| {
             if answers.iter().any(|answer| matches!(answer, Answer::Found(_))) {
                 Ok(SaleState::Used)
-            } else if answers.iter().any(|answer| *answer != Answer::Absent) {
-                // That includes a deleted period, which is looked in only if log time has gone back.
+            } else if !are_free(answers, self.past_count) {
+                // That includes a deleted period that log time has gone back to.
                 Err(Doubt::Unavailable)
             } else if sale.has_expired(self.time) {
                 Ok(SaleState::TooOld)

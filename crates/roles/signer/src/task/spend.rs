@@ -14,7 +14,7 @@ use crate::work::{Check, Checked, Decoded, Raw};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::limits::WITNESS_BYTES_MAX;
-use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, SpendId, lock, note_digest};
+use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, SpendId, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Table, Timestamp, View, Write};
@@ -37,6 +37,10 @@ pub(super) struct Spend {
     unbound: Vec<usize>,
     /// Where else its sale may be filed.
     other_expiries: Vec<Lookup>,
+    /// How many of those, at the end, are in periods that may be deleted.
+    past_count: usize,
+    /// Whether those were chosen by a view that no leader had confirmed, whose time may be years behind.
+    is_drafted_blind: bool,
     /// Whether the bank signed every coin. It counts only after the read, since a retry need not bring the signatures.
     are_coins_genuine: bool,
     /// Whether a lock was checked after its locktime.
@@ -77,6 +81,8 @@ impl Spend {
             unbound: locks.unbound().collect(),
             locks,
             other_expiries: Vec::new(),
+            past_count: 0,
+            is_drafted_blind: false,
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
@@ -179,6 +185,12 @@ impl Spend {
             self.other_expiries.extend(sales::lookups(&sale, setting.known).filter(|it| *it != deal::lookup(&write)));
             self.claim.writes.push(write);
         }
+        if let Some(names) = deal.sale() {
+            let present_count = self.other_expiries.len();
+            self.other_expiries.extend(names.iter().flat_map(|sale| sales::past_lookups(&sale, setting.known)));
+            self.past_count = self.other_expiries.len() - present_count;
+            self.is_drafted_blind = !setting.known.is_synced;
+        }
         let has_change = self.allotment.as_ref().is_some_and(|it| it.change > 0);
         self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), has_change);
         if let Some(recoup) = &self.recoup {
@@ -266,6 +278,10 @@ impl Spend {
             return Err(Doubt::TooOld.into());
         }
 
+        if self.is_drafted_blind {
+            return Err(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)));
+        }
+
         // From here on we rely on the inputs being absent, which means something only at a position.
         let view = setting.known.view;
         let epoch_found = |answer: &Answer| if let Answer::Found(record) = answer { Some(record.epoch) } else { None };
@@ -296,7 +312,7 @@ impl Spend {
         }
         // A store that a recovery took from a fork can have archived an epoch that issues here, and kept no outputs of it.
         // And if log time has gone back, a sale's name may have been used in a period that is deleted.
-        if outputs.iter().any(|answer| *answer != Answer::Absent) {
+        if !sales::are_free(outputs, self.past_count) {
             return Err(Doubt::Unavailable.into());
         }
         if let Some(traces) = deal.prerequisite().map(|request| Traces::read(&request, prerequisite)) {
@@ -367,8 +383,13 @@ impl Spend {
         }
         let notes = deal.inputs().iter().zip(&self.points).filter_map(|(input, y)| {
             let Backing::Note(signature) = input.backing else { return None };
-            let digest = note_digest(&input.id, input.amount, &Hex(y.point.to_bytes()));
-            Some(Check::treasury(setting.known.view, digest, signature))
+            let bearer = note_digest(&input.id, input.amount, &Hex(y.point.to_bytes()));
+            let digests = vec![bearer, bound_note_digest(&self.claim.spend, deal.sale())];
+            Some(Check::Signature {
+                keys: setting.known.view.treasury_keys.clone(),
+                digests,
+                signature: Some(signature),
+            })
         });
         let checks: Few<_> = notes.chain(deal.authority()).collect();
         if checks.is_empty() { self.check_locks_or_claim(deal, setting) } else { Ok(Need::Check(checks)) }

@@ -151,9 +151,13 @@ fn quotable(amount: u64, unit: &str, ours: &str) -> Result<(), Refusal> {
 
 /// Like [`check_query`], for a page of a feed, which a feed key may read too.
 pub(super) fn check_reader(digest: Digest, expiry: Timestamp, signature: Signature, view: &View) -> Result<Need, Stop> {
-    check_expiry(expiry, view)?;
+    check_expiry(expiry, view).map(|()| Need::Check(smallvec![reader_check(digest, signature, view)]))
+}
+
+/// That a treasury key or a feed key signed a digest.
+pub(super) fn reader_check(digest: Digest, signature: Signature, view: &View) -> Check {
     let keys = [&view.treasury_keys[..], &view.controls.feed_keys].concat();
-    Ok(Need::Check(smallvec![Check::Signature { keys, digests: vec![digest], signature: Some(signature) }]))
+    Check::Signature { keys, digests: vec![digest], signature: Some(signature) }
 }
 
 /// Asks for the check of the treasury's signature on a call, unless it has expired. The view must be fresh.

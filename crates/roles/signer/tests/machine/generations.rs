@@ -90,7 +90,7 @@ fn a_page_of_payouts_from_another_generation_is_not_signed() {
     rig.run(300);
     let (after, expiry) = (0, u64::MAX);
     let digest = PayoutQuery::digest(&rig.log.view.charter.receipt_key, after, expiry);
-    let query = PayoutQuery { after, expiry, signature: Hex(rig.treasury.sign(&digest.0)) };
+    let query = PayoutQuery { challenge: None, after, expiry, signature: Hex(rig.treasury.sign(&digest.0)) };
     let request = rig.ask(Operation::Treasury(Box::new(Call::Payouts(query))));
     let query = rig
         .sent

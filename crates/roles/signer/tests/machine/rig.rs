@@ -239,7 +239,7 @@ impl Rig {
 
     pub fn show(&mut self, seen: Option<SignedMark>) -> u64 {
         let digest = MarkQuery::digest(&self.genesis.charter.receipt_key, seen.as_ref());
-        let query = MarkQuery { seen, signature: Hex(self.treasury.sign(&digest.0)) };
+        let query = MarkQuery { challenge: None, seen, signature: Hex(self.treasury.sign(&digest.0)) };
         self.ask(Operation::Treasury(Box::new(Call::Mark(query))))
     }
 

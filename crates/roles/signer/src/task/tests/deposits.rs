@@ -41,7 +41,7 @@ impl Rig {
     fn signed_cancellation(&self, quote: &MintQuote, expiry: u64, again: bool) -> Operation {
         let (bank, request) = (&self.view.charter.receipt_key, quote.request());
         let signature = Hex(self.treasury.sign(&Cancellation::digest(bank, &request, expiry, again).0));
-        call(Call::Cancel(Cancellation { request, expiry, again, signature }))
+        call(Call::Cancel(Cancellation { challenge: None, request, expiry, again, signature }))
     }
 
     pub fn cancel(&mut self, n: u64) -> Outcome {
@@ -60,7 +60,7 @@ impl Rig {
 
     fn query(&self, after: u64, expiry: u64) -> Operation {
         let signature = Hex(self.treasury.sign(&DepositQuery::digest(&self.view.charter.receipt_key, after, expiry).0));
-        call(Call::Deposits(DepositQuery { after, expiry, signature }))
+        call(Call::Deposits(DepositQuery { challenge: None, after, expiry, signature }))
     }
 
     #[track_caller]

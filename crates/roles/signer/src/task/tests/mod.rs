@@ -32,6 +32,7 @@ struct Rig {
     now: Duration,
     lookup_time: Duration,
     is_v1_bank: bool,
+    is_synced: bool,
     v2_feed: RefCell<V2Feed>,
     tools: Tools,
     treasury: schnorr::SecretKey,
@@ -56,6 +57,7 @@ impl Rig {
             now: Duration::ZERO,
             lookup_time: Duration::ZERO,
             is_v1_bank: false,
+            is_synced: true,
             v2_feed: RefCell::default(),
             tools,
             treasury,
@@ -81,6 +83,7 @@ impl Rig {
         Known {
             view: &self.view,
             position: NOW,
+            is_synced: self.is_synced,
             clock: self.clock,
             now: self.now,
             is_v1_bank: self.is_v1_bank,
@@ -190,6 +193,7 @@ impl Rig {
                     Progress::Claimed(Claimed::Committed)
                 }
                 Need::Feeds(_) => self.feeds(),
+                Need::Mark => Progress::Mark(LastSeen::default()),
                 read => self.read(&read, &[]),
             };
             need = self.give(task, progress);

@@ -22,7 +22,8 @@ fn file(ledger: &mut Ledger, term: Term, amounts: impl Iterator<Item = u64>) -> 
 impl Rig {
     fn payouts(&mut self, list: fn(PayoutQuery) -> Call, after: u64) -> PayoutPage {
         let digest = PayoutQuery::digest(&self.view.charter.receipt_key, after, u64::MAX);
-        let query = PayoutQuery { after, expiry: u64::MAX, signature: Hex(self.treasury.sign(&digest.0)) };
+        let query =
+            PayoutQuery { challenge: None, after, expiry: u64::MAX, signature: Hex(self.treasury.sign(&digest.0)) };
         let Outcome::Treasury(answer) = self.run(Operation::Treasury(list(query).into())) else { panic!("no page") };
         match *answer {
             api::Answer::Payouts(it) => it.page,
@@ -32,10 +33,14 @@ impl Rig {
     }
 
     fn reject(&mut self, number: u64, amount: u64) {
+        assert!(matches!(self.try_to_reject(number, amount), Outcome::Treasury(_)));
+    }
+
+    fn try_to_reject(&mut self, number: u64, amount: u64) -> Outcome {
         let mut order =
             Rejection { number, quote: quote(amount), expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
         order.signature = Hex(self.treasury.sign(&order.digest(&self.view.charter.receipt_key).0));
-        assert!(matches!(self.run(Operation::Treasury(Call::Reject(order).into())), Outcome::Treasury(_)));
+        self.run(Operation::Treasury(Call::Reject(order).into()))
     }
 
     /// Accepts an unknown loss, and pools the payouts of these forks.
@@ -127,4 +132,13 @@ fn slow_stores_give_short_pages_that_miss_no_payout() {
         assert!(rig.now - began < Duration::from_secs(2), "a page outlasted its request");
     }
     assert!(all.into_iter().eq(1..=1100));
+}
+
+/// coffer-7
+#[test]
+fn no_payout_is_rejected_under_the_number_zero() {
+    let mut rig = Rig::new();
+    let melt = api::MeltRequest { quote: quote(8), inputs: vec![rig.coin("a", 8)], outputs: None };
+    rig.run(Operation::Treasury(Call::Melt(melt).into()));
+    assert_eq!(rig.try_to_reject(0, 8), Outcome::Unknown(Doubt::NotPaid));
 }

@@ -49,41 +49,45 @@ fn a_recoup_has_a_voucher_and_its_retry_needs_no_factor() {
     assert_eq!(rig.records.iter().filter(|record| record.epoch == VOUCHERS).count(), 1);
 }
 
-#[test]
-fn a_mark_under_a_revoked_key_is_no_evidence_and_one_under_a_later_key_is() {
-    let mut rig = Rig::new();
-    rig.reseed();
-    let secrets = rig.tools.secrets.clone();
-    let keys = [secrets.receipt_key(), secrets.receipt_key_of(rig.view.active_epoch().seed).unwrap()];
-    let is_shown = |rig: &Rig, key| {
-        let mark = SignedMark::encode(&LastSeen::default());
-        let signature = Hex(secrets.receipt_secret(&key).unwrap().sign(&SignedMark::digest(&mark).0));
-        let query = MarkQuery { seen: Some(SignedMark { mark, signature }), signature };
-        match rig.start(Operation::Treasury(Call::Mark(query).into())).1 {
-            Need::Show(_) => true,
-            Need::Refresh => false,
-            other => panic!("{other:?}"),
-        }
-    };
-    assert_eq!(keys.map(|key| is_shown(&rig, key)), [true, true]);
-    rig.revoke();
-    assert_eq!(keys.map(|key| is_shown(&rig, key)), [false, true]);
+/// The treasury's query, with a mark that this key of the bank has signed.
+fn showing(seen: &LastSeen, key: tallow_cashu::Point, rig: &Rig) -> Operation {
+    let mark = SignedMark::encode(seen);
+    let signature = Hex(rig.tools.secrets.receipt_secret(&key).unwrap().sign(&SignedMark::digest(&mark).0));
+    let seen = Some(SignedMark { mark, signature });
+    let signature = Hex(rig.treasury.sign(&MarkQuery::digest(&rig.view.charter.receipt_key, seen.as_ref()).0));
+    Operation::Treasury(Call::Mark(MarkQuery { seen, challenge: None, signature }).into())
 }
 
+/// tape-5. The signer hears of the revocation only by its refresh.
 #[test]
-fn a_rivals_mark_is_not_replaced_even_if_its_key_is_revoked() {
+fn a_mark_under_a_revoked_key_is_no_evidence_and_one_under_a_later_key_is() {
+    for is_revoked in [false, true] {
+        let mut rig = Rig::new();
+        rig.reseed();
+        let later = rig.tools.secrets.receipt_key_of(rig.view.active_epoch().seed).unwrap();
+        let (mut task, need) = rig.start(showing(&LastSeen::default(), rig.tools.secrets.receipt_key(), &rig));
+        assert!(matches!(need, Need::Refresh), "an old view took a thief's mark for evidence");
+        if is_revoked {
+            rig.revoke();
+        }
+        assert_eq!(matches!(rig.give(&mut task, Progress::Refreshed(NOW)), Need::Show(_)), !is_revoked);
+        assert!(matches!(rig.start(showing(&LastSeen::default(), later, &rig)).1, Need::Show(_)));
+    }
+}
+
+/// relic-12
+#[test]
+fn a_mark_that_the_log_lacks_is_not_replaced_even_if_its_key_is_revoked() {
     let mut rig = Rig::new();
-    let (secrets, mut rival) = (rig.tools.secrets.clone(), LastSeen::default());
-    rival.mark.term.generation.number = 1;
-    let mark = SignedMark::encode(&rival);
-    let signature = Hex(secrets.receipt_secret(&secrets.receipt_key()).unwrap().sign(&SignedMark::digest(&mark).0));
     rig.reseed();
     rig.revoke();
-    let query = MarkQuery { seen: Some(SignedMark { mark, signature }), signature };
-    let (mut task, _) = rig.start(Operation::Treasury(Call::Mark(query).into()));
-    rig.give(&mut task, Progress::Refreshed(NOW));
-    let need = rig.give(&mut task, Progress::Mark(LastSeen::default()));
-    assert!(matches!(&need, Need::Reply(Outcome::Refused(it)) if it.detail.contains("rival history")), "{need:?}");
+    let [held, mut lost, mut rival] = <[LastSeen; 3]>::default();
+    (lost.mark.position, lost.mark.term.nonce, rival.mark.term.generation.number) = (NOW - 1, 7, 1);
+    let outcomes = [held, lost, rival].map(|seen| rig.run(showing(&seen, rig.tools.secrets.receipt_key(), &rig)));
+    let [Outcome::Treasury(_), Outcome::Refused(lost), Outcome::Refused(rival)] = outcomes else {
+        panic!("{outcomes:?}")
+    };
+    assert!(lost.detail.contains("gone back") && rival.detail.contains("rival history"));
 }
 
 #[test]

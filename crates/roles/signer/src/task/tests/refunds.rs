@@ -169,3 +169,18 @@ fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
     assert!(rig.melt_quote(Call::MeltQuote(quote)).rejected);
     assert_eq!(rig.try_refund(refund), [true; 2]);
 }
+
+/// tape-4, coffer-12
+#[test]
+fn a_quote_goes_by_the_leaders_seed_and_pauses() {
+    let mut rig = Rig::new();
+    let unit = rig.view.charter.unit.clone();
+    let melt = Call::NewMeltQuote(api::MeltQuoteRequest { amount: 8, unit: unit.clone(), request: "DE01".into() });
+    let mint = Call::NewMintQuote(api::MintQuoteRequest { amount: 8, unit, pubkey: None });
+    let begun = [melt.clone(), mint].map(|request| rig.start(call(request)));
+    rig.reseed();
+    rig.apply(9, &Command::Pause { service: tallow_protocol::Service::Deposits, paused: true });
+    let [quoted, paused] = begun.map(|(mut task, need)| rig.finish(&mut task, need));
+    assert_eq!(quoted, rig.run(call(melt)));
+    assert!(matches!(paused, Outcome::Unknown(Doubt::Restricted(_))), "{paused:?}");
+}

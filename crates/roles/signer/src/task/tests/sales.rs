@@ -73,8 +73,9 @@ fn past_its_expiry_a_name_serves_only_retries() {
     assert_eq!(states(rig.run(query(&sales))), [Used, TooOld, Unused]);
     assert!(matches!(rig.run(swap(&rig, "b", sales[2])), Outcome::Swapped(_)));
 
-    // Nothing looks for its record any more, so that can be deleted.
+    // Nothing needs its record any more, so that can be deleted.
     rig.view.time += 3 * YEAR;
+    rig.deleted_sales = Some(tallow_protocol::sale_epoch(sales[0].expiry, fixture::START));
     assert_eq!(states(rig.run(query(&sales))), [TooOld, TooOld, Used]);
 }
 
@@ -139,7 +140,36 @@ fn a_used_name_stays_used_while_log_time_is_years_back() {
         rig.apply(1, &Command::Rewind(fixture::START - 2 * YEAR));
         assert_eq!([0, 2].map(|n| code(rig.run(swap(&rig, "b", sales[n])))), [Code::SaleCollected; 2]);
         assert_eq!(states(rig.run(query(&sales))), [Used, Unused, Used]);
-        assert_eq!(rig.run(query(&[sales[1]; 1000])), Outcome::Unknown(Doubt::Unavailable));
+        assert_eq!(states(rig.run(query(&[sales[1]; 1000]))), [Unused; 1000]);
         assert!(matches!(rig.run(swap(&rig, "b", sales[1])), Outcome::Swapped(_)));
     }
+}
+
+/// relic-4
+#[test]
+fn a_used_name_stays_used_while_log_time_is_years_ahead_until_it_is_deleted() {
+    let mut rig = Rig::new();
+    let (used, again) = (sale(1, Some(5)), sale(1, Some(4 * YEAR + 5)));
+    assert!(matches!(rig.run(swap(&rig, "a", used)), Outcome::Swapped(_)));
+    rig.view.time += 4 * YEAR;
+    assert_eq!(code(rig.run(swap(&rig, "b", again))), Code::SaleCollected);
+    assert_eq!(states(rig.run(query(&[again]))), [Used]);
+    rig.deleted_sales = Some(tallow_protocol::sale_epoch(used.expiry, fixture::START));
+    assert_eq!(states(rig.run(query(&[again]))), [Unused]);
+    assert!(matches!(rig.run(swap(&rig, "b", again)), Outcome::Swapped(_)));
+}
+
+/// tape-6
+#[test]
+fn a_signer_that_has_only_the_banks_first_view_collects_no_sale_twice() {
+    let (mut rig, used) = (Rig::new(), sale(1, Some(3 * YEAR + 5)));
+    let first_view = rig.view.clone();
+    rig.view.time += 3 * YEAR;
+    rig.view.epochs[0].starts_at += 3 * YEAR;
+    assert!(matches!(rig.run(swap(&rig, "a", used)), Outcome::Swapped(_)));
+    let present_view = std::mem::replace(&mut rig.view, first_view);
+    rig.is_synced = false;
+    let (mut task, need) = rig.start(swap(&rig, "b", used));
+    (rig.view, rig.is_synced) = (present_view, true);
+    assert_eq!(code(rig.finish(&mut task, need)), Code::SaleCollected);
 }
