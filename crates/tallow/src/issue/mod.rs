@@ -1,26 +1,26 @@
 //! `tallow issue`. The swap is saved before it is sent and the token before it is printed, so no money is lost to a run that
 //! is interrupted, or to a reader that drops the token.
 
+mod intent;
 pub mod order;
 
 use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
+use intent::{Attempt, Intent, explain};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::cell::LazyCell;
 use std::fs::{self, File};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::SystemTime;
 use tallow_cashu::amount::{Typed, figure, show};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{Code, KeysetId, StatusRequest};
-use tallow_client::{Client, Failure, Keyset, KeysetInfo, Outcome, Swap, random, serial};
+use tallow_cashu::{Code, Hex, KeysetId, Sale, StatusRequest};
+use tallow_client::{Client, Failure, KeysetInfo, Outcome, Swap, random, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
-/// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
-const KEYSET_LAG_MAX: Duration = Duration::from_secs(10);
+const AGAIN: &str = "run the same command again to finish";
 
 /// The folder in `treasury/` that has a file for each token, until it is known to be collected.
 const ISSUED: &str = "issued";
@@ -60,46 +60,32 @@ pub fn parse_amount(text: &str) -> Result<Typed> {
 /// Prints a token worth `amount`: the one that an earlier run for that amount left unfinished, or else a new one.
 pub fn run(folder: &BankFolder, amount: Typed) -> Result<()> {
     let (amount, treasury) = (amount.in_unit(&folder.plan()?.unit)?, Treasury::open(folder)?);
-    insist(|| attempt(&treasury, folder, amount))
-}
-
-/// Tries again while a gateway lists a keyset that no longer issues.
-fn insist<T>(attempt: impl Fn() -> Result<T>) -> Result<T> {
-    let is_inactive = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Failure::Refused(it)) if it.is(Code::KeysetInactive));
-    let first_refusal = LazyCell::new(Instant::now);
-    loop {
-        match attempt() {
-            // A refusal is final, so another swap cannot issue the money twice.
-            Err(error) if is_inactive(&error) && first_refusal.elapsed() < KEYSET_LAG_MAX => {
-                std::thread::sleep(KEYSET_LAG_MAX / 100);
-            }
-            outcome => return outcome,
-        }
-    }
-}
-
-fn attempt(treasury: &Treasury, folder: &BankFolder, amount: u64) -> Result<()> {
     let (turn, path) = (take_turn(folder)?, unfinished_path(folder, amount));
-    let mut saved = read::<(Swap, Keyset)>(&path)?;
-    if let Some((_, keyset)) = &saved
-        && treasury.ask(|core| has_expired(core.client, keyset.info.id))?
-    {
-        eprintln!("an earlier run for this amount was left until its keyset expired, so this one makes new money");
-        saved = None;
-    }
-    let saved = match saved {
-        Some(saved) => {
+    let mut begun = read::<Attempt>(&path)?;
+    if let Some((_, keyset)) = &begun {
+        if treasury.ask(|core| has_expired(core.client, keyset.info.id))? {
+            eprintln!("an earlier run for this amount was left until its keyset expired, so this one makes new money");
+            begun = None;
+        } else {
             eprintln!("finishing an earlier run for this amount, saved in {}", path.display());
-            saved
         }
-        None => {
-            let keyset = treasury.ask(|core| core.client.active_keyset())?;
-            let saved = (Swap::issue(&folder.treasury_key()?, keyset.info.id, amount, random), keyset);
-            write_atomically(&path, &serde_json::to_vec(&saved)?)?;
-            saved
-        }
-    };
-    finish(treasury, saved, &path, folder)?;
+    }
+    let name = begun.as_ref().and_then(|(swap, _)| Some(swap.sale.as_ref()?.first));
+    let name = name.unwrap_or_else(|| Sale::of_treasury(&Hex::<32>(random()).to_string())).name;
+    let intent = Intent { treasury: &treasury, key: folder.treasury_key()?, name, amount };
+    // Even after a refusal the swap stays saved, since a gateway may have made that up.
+    let made = intent.finish(begun, |attempt| Ok(write_atomically(&path, &serde_json::to_vec(attempt)?)?));
+    let made = made.map_err(explain)?.ok_or_else(|| {
+        Failure::Unknown(format!(
+            "a gateway says that the money is made, but gives none; {AGAIN}, or delete {}",
+            path.display()
+        ))
+    })?;
+    let issued = keep(made, folder).context(AGAIN)?;
+    crate::setup::withdraw_permits(folder);
+    print(issued.into_token(&treasury)).context(AGAIN)?;
+    // This comes last, since a run that is ended after it is taken for a finished one.
+    fs::remove_file(&path)?;
     // The swap is forgotten, so after any other status the caller would run it again, and make new money.
     if let Err(error) = turn.sync_all() {
         eprintln!("warning: the token is good, but if {} is back after a crash, delete it: {error}", path.display());
@@ -129,23 +115,11 @@ fn has_unlisted_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
     }
 }
 
-/// Forgetting the swap comes last, since a run that is ended after that is taken for a finished one.
-fn finish(treasury: &Treasury, (swap, keyset): (Swap, Keyset), path: &Path, folder: &BankFolder) -> Result<()> {
-    let again = "run the same command again to finish";
-    match treasury.ask(|core| core.client.swap(&swap, &keyset)) {
-        Ok(coins) => {
-            let issued = Issued::now(keyset.info.unit, coins);
-            write_atomically(&issued_path(folder, &swap)?, &serde_json::to_vec(&issued)?).context(again)?;
-            crate::setup::withdraw_permits(folder);
-            print(issued.into_token(treasury)).context(again)?;
-            Ok(fs::remove_file(path)?)
-        }
-        Err(refusal @ Failure::Refused(_)) => {
-            fs::remove_file(path)?;
-            Err(refusal).context("no money was issued")
-        }
-        Err(doubt) => Err(doubt).context(again),
-    }
+/// Saves a token until it is known to be collected.
+fn keep(((swap, keyset), coins): (Attempt, Vec<Coin>), folder: &BankFolder) -> Result<Issued> {
+    let issued = Issued::now(keyset.info.unit, coins);
+    write_atomically(&issued_path(folder, &swap)?, &serde_json::to_vec(&issued)?)?;
+    Ok(issued)
 }
 
 /// Prints again what is unspent of each token that was issued, oldest first, and forgets the tokens that are spent.
@@ -175,7 +149,7 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
         // If its own run could not print it, the next run for that amount must not print it once more. No other token needs a
         // turn, which a reader that has paused would keep from every run.
         let (turn, unfinished) = (take_turn(folder)?, unfinished_path(folder, amount));
-        let saved = read::<(Swap, Keyset)>(&unfinished)?.map(|(swap, _)| issued_path(folder, &swap)).transpose()?;
+        let saved = read::<Attempt>(&unfinished)?.map(|(swap, _)| issued_path(folder, &swap)).transpose()?;
         let turn = (saved.as_ref() == Some(&path)).then_some(turn);
         if !is_collected {
             let (unspent, time) = (issued.amount(), tallow_protocol::format_time(issued.time));

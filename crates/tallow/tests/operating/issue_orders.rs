@@ -1,11 +1,13 @@
 //! `tallow issue --order`.
 
 use crate::bank::{Bank, TALLOW, copy_folder, exchange, read_token, tallow, until};
+use crate::front::put_around;
 use crate::treasury::money;
 use std::fs;
 use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use tallow_cashu::{Code, Sale};
-use tallow_client::{Outcome, Swap, random};
+use tallow_client::{Keyset, Outcome, Output, Swap, random};
 
 fn issue(bank: &Bank, amount: &str, order: &str) -> (Option<i32>, String) {
     let output = tallow(bank.dir(), &["issue", amount, "--order", order]);
@@ -94,4 +96,25 @@ fn an_order_whose_keyset_is_archived_is_not_issued_again_and_says_why() {
     assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
     let reason = String::from_utf8(output.stderr).unwrap();
     assert!(reason.contains("archived"), "{reason}");
+}
+
+/// coffer-14, coffer-17
+#[test]
+fn the_notes_of_an_unfinished_order_serve_nobody_else_and_leave_its_amount_open() {
+    let (bank, is_stopped) = (Bank::start(&[]), AtomicBool::new(true));
+    put_around(&bank, move |path, pass_on| match path == "/v1/swap" && is_stopped.swap(false, Relaxed) {
+        true => (503, br#"{"reason":"limit","detail":"above the limit"}"#.into()),
+        false => pass_on(),
+    });
+    assert_eq!(issue(&bank, "5000", "1001").0, Some(4));
+    let record = fs::read(bank.dir().join(format!("treasury/orders/{}.json", Sale::of_treasury("1001").name))).unwrap();
+    let mut record: serde_json::Value = serde_json::from_slice(&record).unwrap();
+    let (seen, keyset): (Swap, Keyset) = serde_json::from_value(record["progress"]["Begun"].take()).unwrap();
+    let outputs = Output::split(keyset.info.id, 5000, random);
+    for stolen in [Swap { outputs, ..seen.clone() }, Swap { sale: None, ..seen.clone() }] {
+        assert!(matches!(bank.client().swap(&stolen, &keyset), Outcome::Refused(it) if it.is(Code::ProofInvalid)));
+    }
+    assert_eq!(issue(&bank, "500", "1001").0, Some(0));
+    assert!(matches!(bank.client().swap(&seen, &keyset), Outcome::Refused(it) if it.is(Code::SaleCollected)));
+    assert_eq!(money(&bank)["outstanding"], 500);
 }

@@ -2,9 +2,10 @@
 
 use crate::bank::{Bank, tallow, until};
 use crate::front::{put_around, put_in_front};
-use crate::treasury::{quote, report, text};
+use crate::treasury::{money, quote, report, text};
 use crate::treasury_commands::melt;
 use serde_json::{Value, json};
+use std::collections::HashMap;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use tallow_cashu::treasury::{Acknowledgement, Deposit};
@@ -147,4 +148,57 @@ fn every_empty_200_bears_the_banks_signature_in_a_header() {
         let signature: Signature = header.to_str().unwrap().parse().unwrap();
         assert!(schnorr::verify(&bank_key.0, &digest.0, &signature.0));
     }
+}
+
+/// coffer-10
+#[test]
+fn a_refusal_counts_only_if_the_bank_has_signed_it() {
+    let bank = Bank::start(&[]);
+    ["Alice", "Bob"].into_iter().for_each(|name| melt(&bank, &bank.issue(8), name));
+    bank.run(&["treasury", "acknowledge", "2"]);
+    let request = quote(&bank, 5)["request"].take();
+    let answer_next = put_proxy_around(&bank);
+    for (path, reply, order) in [
+        ("/v1/treasury/payouts", MALFORMED, &["payouts", "--after=1"][..]),
+        ("/v1/treasury/payouts", MALFORMED, &["reject", "2"]),
+        ("/v1/treasury/mark", MALFORMED, &["deposit", text(&request), "881"]),
+        ("/v1/treasury/deposit", (400, r#"{"code":90001,"detail":""}"#), &["deposit", text(&request), "881"]),
+        ("/v1/treasury/cancel", (400, r#"{"code":20002,"detail":""}"#), &["cancel", text(&request)]),
+    ] {
+        answer_next(path, reply);
+        assert_eq!(tallow(bank.dir(), &[&["treasury"], order].concat()).status.code(), Some(4), "{order:?}");
+    }
+}
+
+/// coffer-11, trail-33. Queries without a challenge were the same within a second, which some pair of these falls in.
+#[test]
+fn the_answer_to_an_earlier_call_is_no_answer() {
+    let bank = Bank::start(&[]);
+    let (earlier, replayed) = (Mutex::new(HashMap::new()), Arc::new(Mutex::new("")));
+    let own = Arc::clone(&replayed);
+    put_in_front(&bank, move |path, reply| {
+        let last = earlier.lock().unwrap().insert(path.to_owned(), reply.clone());
+        last.filter(|_| path.strip_prefix("/v1/treasury/") == Some(*own.lock().unwrap())).unwrap_or(reply)
+    });
+    let calls = [("mark", "payouts"), ("deposits", "deposits"), ("payouts", "payouts"), ("doubtful", "doubtful")];
+    for (call, command) in calls.into_iter().cycle().take(12) {
+        bank.run(&["treasury", command, "--after=0"]);
+        *replayed.lock().unwrap() = call;
+        assert_eq!(tallow(bank.dir(), &["treasury", command, "--after=0"]).status.code(), Some(4), "{call}");
+        *replayed.lock().unwrap() = "";
+    }
+}
+
+/// coffer-5
+#[test]
+fn an_issue_that_has_cleared_makes_no_more_money_whatever_a_proxy_says_of_it() {
+    let (bank, replies) = (Bank::start(&[]), AtomicUsize::new(0));
+    put_in_front(&bank, move |path, reply| {
+        let code =
+            ((path, reply.0) == ("/v1/swap", 200)).then(|| [12002, 12002, 10001].get(replies.fetch_add(1, Relaxed)));
+        code.flatten().map_or(reply, |code| (400, json!({ "code": code, "detail": "" }).to_string().into()))
+    });
+    assert!(!tallow(bank.dir(), &["issue", "8"]).status.success());
+    let token = bank.run(&["issue", "8"]);
+    assert_eq!((bank.run(&["issue", "--uncollected"]), &money(&bank)["outstanding"]), (token, &json!(8)));
 }

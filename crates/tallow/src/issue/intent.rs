@@ -1,0 +1,106 @@
+//! One intent to make money, which takes effect once whatever a gateway says.
+//!
+//! A refusal is not signed, and voids no note. So every swap of an intent has the intent's name, of which the bank clears only
+//! one, and its notes are good in that swap alone. Its secrets follow from the name, so the one that cleared can be found again.
+
+use crate::treasury_mark::Treasury;
+use anyhow::Result;
+use sha2::{Digest as _, Sha256};
+use std::cell::LazyCell;
+use std::time::{Duration, Instant};
+use tallow_cashu::token::Coin;
+use tallow_cashu::{Code, Digest, Hex, SaleId};
+use tallow_client::{Failure, Keyset, Swap};
+use tallow_curve::schnorr::SecretKey;
+
+/// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
+const KEYSET_LAG_MAX: Duration = Duration::from_secs(10);
+
+pub struct Intent<'a> {
+    pub treasury: &'a Treasury,
+    pub key: SecretKey,
+    pub name: SaleId,
+    pub amount: u64,
+}
+
+/// A swap, and the keyset of its outputs.
+pub type Attempt = (Swap, Keyset);
+
+impl Intent<'_> {
+    /// The attempt that cleared, and its coins. `None` if the name belongs to a swap that this folder cannot repeat.
+    ///
+    /// `begun` may have been sent before, and `save` gets each new attempt before that is.
+    pub fn finish(
+        &self,
+        begun: Option<Attempt>,
+        save: impl Fn(&Attempt) -> Result<()>,
+    ) -> Result<Option<(Attempt, Vec<Coin>)>> {
+        if let Some(made) = begun.map(|attempt| self.repeat(attempt)).transpose()?.flatten() {
+            return Ok(Some(made));
+        }
+        let first_refusal = LazyCell::new(Instant::now);
+        loop {
+            let attempt = self.attempt_in(self.treasury.ask(|core| core.client.active_keyset())?);
+            save(&attempt)?;
+            match self.send(attempt) {
+                Err(Failure::Refused(it))
+                    if it.is(Code::KeysetInactive) && first_refusal.elapsed() < KEYSET_LAG_MAX =>
+                {
+                    std::thread::sleep(KEYSET_LAG_MAX / 100);
+                }
+                Err(Failure::Refused(it)) if it.is(Code::SaleCollected) => return Ok(self.search()?),
+                sent => return Ok(Some(sent?)),
+            }
+        }
+    }
+
+    /// Looks for the swap that has the name, which may be of an earlier keyset.
+    fn search(&self) -> Result<Option<(Attempt, Vec<Coin>)>, Failure> {
+        for info in self.treasury.ask(|core| core.client.keysets())? {
+            let keyset = self.treasury.ask(|core| core.client.keyset(info.clone()))?;
+            if let Some(made) = self.repeat(self.attempt_in(keyset))? {
+                return Ok(Some(made));
+            }
+        }
+        Ok(None)
+    }
+
+    /// `None` if the swap is refused.
+    fn repeat(&self, attempt: Attempt) -> Result<Option<(Attempt, Vec<Coin>)>, Failure> {
+        match self.send(attempt) {
+            Err(Failure::Refused(_)) => Ok(None),
+            sent => sent.map(Some),
+        }
+    }
+
+    fn send(&self, (swap, keyset): Attempt) -> Result<(Attempt, Vec<Coin>), Failure> {
+        self.treasury.ask(|core| core.client.swap(&swap, &keyset)).map(|coins| ((swap, keyset), coins))
+    }
+
+    /// Its secrets come from today's treasury key, so a stolen key that has been replaced gives no later token.
+    fn attempt_in(&self, keyset: Keyset) -> Attempt {
+        let id = keyset.info.id;
+        let terms = hash(&[b"Tallow_IssueSecrets_v1", &self.name.0, id.as_bytes(), &self.amount.to_be_bytes()]);
+        let (seed, mut draws) = (secret_of(&self.key, &terms), 0u64);
+        let draw = || {
+            draws += 1;
+            hash(&[&seed.0, &draws.to_be_bytes()]).0
+        };
+        (Swap::issue(&self.key, id, self.amount, draw).bound_to(self.name, &self.key), keyset)
+    }
+}
+
+/// Says what an error of [`Intent::finish`] means for the caller.
+pub fn explain(error: anyhow::Error) -> anyhow::Error {
+    let is_refusal = matches!(error.downcast_ref(), Some(Failure::Refused(_)));
+    error.context(if is_refusal { "no money was issued" } else { super::AGAIN })
+}
+
+/// Signing is deterministic, and nothing else has the key sign for these purposes.
+fn secret_of(key: &SecretKey, purpose: &Digest) -> Digest {
+    hash(&[&key.sign(&purpose.0)])
+}
+
+fn hash(parts: &[&[u8]]) -> Digest {
+    Hex(parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
+}
