@@ -85,7 +85,7 @@ struct Record {
     /// A PEM file with the certificate of a private authority that signed the gateways'
     #[arg(long, value_name = "FILE")]
     authority: Option<PathBuf>,
-    /// The bank's treasury/key.json. The bank must charge no fee, and have no payouts but this run's
+    /// The bank's treasury/key.json. The bank must have no payouts but this run's
     #[arg(long, value_name = "FILE")]
     treasury_key: PathBuf,
     /// The bank's retry window

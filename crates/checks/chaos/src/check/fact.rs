@@ -60,6 +60,8 @@ pub struct Keyset {
     pub active: bool,
     pub final_expiry: u64,
     #[serde(default)]
+    pub input_fee_ppk: u64,
+    #[serde(default)]
     pub keys: BTreeMap<u64, Point>,
 }
 
@@ -87,6 +89,8 @@ pub enum Ticket {
 /// What one request offered as proof that it may spend an input.
 pub struct Showing {
     pub signature: Option<Point>,
+    /// A note pays no fee.
+    pub is_note: bool,
     pub is_good_note: bool,
     pub witness: Option<String>,
     /// From which second on the witness opens the lock: zero for always, `None` for never.

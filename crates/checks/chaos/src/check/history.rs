@@ -16,6 +16,7 @@ use std::collections::hash_map::Entry::{Occupied, Vacant};
 const CLOCK_SLACK: Time = SECOND;
 /// The code that refuses a request's bytes, not its spend.
 pub const BAD_PROOF: u32 = 10001;
+pub const UNBALANCED: u32 = 11005;
 
 /// Something that at most one spend may use.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -89,7 +90,14 @@ impl Spend {
     }
 
     pub fn final_refusal(&self) -> Option<&Attempt> {
-        self.attempts.iter().find(|attempt| matches!(attempt.reply, Reply::Refused(code) if code != BAD_PROOF))
+        self.attempts.iter().find(|attempt| match attempt.reply {
+            // A copy that calls a coin a note has another fee, so its sum says nothing of the spend's.
+            Reply::Refused(UNBALANCED) => {
+                attempt.showings.iter().zip(&self.first().showings).all(|(own, first)| own.is_note == first.is_note)
+            }
+            Reply::Refused(code) => code != BAD_PROOF,
+            _ => false,
+        })
     }
 
     /// Whether its outcome was ever told, or the bank said that it is too old to tell.

@@ -149,7 +149,7 @@ fn items(outputs: &[Output]) -> Vec<Item> {
 struct Signatures<'a> {
     #[serde(default)]
     outputs: Vec<Output>,
-    #[serde(default, borrow)]
+    #[serde(default, borrow, alias = "change")]
     signatures: Vec<&'a RawValue>,
 }
 
@@ -175,7 +175,16 @@ fn spend(header: &Header, ticket: Option<Ticket>, request: Request, body: Option
     let show = |Input { id, amount, secret, signature, note, witness }| {
         let item = Item { keyset: id, amount, point: Point::of(hash_to_curve(&secret)) };
         let is_good_note = note.is_some_and(|note| is_signed(header.treasury, item.note_message(), note));
-        (item, Showing { signature, is_good_note, opens_at: lock::opens_at(&secret, witness.as_deref()), witness })
+        (
+            item,
+            Showing {
+                signature,
+                is_note: note.is_some(),
+                is_good_note,
+                opens_at: lock::opens_at(&secret, witness.as_deref()),
+                witness,
+            },
+        )
     };
     let mut inputs: Vec<_> = request.inputs.into_iter().map(show).collect();
     inputs.sort_by_key(|(item, _)| *item);

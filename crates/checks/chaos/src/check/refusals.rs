@@ -1,7 +1,7 @@
 //! Rules about refusals: each is final, and each has the cause that its code names.
 
 use super::fact::{Reply, Ticket};
-use super::history::{Attempt, BAD_PROOF, History, Slot, Spend};
+use super::history::{Attempt, BAD_PROOF, History, Slot, Spend, UNBALANCED};
 use super::report::{Report, Rule};
 use super::spends::balances;
 use crate::crypto::Item;
@@ -62,7 +62,7 @@ fn has_grounds(history: &History, spend: &Spend, attempt: &Attempt, code: u32) -
         (BAD_PROOF, _) => history.good_from(spend, attempt).is_none(),
         (11001, _) => terms.inputs.iter().any(|input| history.spenders(Some(input.keyset), input.point).any(is_rival)),
         (11003, _) => terms.outputs.iter().any(|output| is_taken(Slot::Output(output.keyset, output.point))),
-        (11005, _) => !balances(history, spend),
+        (UNBALANCED, _) => !balances(history, spend, attempt),
         (11007, _) => repeats(&terms.inputs),
         (11008, _) => repeats(&terms.outputs),
         (12001, _) => terms.inputs.iter().chain(&terms.outputs).any(|item| !history.keysets.contains_key(&item.keyset)),

@@ -85,6 +85,8 @@ pub struct Report {
 impl Report {
     /// The case of a spent coin that is unspent after an accepted loss.
     pub const FORGOTTEN: &str = "coins that a recovery forgot";
+    /// The case of a retry that calls a coin a note, and gets its change.
+    pub const DISGUISED: &str = "retries of change with a false note";
 
     pub fn breach(&mut self, rule: Rule, calls: &[When], what: impl Display) {
         let (count, examples) = self.breaches.entry(rule).or_default();

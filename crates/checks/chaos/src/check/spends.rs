@@ -27,7 +27,7 @@ pub fn check(history: &History, report: &mut Report) {
             }
         }
 
-        if !balances(history, spend) {
+        if !balances(history, spend, spend.first()) {
             report.breach(Rule::Value, &[shown], "a spend's two sides differ in value");
         }
         let attempts = spend.attempts.iter().filter(|attempt| attempt.when.sent <= shown.done);
@@ -51,21 +51,28 @@ pub fn check(history: &History, report: &mut Report) {
     }
 }
 
-/// Whether what a spend gives up is worth what it gets.
-pub fn balances(history: &History, spend: &Spend) -> bool {
+/// Whether what a spend gives up is worth what it gets, and the fee for the inputs as this attempt shows them.
+pub fn balances(history: &History, spend: &Spend, attempt: &Attempt) -> bool {
     let worth = |items: &[Item]| items.iter().map(|item| u128::from(item.amount)).sum::<u128>();
-    let (inputs, outputs) = (worth(&spend.terms.inputs), worth(&spend.terms.outputs));
+    let coins = spend.terms.inputs.iter().zip(&attempt.showings).filter(|(_, showing)| !showing.is_note);
+    let fee_ppk: u64 = coins.filter_map(|(coin, _)| Some(history.keysets.get(&coin.keyset)?.input_fee_ppk)).sum();
+    let inputs = worth(&spend.terms.inputs);
+    let outputs = worth(&spend.terms.outputs) + u128::from(fee_ppk.div_ceil(1000));
     let quoted = |ticket| history.quotes.get(ticket).map(|(amount, _)| u128::from(*amount));
     match &spend.terms.ticket {
         None | Some(Ticket::Deposit(_) | Ticket::Cancel(_)) => inputs == outputs,
         Some(ticket @ Ticket::Mint(_)) => quoted(ticket) == Some(outputs),
-        Some(ticket @ Ticket::Melt(_)) => quoted(ticket) == Some(inputs),
+        Some(ticket @ Ticket::Melt(_)) => quoted(ticket).is_some_and(|amount| amount + outputs == inputs),
     }
 }
 
 fn check_retries(spend: &Spend, shown: When, report: &mut Report) {
     let answers = spend.attempts.iter().filter(|attempt| attempt.reply == Reply::Done).count();
     (1..answers).for_each(|_| report.count("retries answered again"));
+    let has_change = matches!(spend.terms.ticket, Some(Ticket::Melt(_))) && !spend.terms.outputs.is_empty();
+    let is_disguised = |it: &&Attempt| it.showings.iter().any(|showing| showing.is_note && !showing.is_good_note);
+    let disguised = spend.attempts.iter().filter(is_disguised).filter(|it| has_change && it.reply == Reply::Done);
+    disguised.for_each(|_| report.count(Report::DISGUISED));
     // Once a spend has happened, its witnesses no longer matter.
     let retries = spend.attempts.iter().filter(|attempt| shown.done < attempt.when.sent);
     for retry in retries.filter(|attempt| attempt.reply == Reply::Refused(BAD_PROOF)) {

@@ -112,6 +112,7 @@ impl Client {
     pub fn coins_of(&self, deal: &Deal, reply: &Reply) -> Option<Vec<Coin>> {
         #[derive(Deserialize)]
         struct Signed {
+            #[serde(alias = "change")]
             signatures: Vec<Signature>,
         }
         #[derive(Deserialize)]

@@ -3,11 +3,12 @@
 use crate::crypto::{Blinding, Hex, Item, KeysetId, Point, hash_to_curve, sign};
 use secp256k1::Keypair;
 use serde_json::{Value, json};
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 pub const SWAP: &str = "/v1/swap";
 pub const DEPOSIT: &str = "/v1/treasury/deposit";
 pub const CANCEL: &str = "/v1/treasury/cancel";
+pub const MELT: &str = "/v1/melt/treasury";
 pub const MINT: &str = "/v1/mint/treasury";
 
 /// Something to spend.
@@ -96,7 +97,10 @@ impl Deal {
     /// The same deal in another order and spelling.
     pub fn respelled(&self) -> String {
         let respell = |list: &mut [Value]| {
-            fastrand::shuffle(list);
+            // The order in which a melt commits decides the amounts of its blanks.
+            if self.path != MELT || self.cleared.load(Relaxed) {
+                fastrand::shuffle(list);
+            }
             for (name, value) in list.iter_mut().filter_map(Value::as_object_mut).flatten() {
                 if let ("id" | "B_" | "C", Value::String(hex)) = (name.as_str(), value) {
                     hex.make_ascii_uppercase();
@@ -106,6 +110,31 @@ impl Deal {
         let mut body = self.json(respell);
         body["unknown_field"] = json!([1]);
         format!("{body:#}")
+    }
+
+    /// Once it has cleared, the same deal with the fields changed that its spend id does not cover.
+    pub fn disguised(&self) -> String {
+        if !self.cleared.load(Relaxed) {
+            return self.body();
+        }
+        let mut body = self.json(fastrand::shuffle);
+        let inputs = body.get_mut("inputs").and_then(Value::as_array_mut).into_iter().flatten();
+        for input in inputs.filter_map(Value::as_object_mut).filter(|input| input.contains_key("C")) {
+            input.retain(|name, _| name != "C" && name != "witness");
+            let other = Point::of(hash_to_curve(&random_text()));
+            let (name, backing) = match fastrand::u8(..4) {
+                0 => ("C", json!(other)),
+                1 => ("recoup", json!({ "C": other, "r": Hex([1; 32]) })),
+                _ => ("note", json!(Hex([0; 64]))),
+            };
+            input.insert(name.into(), backing);
+        }
+        match self.path {
+            SWAP => body["sale"] = json!(random_text().repeat(2)),
+            MINT => body["signature"] = json!(Hex([0; 64])),
+            _ => {}
+        }
+        body.to_string()
     }
 
     fn json(&self, arrange: impl Fn(&mut [Value])) -> Value {

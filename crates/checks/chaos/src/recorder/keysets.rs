@@ -1,6 +1,7 @@
 //! What the wallets know of the bank's keysets.
 
 use super::client::Client;
+use super::deal::{Backing, Coin};
 use crate::crypto::{Blinding, KeysetId, Point};
 use secp256k1::PublicKey;
 use serde::Deserialize;
@@ -21,11 +22,14 @@ struct Listed {
     active: bool,
     final_expiry: u64,
     #[serde(default)]
+    input_fee_ppk: u64,
+    #[serde(default)]
     keys: HashMap<u64, Point>,
 }
 
 struct Keyset {
     expiry: u64,
+    fee_ppk: u64,
     unblinders: HashMap<u64, PublicKey>,
 }
 
@@ -48,7 +52,7 @@ impl Keysets {
                 let keys = client.call(&format!("/v1/keys/{}", listed.id), String::new()).parse::<Page>()?.keysets;
                 let unblinder = |(&amount, key): (_, &Point)| Some((amount, blinding.unblinder(key.on_curve()?)));
                 let unblinders = keys.first()?.keys.iter().map(unblinder).collect::<Option<_>>()?;
-                let keyset = Keyset { expiry: listed.final_expiry, unblinders };
+                let keyset = Keyset { expiry: listed.final_expiry, fee_ppk: listed.input_fee_ppk, unblinders };
                 self.0.write().expect("no wallet panics").all.insert(listed.id, keyset);
             }
             let mut known = self.0.write().expect("no wallet panics");
@@ -71,6 +75,16 @@ impl Keysets {
         let (expiry, active) = known.active.expect("a recorder starts with an active keyset");
         let ids: Vec<_> = known.all.iter().filter(|(_, keyset)| keyset.expiry <= expiry + SOON).collect();
         fastrand::choice(ids).map_or(active, |(id, _)| *id)
+    }
+
+    /// What these inputs pay. Notes pay nothing.
+    pub fn fee(&self, inputs: &[Coin]) -> u64 {
+        let (known, coins) = (self.known(), inputs.iter().filter(|it| matches!(it.backing, Backing::Bank(_))));
+        coins.filter_map(|coin| Some(known.all.get(&coin.item.keyset)?.fee_ppk)).sum::<u64>().div_ceil(1000)
+    }
+
+    pub fn has_fee(&self) -> bool {
+        self.known().all.values().any(|keyset| keyset.fee_ppk > 0)
     }
 
     pub fn unblind(&self, id: KeysetId, amount: u64, signature: Point) -> Option<Point> {

@@ -103,7 +103,7 @@ pub struct Recorder {
 }
 
 impl Recorder {
-    /// Starts the wallets. The bank must be answering, and must charge no fee.
+    /// Starts the wallets. The bank must be answering.
     pub fn start(target: &Target, load: Load, path: &Path) -> Result<Self> {
         let mut recorder = Self { shared: Arc::new(Shared::open(target, path)?), threads: Vec::new() };
         let shared = recorder.shared.clone();

@@ -2,7 +2,7 @@
 
 use super::Shared;
 use super::client::Client;
-use super::deal::{CANCEL, DEPOSIT, Deal, MINT, random_text, worth};
+use super::deal::{CANCEL, DEPOSIT, Deal, MELT, MINT, random_text, split};
 use super::wallet::Wallet;
 use crate::crypto::{Schnorr, sha256, sign};
 use crate::record::SECOND;
@@ -71,15 +71,22 @@ impl Wallet {
         Self::ask_about(&mut self.client, &mint);
     }
 
-    /// A melt, against a swap of its coins or another melt of its quote.
+    /// A melt, against a swap of its coins or another melt of its quote. Where there is a fee it has change, which its
+    /// retries try to raise.
     pub fn melt(&mut self) {
         let (inputs, shared) = (self.take(1), self.client.shared.clone());
-        let asked = json!({ "amount": worth(&inputs), "unit": "sat", "request": random_text() }).to_string();
+        let worth = self.net_worth(&inputs);
+        let amount = if shared.keysets.has_fee() { fastrand::u64(1..=worth) } else { worth };
+        let asked = json!({ "amount": amount, "unit": "sat", "request": random_text() }).to_string();
         let Some(Quote { quote, .. }) = self.client.call("/v1/melt/quote/treasury", asked).parse() else { return };
-        let melt = |inputs| shared.enter(Deal::new("/v1/melt/treasury", inputs, Vec::new(), json!({ "quote": quote })));
-        let rival =
-            if fastrand::bool() { self.draft(inputs.clone(), 1) } else { melt(vec![self.note(worth(&inputs))]) };
-        self.race([melt(inputs), rival]);
+        let melt = |inputs, blanks| shared.enter(Deal::new(MELT, inputs, blanks, json!({ "quote": quote })));
+        let notes = || split(amount, 1).into_iter().map(|amount| self.note(amount)).collect();
+        let rival = if fastrand::bool() { self.draft(inputs.clone(), 1) } else { melt(notes(), Vec::new()) };
+        let melt = melt(inputs, self.blanks(worth - amount, 1));
+        self.race([melt.clone(), rival]);
+        if amount < worth {
+            (0..3).for_each(|_| _ = self.client.send_as(&melt, melt.disguised()));
+        }
     }
 }
 

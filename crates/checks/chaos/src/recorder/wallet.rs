@@ -75,12 +75,20 @@ impl Wallet {
 
     pub fn keep(&mut self, coins: Vec<Coin>) {
         for coin in coins {
+            if self.net_worth(std::slice::from_ref(&coin)) == 0 {
+                continue;
+            }
             if fastrand::u8(..50) == 0 && self.attic.len() < ATTIC_MAX {
                 self.attic.push(coin);
             } else if self.purse.len() < PURSE_MAX {
                 self.purse.push_back(coin);
             }
         }
+    }
+
+    /// What the inputs are worth after their fee.
+    pub fn net_worth(&self, inputs: &[Coin]) -> u64 {
+        worth(inputs).saturating_sub(self.client.shared.keysets.fee(inputs))
     }
 
     pub fn blanks_in(&self, keyset: KeysetId, total: u64, count: usize) -> Vec<Blank> {
@@ -94,7 +102,7 @@ impl Wallet {
 
     /// An honest swap for about `count` new coins.
     pub fn draft(&self, inputs: Vec<Coin>, count: usize) -> Arc<Deal> {
-        let outputs = self.blanks(worth(&inputs), count);
+        let outputs = self.blanks(self.net_worth(&inputs), count);
         self.client.shared.enter(Deal::swap(inputs, outputs))
     }
 
@@ -134,8 +142,9 @@ impl Wallet {
 
     /// Swaps one coin for one with this secret.
     fn coin_with(&mut self, secret: String) -> Option<Coin> {
-        let (inputs, shared) = (self.take(1), self.client.shared.clone());
+        let (mut inputs, shared) = (self.take(1), self.client.shared.clone());
         let blank = Blank::new(shared.keysets.active(), worth(&inputs), secret, &shared.blinding);
+        inputs.extend(split(shared.keysets.fee(&inputs), 1).into_iter().map(|amount| self.note(amount)));
         self.press(&shared.enter(Deal::swap(inputs, vec![blank]))).pop()
     }
 
@@ -163,7 +172,8 @@ impl Wallet {
         let signed = |key| json!({ "signatures": [sign(key, sha256(&[coin.secret.as_bytes()]))] });
         let claim = || if is_hashed { json!({ "preimage": preimage }) } else { signed(&payee) };
         let with = |witness: serde_json::Value| vec![Coin { witness: Some(witness.to_string()), ..coin.clone() }];
-        let (outputs, shared) = (self.blanks(coin.item.amount, 1), self.client.shared.clone());
+        let (outputs, shared) =
+            (self.blanks(self.net_worth(std::slice::from_ref(&coin)), 1), self.client.shared.clone());
         let claim_with = |witness| shared.enter(Deal::swap(with(witness), outputs.clone()));
         let refund = self.draft(with(signed(&payer)), 1);
         self.client.send(&claim_with(signed(&thief)));
@@ -179,6 +189,7 @@ impl Wallet {
         let count = if fastrand::f64() < RECENT.0 { RECENT.1 } else { usize::MAX };
         let Some(deal) = self.client.shared.recall(count) else { return };
         match fastrand::u8(..10) {
+            0 if self.client.shared.keysets.has_fee() => _ = self.client.send_as(&deal, deal.disguised()),
             0 | 1 => _ = self.client.send_as(&deal, deal.body()),
             2 => _ = self.client.send_as(&deal, deal.respelled()),
             3 => self.spend_again(&deal),

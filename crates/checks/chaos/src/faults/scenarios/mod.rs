@@ -27,6 +27,8 @@ pub struct Scenario {
     pub(super) has_proxies: bool,
     /// For how many seconds a keyset is active, then spendable, then retried.
     pub(super) epochs: Option<[u64; 3]>,
+    /// The fee for each coin, in thousandths.
+    pub(super) fee_ppk: Option<u64>,
     /// Whether it needs an earlier release to start the bank.
     pub is_upgrade: bool,
     /// Whether it must have the machine to itself.
@@ -36,7 +38,17 @@ pub struct Scenario {
 }
 
 const fn plain(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
-    Scenario { name, about, play, has_proxies: false, epochs: None, is_upgrade: false, is_alone: false, must_see: &[] }
+    Scenario {
+        name,
+        about,
+        play,
+        has_proxies: false,
+        epochs: None,
+        fee_ppk: None,
+        is_upgrade: false,
+        is_alone: false,
+        must_see: &[],
+    }
 }
 
 const fn proxied(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
@@ -95,6 +107,15 @@ pub const SCENARIOS: &[Scenario] = &[
     ),
     plain("full-disks", "Fails every write of the leader, a follower and a store", disks::full_disks),
     plain("leader", "Kills, pauses and stops the leader", processes::leader),
+    Scenario {
+        fee_ppk: Some(400),
+        must_see: &[Report::DISGUISED],
+        ..plain(
+            "fees",
+            "The same in a bank with a fee, while retries change all that the spend id leaves out",
+            processes::leader,
+        )
+    },
     plain("each-role", "Kills and pauses a follower, a signer, a store and a gateway", processes::each_role),
     plain("stay-down", "Leaves a signer, a store and a follower dead, then frozen", processes::stay_down),
     proxied("stale-nodes", "Keeps stores behind the log, and a deposed leader in the dark", links::stale_nodes),
