@@ -302,8 +302,9 @@ impl Judge<'_> {
     ) -> Result<Option<usize>, Violation> {
         let spend = self.spend(index);
         // An input of another kind changes the fee.
+        let has_fee = |input: &Input| self.crowd.keysets.get(&input.proof.id).info.input_fee_ppk > 0;
         let is_for_spoiling =
-            refused.is(Code::ProofInvalid) || refused.is(Code::Unbalanced) && self.world.setup.fee_ppk > 0;
+            refused.is(Code::ProofInvalid) || refused.is(Code::Unbalanced) && spend.inputs.iter().any(has_fee);
         if spoiled && is_for_spoiling || matches!(spend.standing, Standing::Fraud(_)) {
             return Ok(None);
         }
