@@ -1,6 +1,6 @@
-# theft-4: a second revocation left keysets frozen
+# theft-4, coffer-6: a second revocation left keysets frozen
 
-**Found by** a tester (a model). No release has it.
+**Found by** two testers (models). Release 0.5.0 has it.
 
 **How it showed.** After a theft the manual says to freeze every epoch, rotate the seed and revoke. The second time, the keysets of the first theft stayed frozen.
 Their honest holders could not recoup until somebody ran `unfreeze`.

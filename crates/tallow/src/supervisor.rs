@@ -160,7 +160,8 @@ impl Supervisor {
             return Ok(false);
         }
         node.start_at = Some(now + PAUSE_MAX);
-        let mut command = Command::new(&node.command[0]);
+        // An installer may have deleted this release. A node goes on from it to the bank's program by itself.
+        let mut command = Command::new(if self.program.exists() { self.program.clone() } else { node::own_path() });
         command.args(&node.command[1..]).stdout(Stdio::null());
         if let Some(logs) = &self.logs {
             let path = logs.join(format!("{}.log", node.bundle.member.name));

@@ -22,6 +22,8 @@ pub struct Controls {
     pub switch: Option<Switch>,
     /// The seeds that operators have given up for lost. Signers are ready without them.
     pub lost_seeds: Vec<crate::Fingerprint>,
+    /// The lowest `key_number` that an archive may have.
+    pub archive_key_min: u32,
 }
 
 impl Controls {

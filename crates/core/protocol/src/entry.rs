@@ -90,8 +90,8 @@ pub enum Command {
     FeedKeys(Vec<Point>),
     /// Replaces the list of named operators. One who is left out is revoked.
     Operators(Vec<NamedOperator>),
-    /// Has every node run another program.
-    Switch(Switch),
+    /// Like [`Command::Switch`], but names no release. Old logs have it.
+    ListedSwitch(crate::ListedSwitch),
     /// Like [`Command::Revoke`], but keysets that were revoked before stay frozen. Old logs have it.
     RevokeKeepingFreezes(Fingerprint, Point),
     /// Revokes the keysets of every seed but one, and the key that signs receipts. Retries are still answered.
@@ -105,6 +105,10 @@ pub enum Command {
     GiveUpSeed(Fingerprint),
     /// Says that the bank is leaving its archive for this one, or for none. [`Self::SetArchive`] ends the move.
     MoveArchive(Option<Fingerprint>),
+    /// Has every node run another program.
+    Switch(Switch),
+    /// Says that the archive's keys below this number may be a thief's.
+    RetireArchiveKeys(u32),
 }
 
 /// Who ordered a change.

@@ -216,6 +216,10 @@ impl View {
             Command::Operators(operators) => {
                 self.set_controls(Controls { operators: operators.clone(), ..self.controls.clone() })
             }
+            Command::RetireArchiveKeys(below) => {
+                self.controls.archive_key_min = self.controls.archive_key_min.max(*below)
+            }
+            Command::ListedSwitch(switch) => self.controls.switch = Some(switch.clone().into()),
             Command::Switch(switch) => self.controls.switch = Some(switch.clone()),
             Command::Members(members) => {
                 self.registry.change_members(&self.members, members);

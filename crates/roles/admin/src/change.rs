@@ -5,7 +5,8 @@ use tallow_cashu::{Hex, Point};
 use tallow_curve::schnorr::SecretKey;
 use tallow_protocol::message::sequencer_admin::Action;
 use tallow_protocol::{
-    Authorities, Command, Context, EpochNumber, Fingerprint, NamedOperator, NoJob, Role, Service, Switch, Terms, View,
+    Authorities, Command, Context, EpochNumber, Fingerprint, NamedOperator, NoJob, NodeId, Role, Service, Switch,
+    Terms, View,
 };
 
 /// A change to the bank's keys, epochs or terms.
@@ -30,8 +31,15 @@ pub enum Change {
     AddOperator(NamedOperator),
     /// Revokes the operator of this name, if there is one.
     RemoveOperator(String),
-    /// Has the nodes that run the programs `from` run another. A number that is not above the last one's is raised.
-    Switch(Switch),
+    /// Has every node run another program.
+    Switch {
+        /// A number that is not above the last one's is raised.
+        switch: Switch,
+        /// The highest id among the nodes that were given the program. A later node could not follow, and would hold the rest up.
+        last_checked: NodeId,
+    },
+    /// Rules out the archive's keys below this number.
+    RetireArchiveKeys(u32),
     /// Replaces the certificate authorities. The leader refuses any that are not newer than its own.
     Authorities(Authorities),
     /// Revokes the keysets of every seed but the active one, and the key that signs receipts.
@@ -88,11 +96,19 @@ impl Change {
             Self::RemoveOperator(ref name) => {
                 is_listed(name).then(|| Command::Operators(operators().filter(|it| it.name != *name).collect()))
             }
-            Self::Switch(Switch { number, ref from, to }) => {
+            Self::Switch { switch: Switch { number, to, release }, last_checked } => {
                 let last = view.controls.switch.as_ref();
-                let next =
-                    Switch::after(last, number.max(last.map_or(0, |last| last.number.saturating_add(1))), from, to);
-                last.is_none_or(|last| (&last.from, last.to) != (&next.from, to)).then_some(Command::Switch(next))
+                if last.is_some_and(|last| (last.to, last.release) == (to, release)) {
+                    return Ok(None);
+                }
+                if let Some(new) = view.members.iter().chain(&view.registry.enrolled).find(|it| it.id > last_checked) {
+                    return Err(Error::Refused(format!("{} was added meanwhile, so no node was switched", new.name)));
+                }
+                let number = number.max(last.map_or(0, |last| last.number.saturating_add(1)));
+                Some(Command::Switch(Switch { number, to, release }))
+            }
+            Self::RetireArchiveKeys(below) => {
+                (view.controls.archive_key_min.max(1) < below).then_some(Command::RetireArchiveKeys(below))
             }
             Self::Authorities(ref new) => {
                 (view.registry.access.authorities != *new).then(|| Command::Authorities(new.clone()))

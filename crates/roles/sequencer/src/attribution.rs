@@ -40,6 +40,7 @@ pub(crate) fn describe(command: &Command, view: &View) -> Option<String> {
         Command::SetArchive(None) => "gave up the archive".into(),
         Command::SetAtRisk(Some(limit)) => format!("limited the value at risk to {limit}"),
         Command::SetAtRisk(None) => "lifted the limit on the value at risk".into(),
+        Command::RetireArchiveKeys(below) => format!("retired the archive's keys below number {below}"),
         Command::Switch(switch) => format!("switched to the program {}", switch.to),
         other => format!("{other:?}"),
     };

@@ -128,7 +128,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::Switch(switch) if view.controls.switch.as_ref().is_some_and(|last| last.number >= switch.number) => {
             Err("the bank has had a later upgrade".into())
         }
-        Command::Switch(_) | Command::FeedKeys(_) => Ok(()),
+        Command::ListedSwitch(_) => Err("a switch must name its release".into()),
+        Command::Switch(_) | Command::FeedKeys(_) | Command::RetireArchiveKeys(_) => Ok(()),
         Command::Members(members) => check_members(members, view, membership),
         Command::Enrol(enrolment) => view.registry.check_enrolment(enrolment),
         Command::Authorities(authorities) => view.registry.check_authorities(authorities),

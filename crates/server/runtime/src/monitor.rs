@@ -21,6 +21,9 @@ const ANSWER_TIME_MAX: Duration = Duration::from_secs(2);
 /// The same page as `/ready`, for operators' commands. A node does not take those who ask it for load balancers.
 pub const CONDITION: &str = "/condition";
 
+/// Has the node check its staged programs afresh, and gives the number of that request.
+pub const RECHECK: &str = "/recheck";
+
 /// A load balancer is taken to ask at least this often,
 const BALANCER_SILENCE_MAX: Duration = Duration::from_millis(2500);
 /// and to give a node up within this long. With its defaults, HAProxy needs three checks that are 2 s apart.
@@ -52,14 +55,19 @@ impl Balancers {
     }
 }
 
-/// Serves the pages of a node with these drivers, until it is dropped. `report` adds the numbers of the process.
+/// Serves the pages of a node with these drivers, until it is dropped. `report` adds the numbers of the process, and
+/// `recheck` answers [`RECHECK`].
 pub async fn serve(
     listener: TcpListener,
     drivers: Remote,
     balancers: Balancers,
     report: impl Fn(&mut Metrics) + 'static,
+    recheck: impl Fn() -> u64 + 'static,
 ) {
     web::serve(listener, async move |path: &str| {
+        if path == RECHECK {
+            return Page::text(StatusCode::OK, recheck().to_string());
+        }
         if !["/metrics", "/health", "/ready", CONDITION].contains(&path) {
             return Page::text(StatusCode::NOT_FOUND, "try /metrics, /health or /ready\n");
         }

@@ -22,8 +22,8 @@ const LOOK_EVERY: Duration = Duration::from_millis(5);
 pub struct Summons {
     /// The latest switch in the log.
     pub switch: Option<Switch>,
-    /// The wire version of a member that it has dialled, if that is newer than its own.
-    pub newer_wire: Option<u16>,
+    /// Whether a member that it has dialled has made that switch, and no longer speaks this node's wire version.
+    pub is_left_behind: bool,
 }
 
 /// Shared by all of a node's threads.
@@ -83,6 +83,11 @@ impl Heard {
         self.millis_since.store((now - self.opened).as_millis() as u64, Relaxed);
     }
 
+    /// Whether anything has arrived lately.
+    pub(crate) fn is_recent(&self) -> bool {
+        self.at() > self.opened && self.at().elapsed() < SILENCE_MAX
+    }
+
     fn at(&self) -> Instant {
         self.opened + Duration::from_millis(self.millis_since.load(Relaxed))
     }
@@ -96,11 +101,19 @@ impl Switching {
 
     /// Takes a switch from the log or from the node's disk, unless it knows a later one.
     pub fn learn(&self, switch: Switch) {
-        self.summons.send_if_modified(|summons| switch.merge_into(&mut summons.switch));
+        self.summons.send_if_modified(|summons| {
+            let is_later = switch.merge_into(&mut summons.switch);
+            summons.is_left_behind &= !is_later;
+            is_later
+        });
     }
 
-    pub(crate) fn meet_newer(&self, wire: u16) {
-        self.summons.send_if_modified(|summons| summons.newer_wire.replace(wire) != Some(wire));
+    /// Takes a switch from a peer that has made it.
+    pub(crate) fn follow(&self, switch: Switch) {
+        self.learn(switch.clone());
+        self.summons.send_if_modified(|summons| {
+            summons.switch == Some(switch) && !std::mem::replace(&mut summons.is_left_behind, true)
+        });
     }
 
     /// Counts a link from a gateway or a signer, unless the node takes no more of those.

@@ -54,6 +54,12 @@ pub(crate) fn create_folder(path: &Path) -> io::Result<()> {
     sync_folder_of(path)
 }
 
+/// Takes a folder for one command, until the result is dropped.
+pub(crate) fn lock(path: &Path) -> Result<File, Error> {
+    let lock = File::open(path).at(path)?;
+    lock.try_lock().map(|()| lock).map_err(|_| "another command is using it").at(path)
+}
+
 /// The entries of a folder whose names are wanted, in order.
 pub(crate) fn list(folder: &Path, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<PathBuf>, Error> {
     let mut entries = fs::read_dir(folder).and_then(Iterator::collect::<io::Result<Vec<_>>>).at(folder)?;

@@ -16,7 +16,7 @@ use tallow_curve::schnorr;
 use tallow_protocol::{Charter, LastSeen, Member, NodeId, Placement, Role, Timestamp, View};
 use tallow_runtime::{Credentials, Identity, Remote, Settings};
 
-const MACHINES: &str = "machines";
+pub(crate) const MACHINES: &str = "machines";
 const TREASURY: &str = "treasury";
 pub(crate) const VAULT: &str = "vault";
 const PARTS: [&str; 5] = [VAULT, TREASURY, MACHINES, ADMIN, AUDITOR];

@@ -4,6 +4,7 @@
 //! no signature, and no operator's certificate can make a node run code of its choice.
 
 use crate::error::{At, Error};
+use crate::folder::{MACHINES, VAULT};
 use crate::{BankFolder, files};
 use std::collections::BTreeMap;
 use std::fs::{self, File, Permissions};
@@ -17,7 +18,8 @@ use tempfile::TempPath;
 const PREFIX: &str = "program-";
 /// Holds copies while they are made, so that the next run clears away those of one that was killed.
 const DRAFTS: &str = ".staging";
-const SWITCH: &str = "switch";
+/// Release 0.5.0 keeps its own note in `switch`, by which it goes on to its successor for as long as it is installed.
+const SWITCH: &str = "upgrade";
 const SWITCH_MAGIC: &[u8; 8] = b"TALLOWSW";
 /// The program that is installed reads what later ones write, so this must not rise.
 const SWITCH_VERSION: u32 = 1;
@@ -26,6 +28,11 @@ const SWITCH_VERSION: u32 = 1;
 pub fn fingerprint(file: &File) -> io::Result<Fingerprint> {
     let hash = blake3::Hasher::new().update_reader(file)?.finalize();
     Ok(Hex(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+}
+
+/// Whether the file at this path is that program, whole.
+pub fn is_at(path: &Path, program: Fingerprint) -> bool {
+    File::open(path).and_then(|file| fingerprint(&file)).is_ok_and(|found| found == program)
 }
 
 /// Where a bundle has this program, if it has.
@@ -69,17 +76,23 @@ fn copy_into(folder: &Path, source: &Path) -> Result<TempPath, Error> {
 }
 
 impl BankFolder {
+    /// Keeps every other command from changing the bundles, until the result is dropped.
+    pub fn lock_bundles(&self) -> Result<Vec<File>, Error> {
+        let folders = [MACHINES].into_iter().chain(self.can_read_vault().then_some(VAULT));
+        folders.map(|name| files::lock(&self.path().join(name))).collect()
+    }
+
     /// Puts a program into every bundle.
     ///
     /// Machines share copies by hard links. The nodes of one machine must not, since each may need to own its file.
     pub fn stage(&self, source: &Path) -> Result<Fingerprint, Error> {
-        let read = |path: &Path| File::open(path).and_then(|file| fingerprint(&file));
-        let (program, mut copies) = (read(source).at(source)?, BTreeMap::new());
+        let program = File::open(source).and_then(|file| fingerprint(&file)).at(source)?;
+        let mut copies = BTreeMap::new();
         let drafts = self.path().join(DRAFTS);
         files::create_folder(&drafts).at(&drafts)?;
         for machine in self.bundle_paths()?.chunk_by(|one, other| one.parent() == other.parent()) {
             let paths = machine.iter().map(|bundle| path_in(bundle, program)).enumerate();
-            for (index, path) in paths.filter(|(_, path)| read(path).ok() != Some(program)) {
+            for (index, path) in paths.filter(|(_, path)| !is_at(path, program)) {
                 let copy = copies.remove(&index).map_or_else(|| copy_into(&drafts, source), Ok)?;
                 _ = fs::remove_file(&path);
                 fs::hard_link(&copy, &path).at(&path)?;

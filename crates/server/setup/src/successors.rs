@@ -5,7 +5,7 @@
 use crate::error::{At, Error};
 use crate::{BankFolder, files};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use tallow_cashu::Point;
 
 const FILE: &str = "successors.json";
@@ -29,13 +29,18 @@ impl BankFolder {
         holder.map_or(Ok(Vec::new()), |folder| read(&folder))
     }
 
-    /// Adds to `treasury/` and `feeds/`, if they are here, whichever of these they lack.
-    pub fn add_successors(&self, later: &[Point]) -> Result<(), Error> {
-        for folder in HOLDERS.iter().map(|name| self.path().join(name)).filter(|it| it.exists() && !later.is_empty()) {
-            let known = read(&folder)?;
-            let keys = known.iter().chain(later.iter().filter(|key| !known.contains(key))).copied().collect();
-            files::write_json(&folder.join(FILE), &Successors { keys })?;
+    /// Adds to `treasury/` and `feeds/` whichever of these they lack, and returns the files. If neither folder is here, the file
+    /// goes beside `bank.toml`, to be handed over.
+    pub fn add_successors(&self, later: &[Point]) -> Result<Vec<PathBuf>, Error> {
+        let mut folders = Vec::from_iter(HOLDERS.iter().map(|name| self.path().join(name)).filter(|it| it.exists()));
+        if folders.is_empty() {
+            folders.push(self.path().into());
         }
-        Ok(())
+        let add = |folder: &PathBuf| {
+            let (known, path) = (read(folder)?, folder.join(FILE));
+            let keys = known.iter().chain(later.iter().filter(|key| !known.contains(key))).copied().collect();
+            files::write_json(&path, &Successors { keys }).map(|()| path)
+        };
+        folders.iter().filter(|_| !later.is_empty()).map(add).collect()
     }
 }

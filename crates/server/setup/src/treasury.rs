@@ -53,28 +53,23 @@ impl KeyRotation {
         let genesis = folder.genesis()?;
         evidence::check_bank(&path, &genesis.charter)?;
         bundle::write_genesis(&path, &genesis)?;
-        folder.add_successors(&folder.known_view().unwrap_or(genesis).later_receipt_keys)?;
         let lock = File::open(&path).and_then(|lock| lock.lock().map(|()| lock)).at(&path)?;
         Ok(Self { present: path.join(KEY), next: path.join("key-next.json"), _lock: lock })
     }
 
-    /// The key that the bank is to accept, given those that it does.
+    /// Makes the key that the bank is to accept. It is always fresh, since one left by an interrupted run may have been stolen.
     ///
-    /// A key left by an interrupted run is used only if the bank already has it. Any other may come from a backup, and
-    /// have been revoked since.
+    /// If that one is among those `accepted` now, it first becomes the present key.
     pub fn next_key(&self, accepted: &[Point]) -> Result<Point, Error> {
-        if self.next.exists() {
-            let left = Hex(keys::read_treasury_key(&self.next)?.public());
-            if accepted.contains(&left) {
-                return Ok(left);
-            }
+        if self.next.exists() && accepted.contains(&Hex(keys::read_treasury_key(&self.next)?.public())) {
+            self.finish()?;
         }
         keep_copy(&self.next)?;
         Ok(Hex(keys::create_treasury_key(&self.next)?.public()))
     }
 
     /// Puts the next key in the place of the present one.
-    pub fn finish(self) -> Result<(), Error> {
+    pub fn finish(&self) -> Result<(), Error> {
         keep_copy(&self.present)?;
         files::rename(&self.next, &self.present)
     }

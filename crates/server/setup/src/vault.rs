@@ -27,6 +27,8 @@ pub struct Vault {
     pub roster: Roster,
     /// The authorities to trust, as the log last listed them.
     pub authorities: Authorities,
+    /// The program of the bank's last upgrade, if the log has shown one.
+    pub program: Option<Fingerprint>,
     /// Every authority that this vault has made, whether or not it is still trusted.
     authority_keys: BTreeMap<Fingerprint, KeyedCertificate>,
     /// Two commands at once could lose a seed.
@@ -48,15 +50,14 @@ impl Vault {
     }
 
     pub(crate) fn open(path: PathBuf) -> Result<Self, Error> {
-        let lock = std::fs::File::open(&path).at(&path)?;
-        lock.try_lock().map_err(|_| "another command is using it").at(&path)?;
+        let lock = files::lock(&path)?;
         let (genesis, keys) = (bundle::read_genesis(&path)?, SignerKeys::read(&path)?);
         if !keys.belong_to(&genesis.charter) || !keys.seeds().contains(&genesis.active_epoch().seed) {
             return Err(Error::file(&path.join(SignerKeys::FILE), "it is damaged, or belongs to another bank"));
         }
         let authority_keys = read_authority_keys(&path)?;
         let (roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
-        Ok(Self { path, genesis, keys, roster, authorities, authority_keys, _lock: lock })
+        Ok(Self { path, genesis, keys, roster, authorities, program: None, authority_keys, _lock: lock })
     }
 
     /// The fingerprints of what it holds.

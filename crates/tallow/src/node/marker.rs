@@ -71,6 +71,11 @@ fn was_written_in_place(file: &Path) -> bool {
     age > Some(COPY_TIME_MAX)
 }
 
+/// Whether a start would find a marker in this folder.
+pub fn is_kept_in(folder: &Path) -> bool {
+    folder.join("marker").exists() && is_lost_with_power(folder).unwrap_or(false)
+}
+
 /// When the marker's file was created, or the end of time if that is not known.
 pub fn created_at(folder: &Path) -> u64 {
     let created = fs::metadata(folder.join("marker")).and_then(|it| it.created()).ok();

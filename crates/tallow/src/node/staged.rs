@@ -7,9 +7,10 @@ use std::fs::File;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
-use std::sync::OnceLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
-use tallow_protocol::{Fingerprint, Metrics};
+use tallow_protocol::{Fingerprint, Metrics, Release};
 use tallow_setup::program;
 use tokio::sync::watch;
 
@@ -17,18 +18,30 @@ const LOOK_EVERY: Duration = Duration::from_millis(500);
 const CHECK_TIME_MAX: Duration = Duration::from_secs(60);
 
 /// What `tallow node --check` prints. The release before reads it, so fields are only ever added.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Release {
-    pub version: [u32; 3],
-    pub wire: u16,
+#[derive(Serialize, Deserialize)]
+pub struct Passed {
+    version: [u32; 3],
+    wire: u16,
+    /// The program that has answered, which a launcher is not.
+    program: Option<Fingerprint>,
 }
 
-impl Release {
-    pub fn own() -> Self {
-        let version =
-            [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
-        Self { version: version.map(|it| it.parse().expect("it is a number")), wire: tallow_runtime::wire_version() }
+impl Passed {
+    pub fn own() -> Result<Self> {
+        let Release { version, wire } = own_release();
+        Ok(Self { version, wire, program: OwnProgram::open()?.fingerprint() })
     }
+}
+
+pub fn own_release() -> Release {
+    let version = [env!("CARGO_PKG_VERSION_MAJOR"), env!("CARGO_PKG_VERSION_MINOR"), env!("CARGO_PKG_VERSION_PATCH")];
+    Release { version: version.map(|it| it.parse().expect("it is a number")), wire: tallow_runtime::wire_version() }
+}
+
+/// A path to the file that this process runs, even if that has been deleted or another has taken its name.
+pub fn own_path() -> PathBuf {
+    // Linux adds " (deleted)" to the name in both cases.
+    std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
 }
 
 /// The program of this process.
@@ -40,7 +53,7 @@ pub struct OwnProgram {
 
 impl OwnProgram {
     pub fn open() -> Result<Self> {
-        let path = std::env::current_exe()?;
+        let path = own_path();
         let fingerprint = program::named_by(&path).map(|named| Some(named).into()).unwrap_or_default();
         Ok(Self { file: File::open(&path).with_context(|| format!("cannot read {}", path.display()))?, fingerprint })
     }
@@ -58,52 +71,77 @@ impl OwnProgram {
 pub struct Programs {
     /// Known once any program has been staged, or the node has been told to switch.
     pub running: Option<Fingerprint>,
-    /// The wire version of each that has arrived whole, or why it has failed its check.
-    pub staged: BTreeMap<Fingerprint, Result<u16, String>>,
+    /// The release of that one and of each that has arrived whole, or why it has failed its check.
+    pub verdicts: BTreeMap<Fingerprint, Result<Release, String>>,
+    /// Every verdict was reached after the request for a fresh check that had this number.
+    pub round: u64,
 }
 
 impl Programs {
     pub fn add_to(&self, metrics: &mut Metrics) {
-        if let Some(running) = self.running {
-            metrics.gauge("program", "The fingerprint of the program that it runs.", 1.0).label("program", running);
-        }
-        for (program, verdict) in &self.staged {
-            let help = "The wire version of a program in its bundle, or 0 if that has failed its check.";
-            let sample = metrics.gauge("staged_program", help, verdict.clone().unwrap_or(0).into());
-            sample.label("program", program).label("fault", verdict.clone().err().unwrap_or_default());
+        let Some(running) = self.running else { return };
+        metrics.gauge("program", "The fingerprint of the program that it runs.", 1.0).label("program", running);
+        metrics.gauge("program_round", "How many requests for fresh checks it has met.", self.round as f64);
+        for (program, verdict) in &self.verdicts {
+            if let Ok(release) = verdict {
+                let help = "The wire version and release of a program that it runs or could run.";
+                metrics
+                    .gauge("program_release", help, release.wire.into())
+                    .label("program", program)
+                    .label("version", release);
+            }
+            if *program != running {
+                let help = "The wire version of a program in its bundle, or 0 if that has failed its check.";
+                let sample = metrics.gauge("staged_program", help, verdict.as_ref().map_or(0, |it| it.wire).into());
+                sample.label("program", program).label("fault", verdict.clone().err().unwrap_or_default());
+            }
         }
     }
 
     pub fn parse(page: &str) -> Self {
         let after = |prefix| page.lines().filter_map(move |line: &str| line.strip_prefix(prefix)?.split_once('"'));
-        let staged = after("tallow_staged_program{program=\"").filter_map(|(program, rest)| {
-            let (fault, wire) = rest.strip_prefix(",fault=\"")?.rsplit_once("\"} ")?;
-            Some((program.parse().ok()?, if fault.is_empty() { Ok(wire.parse().ok()?) } else { Err(fault.into()) }))
+        let passed = after("tallow_program_release{program=\"").filter_map(|(program, rest)| {
+            let (version, wire) = rest.strip_prefix(",version=\"")?.rsplit_once("\"} ")?;
+            let version: Vec<_> = version.split('.').map(|part| part.parse().ok()).collect::<Option<_>>()?;
+            Some((program.parse().ok()?, Ok(Release { version: version.try_into().ok()?, wire: wire.parse().ok()? })))
+        });
+        let failed = after("tallow_staged_program{program=\"").filter_map(|(program, rest)| {
+            let fault = rest.strip_prefix(",fault=\"")?.strip_suffix("\"} 0")?;
+            Some((program.parse().ok()?, Err(fault.into())))
         });
         let running = after("tallow_program{program=\"").find_map(|(program, _)| program.parse().ok());
-        Self { running, staged: staged.collect() }
+        let round = page.lines().find_map(|line| line.strip_prefix("tallow_program_round ")?.parse().ok());
+        Self { running, verdicts: passed.chain(failed).collect(), round: round.unwrap_or(0) }
     }
 }
 
-/// Checks each program that arrives in the bundle, on a thread of its own. `is_wanted` says that the node needs to know its
-/// own program even if none does.
+/// Checks each program that arrives in the bundle, on a thread of its own, and again whenever `round` rises.
+///
+/// `is_wanted` says that the node needs to know its own program even if none arrives. `can_restart` is this process's own part
+/// in each check.
 pub fn watch(
     bundle: PathBuf,
     own: OwnProgram,
+    round: Arc<AtomicU64>,
     is_wanted: impl Fn() -> bool + Send + 'static,
+    can_restart: impl Fn() -> Result<()> + Send + 'static,
 ) -> Result<watch::Receiver<Programs>> {
     let (publish, programs) = watch::channel(Programs::default());
-    let mut verdicts = BTreeMap::new();
+    let mut kept = BTreeMap::new();
     let mut look = move || {
+        let round = round.load(Relaxed);
+        kept.retain(|(reached_in, _), _| *reached_in == round);
         // Under systemd a bundle cannot be read between its copy and the reload.
         let paths = program::staged_in(&bundle).ok()?;
         let running = (!paths.is_empty() || is_wanted()).then(|| own.fingerprint()).flatten();
         let staged =
             paths.into_iter().filter(|(program, _)| Some(*program) != running).filter_map(|(program, path)| {
                 let stamp = path.metadata().ok().map(|file| (program, file.ino(), file.ctime(), file.ctime_nsec()))?;
-                Some((program, verdicts.entry(stamp).or_insert_with(|| judge(program, &path)).clone()?))
+                let verdict = kept.entry((round, stamp)).or_insert_with(|| judge(program, &path, &can_restart));
+                Some((program, verdict.clone()?))
             });
-        Some(Programs { running, staged: staged.collect() })
+        let verdicts = staged.chain(running.map(|own| (own, Ok(own_release())))).collect();
+        Some(Programs { running, verdicts, round })
     };
     std::thread::Builder::new().name("staged".into()).spawn(move || {
         while !publish.is_closed() {
@@ -117,21 +155,21 @@ pub fn watch(
 }
 
 /// There is no verdict on a file that may still be on its way.
-fn judge(program: Fingerprint, path: &Path) -> Option<Result<u16, String>> {
-    if File::open(path).and_then(|file| program::fingerprint(&file)).ok() != Some(program) {
+fn judge(program: Fingerprint, path: &Path, can_restart: impl Fn() -> Result<()>) -> Option<Result<Release, String>> {
+    if !program::is_at(path, program) {
         tracing::warn!(%program, "a staged program cannot be read, or is not whole");
         return None;
     }
-    let verdict = check(path).map_err(|error| format!("{error:#}"));
+    let verdict = can_restart().and_then(|()| check(program, path)).map_err(|error| format!("{error:#}"));
     match &verdict {
-        Ok(wire) => tracing::info!(%program, wire, "a staged program has passed its check"),
+        Ok(release) => tracing::info!(%program, %release, wire = release.wire, "a staged program has passed its check"),
         Err(error) => tracing::warn!(%program, error, "a staged program has failed its check"),
     }
     Some(verdict)
 }
 
-/// Runs the program as this node was run, with `--check`, and returns its wire version.
-fn check(path: &Path) -> Result<u16> {
+/// Runs the program as this node was run, with `--check`, and returns its release.
+fn check(program: Fingerprint, path: &Path) -> Result<Release> {
     let mut command = Command::new(path);
     command.args(std::env::args_os().skip(1)).arg("--check").stdin(Stdio::null());
     let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().context("it does not start")?;
@@ -146,13 +184,11 @@ fn check(path: &Path) -> Result<u16> {
     let output = child.wait_with_output()?;
     let complaint = String::from_utf8_lossy(&output.stderr);
     ensure!(output.status.success(), "{:.300} ({})", complaint.lines().next().unwrap_or("it failed"), output.status);
-    let theirs: Release = serde_json::from_slice(&output.stdout).ok().context("it is not Tallow")?;
-    let own = Release::own();
-    ensure!(
-        theirs.version >= own.version && theirs.wire >= own.wire,
-        "it is an older release, which may not read the data"
-    );
-    Ok(theirs.wire)
+    let passed: Passed = serde_json::from_slice(&output.stdout).ok().context("it is not Tallow")?;
+    let release = Release { version: passed.version, wire: passed.wire };
+    ensure!(release.covers(own_release()), "it is an older release, which may not read the data");
+    ensure!(passed.program == Some(program), "it only starts another program; give that program's own file");
+    Ok(release)
 }
 
 #[cfg(test)]
@@ -162,9 +198,10 @@ mod tests {
 
     #[test]
     fn operators_read_what_a_node_reports() {
-        let staged = [(Hex([2; 16]), Ok(6)), (Hex([3; 16]), Err("it failed, {twice} (exit status: 1)".into()))];
+        let staged =
+            [(Hex([2; 16]), Ok(own_release())), (Hex([3; 16]), Err("it failed, {twice} (exit status: 1)".into()))];
         let (programs, mut metrics) =
-            (Programs { running: Some(Hex([1; 16])), staged: staged.into() }, Metrics::default());
+            (Programs { running: Some(Hex([1; 16])), verdicts: staged.into(), round: 7 }, Metrics::default());
         programs.add_to(&mut metrics);
         assert_eq!(Programs::parse(&tallow_runtime::Exposition(metrics.samples).to_string()), programs);
     }

@@ -1,19 +1,24 @@
 //! A node's part in an upgrade: it replaces its program, and keeps its process and a gateway's port.
+//!
+//! A node runs the program that the bank's last switch names, or a later release. One that lacks that program goes on with its own
+//! and raises an alarm, since a restored bank may have no copy of it. But no release opens data that a later one has run on.
 
-use super::staged::{self, OwnProgram, Programs};
+use super::staged::{self, OwnProgram, Programs, own_release};
 use crate::logs;
-use anyhow::{Context, Error, Result};
-use std::collections::BTreeSet;
+use anyhow::{Context, Error, Result, ensure};
+use std::cell::Cell;
 use std::ffi::OsStr;
 use std::fs::File;
 use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::rc::Rc;
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 use tallow_http::Handover;
-use tallow_protocol::{Fingerprint, Role, Switch};
+use tallow_protocol::{Fingerprint, Metrics, Role, Stoppage, Switch};
 use tallow_runtime::monitor::Balancers;
 use tallow_runtime::{Remote, Summons, wire_version};
 use tallow_setup::{Bundle, program};
@@ -30,36 +35,78 @@ const LEFT_BEHIND_MAX: Duration = Duration::from_secs(3);
 const STORE_STOP_MAX: Duration = Duration::from_millis(300);
 /// A gateway lets its clients in after this long even if the bank is not back, so that they are told why.
 const HOLD_MAX: Duration = Duration::from_secs(50);
+/// `tallow upgrade` commits its switch within this time of its last check. A node that switches later does so alone.
+const TOGETHER_MAX: Duration = Duration::from_secs(30);
+/// How often a node tries again a program that it is to run, and that has failed its check.
+const RETRY_EVERY: Duration = Duration::from_secs(10);
+/// The sample of a node that does not run the program that it should.
+pub const OVERDUE: &str = "tallow_program_overdue 1";
 
+#[derive(Clone)]
 pub struct Upgrade {
     bundle: Bundle,
     remote: Remote,
     summons: watch::Receiver<Summons>,
-    pub programs: watch::Receiver<Programs>,
+    programs: watch::Receiver<Programs>,
+    round: Arc<AtomicU64>,
+    /// When an operator last asked for a fresh check.
+    asked_at: Rc<Cell<Option<Instant>>>,
     pub handover: Arc<Handover>,
     has_inherited: bool,
 }
 
 impl Upgrade {
-    /// If this is a program that the node has left, it runs the later one, and does not return. Call it before any data is opened.
-    pub fn begin(bundle: &Bundle, remote: &Remote) -> Result<Self> {
+    /// If the node has switched to another program, it runs that, and does not return. Call it before any data is opened.
+    pub fn begin(
+        bundle: &Bundle,
+        remote: &Remote,
+        can_restart: impl Fn() -> Result<()> + Send + 'static,
+    ) -> Result<Self> {
         let (own, port) = (OwnProgram::open()?, inherited_port().context("cannot take over the port")?);
         let last = program::read_switch(&bundle.settings.data_dir, bundle.genesis.charter.bank);
         let last =
             last.inspect_err(|error| tracing::warn!(%error, "cannot read which program to run; the log will tell"));
-        if let Ok(Some(switch)) = last {
-            let path = program::path_in(&bundle.path, switch.to);
-            let is_whole = || File::open(&path).and_then(|file| program::fingerprint(&file)).ok() == Some(switch.to);
-            if own.fingerprint().is_some_and(|own| switch.from.contains(&own)) && is_whole() {
+        if let Ok(Some(switch @ Switch { to: program, release, .. })) = last {
+            let path = program::path_in(&bundle.path, program);
+            if !switch.yields_to(own_release()) && own.fingerprint() != Some(program) && program::is_at(&path, program)
+            {
+                if release == own_release() {
+                    tracing::error!(%program, "passing over the installed build for the bank's; to change builds, run `tallow upgrade`");
+                } else {
+                    tracing::warn!(%program, %release, "the installed release is older, so it runs the one in its bundle");
+                }
                 return Err(exec(path.as_os_str(), port));
             }
+            ensure!(
+                own_release().covers(release),
+                "a later release, {release} with wire version {}, has run on its data; install that, or copy its bundle with the \
+                 program {program}",
+                release.wire
+            );
             remote.switching.learn(switch);
         }
-        let (summons, heard) = (remote.switching.summons(), remote.switching.summons());
-        let is_wanted = move || !matches!(*heard.borrow(), Summons { switch: None, newer_wire: None });
-        let programs = staged::watch(bundle.path.clone(), own, is_wanted)?;
+        let (summons, heard, round) =
+            (remote.switching.summons(), remote.switching.summons(), Arc::<AtomicU64>::default());
+        let is_wanted = move || heard.borrow().switch.is_some();
+        let programs = staged::watch(bundle.path.clone(), own, round.clone(), is_wanted, can_restart)?;
         let (has_inherited, handover) = (port.is_some(), port.map(Handover::inherit).unwrap_or_default().into());
-        Ok(Self { bundle: bundle.clone(), remote: remote.clone(), summons, programs, handover, has_inherited })
+        let (bundle, remote) = (bundle.clone(), remote.clone());
+        Ok(Self { bundle, remote, summons, programs, round, asked_at: Rc::default(), handover, has_inherited })
+    }
+
+    /// Has every staged program checked afresh, and returns the [round](Programs::round) in which that is done.
+    pub fn recheck(&self) -> u64 {
+        self.asked_at.set(Some(Instant::now()));
+        self.round.fetch_add(1, Relaxed) + 1
+    }
+
+    pub fn report(&self, metrics: &mut Metrics) {
+        let (summons, programs) = (self.summons.borrow(), self.programs.borrow());
+        let is_overdue =
+            summons.switch.as_ref().is_some_and(|it| matches!(choose(it, &programs), Duty::Run | Duty::Await));
+        let help = "Whether it has yet to run the program that the bank has switched to.";
+        metrics.gauge("program_overdue", help, is_overdue.into());
+        programs.add_to(metrics);
     }
 
     /// Has a gateway that has inherited its port keep clients waiting until each of its threads can serve them.
@@ -72,7 +119,8 @@ impl Upgrade {
         tokio::task::spawn_local(async move {
             let is_ready = async || {
                 let reports = remote.reports().await.unwrap_or_default();
-                reports.iter().filter(|it| it.ready && it.stoppage.is_none()).count() == threads
+                reports.iter().filter(|it| it.ready && matches!(it.stoppage, None | Some(Stoppage::Frozen))).count()
+                    == threads
             };
             _ = timeout(HOLD_MAX, async {
                 while !is_ready().await {
@@ -89,35 +137,50 @@ impl Upgrade {
     /// Waits until the node is to run a program that has passed its check, and has noted that on its disk.
     pub async fn until_due(&mut self) -> Fingerprint {
         loop {
-            let (summons, programs) =
-                (self.summons.borrow_and_update().clone(), self.programs.borrow_and_update().clone());
-            match choose(summons, &programs) {
-                Ok(Some(switch)) => {
-                    // Without the note, a restart takes it through the old program, until a peer or the log tells it again.
-                    let saved = program::write_switch(
-                        &self.bundle.settings.data_dir,
-                        self.bundle.genesis.charter.bank,
-                        &switch,
-                    );
-                    _ = saved.inspect_err(|error| tracing::error!(%error, "cannot save which program to run"));
+            let (switch, programs) =
+                (self.summons.borrow_and_update().switch.clone(), self.programs.borrow_and_update().clone());
+            let duty = switch.map(|switch| (choose(&switch, &programs), switch));
+            match &duty {
+                Some((Duty::Run, switch)) => {
+                    self.note(switch);
                     return switch.to;
                 }
-                Ok(None) => {}
-                Err(lack) => {
-                    tracing::error!("{lack}; run `tallow upgrade` again and copy its bundle, or install that release")
+                Some((Duty::Done, switch)) => self.note(switch),
+                Some((Duty::Await, Switch { to, .. })) => tracing::error!(
+                    "the bank has moved to the program {to}, and this node has no such program staged that passes its check; \
+                     run `tallow upgrade` again and copy its bundle"
+                ),
+                Some((Duty::None, _)) | None => {}
+            }
+            tokio::select! {
+                Ok(()) = self.summons.changed() => {}
+                Ok(()) = self.programs.changed() => {}
+                () = sleep(RETRY_EVERY), if matches!(duty, Some((Duty::Await, _))) => {
+                    self.round.fetch_add(1, Relaxed);
                 }
             }
-            tokio::select! { Ok(()) = self.summons.changed() => {}, Ok(()) = self.programs.changed() => {} }
         }
+    }
+
+    /// Without the note, a restart takes the node through the installed program, until a peer or the log tells it again.
+    fn note(&self, switch: &Switch) {
+        let saved = program::write_switch(&self.bundle.settings.data_dir, self.bundle.genesis.charter.bank, switch);
+        _ = saved.inspect_err(|error| tracing::error!(%error, "cannot save which program to run"));
     }
 
     /// Finishes the work of this program. `end` is that of its role.
     pub async fn wind_down(&self, next: Fingerprint, balancers: &Balancers, end: impl Future) {
-        if !matches!(self.programs.borrow().staged.get(&next), Some(&Ok(wire)) if wire > wire_version()) {
+        let is_alone = self.asked_at.get().is_none_or(|at| at.elapsed() > TOGETHER_MAX);
+        if is_alone && self.bundle.member.role != Role::Gateway {
+            // Its callers have switched already, so they will never leave. It hands over as for a restart.
+            _ = timeout(LEFT_BEHIND_MAX, async { tokio::join!(self.remote.stop(), end) }).await;
+            return;
+        }
+        if !matches!(self.programs.borrow().verdicts.get(&next), Some(Ok(next)) if next.wire > wire_version()) {
             self.remote.switching.refuse_callers();
         }
         let left_behind = async {
-            _ = self.summons.clone().wait_for(|summons| summons.newer_wire.is_some()).await;
+            _ = self.summons.clone().wait_for(|summons| summons.is_left_behind).await;
             sleep(LEFT_BEHIND_MAX).await;
         };
         tokio::select! {
@@ -152,23 +215,32 @@ impl Upgrade {
     }
 }
 
-/// The switch that a node is to make, or what it lacks for that.
-fn choose(Summons { switch, newer_wire }: Summons, programs: &Programs) -> Result<Option<Switch>, String> {
-    let Some(own) = programs.running else { return Ok(None) };
-    let ordered = switch.as_ref().filter(|switch| switch.from.contains(&own));
-    if ordered.is_some_and(|switch| matches!(programs.staged.get(&switch.to), Some(Ok(_)))) {
-        return Ok(switch);
+/// What a switch asks of a node.
+#[derive(Debug, PartialEq)]
+enum Duty {
+    /// It runs a later release, or has yet to read its own program.
+    None,
+    /// It runs that program.
+    Done,
+    /// It has the program, which has passed its check.
+    Run,
+    /// It lacks the program, or that has failed its check.
+    Await,
+}
+
+fn choose(switch: &Switch, programs: &Programs) -> Duty {
+    match (programs.running, programs.verdicts.get(&switch.to)) {
+        (own, _) if own.is_none() || switch.yields_to(own_release()) => Duty::None,
+        // A false release in the note would keep every program from starting.
+        (own, Some(Ok(release))) if *release == switch.release => {
+            if own == Some(switch.to) {
+                Duty::Done
+            } else {
+                Duty::Run
+            }
+        }
+        _ => Duty::Await,
     }
-    let lack =
-        |what| format!("the bank has moved to {what}, and this node has no such program staged that passes its check");
-    let Some(wire) = newer_wire else {
-        return ordered.map_or(Ok(None), |switch| Err(lack(format!("the program {}", switch.to))));
-    };
-    let found = programs.staged.iter().find(|(_, verdict)| **verdict == Ok(wire));
-    let (&to, _) = found.ok_or_else(|| lack(format!("wire version {wire}")))?;
-    // It keeps the last number, so that the log's own switch counts once the new program can read it.
-    let number = switch.as_ref().map_or(0, |last| last.number);
-    Ok(Some(Switch::after(switch.as_ref(), number, &BTreeSet::from([own]), to)))
 }
 
 fn inherited_port() -> Result<Option<TcpListener>> {
@@ -196,19 +268,25 @@ mod tests {
     use super::*;
     use tallow_cashu::Hex;
 
+    /// shift-2, shift-19
     #[test]
-    fn a_node_runs_only_a_program_that_has_passed_and_only_when_the_log_or_a_newer_peer_says_so() {
-        let [own, good, bad, absent] = [1, 2, 3, 4].map(|byte| Hex([byte; 16]));
-        let programs = Programs { running: Some(own), staged: [(good, Ok(6)), (bad, Err("no".into()))].into() };
-        let chosen = |switch: Option<(Fingerprint, Fingerprint)>, newer_wire| {
-            let switch = switch.map(|(from, to)| Switch { number: 1, from: [from].into(), to });
-            choose(Summons { switch, newer_wire }, &programs).map(|it| it.map(|it| it.to)).map_err(drop)
-        };
-        assert_eq!([chosen(None, None), chosen(Some((absent, good)), None)], [Ok(None); 2]);
-        assert_eq!([chosen(Some((own, good)), None), chosen(None, Some(6))], [Ok(Some(good)); 2]);
-        assert_eq!(
-            [chosen(Some((own, bad)), None), chosen(Some((own, absent)), None), chosen(None, Some(7))],
-            [Err(()); 3]
-        );
+    fn a_node_runs_only_the_program_that_the_switch_names_unless_its_own_release_is_later() {
+        let [own, patch, next, bad, absent] = [1, 2, 3, 4, 5].map(|byte| Hex([byte; 16]));
+        let [earlier, same, later] = [-1, 0, 1]
+            .map(|by| tallow_protocol::Release { wire: wire_version().wrapping_add_signed(by), ..own_release() });
+        let verdicts = [(own, Ok(same)), (patch, Ok(same)), (next, Ok(later)), (bad, Err("no".into()))].into();
+        let programs = Programs { running: Some(own), verdicts, round: 0 };
+        for (to, release, duty) in [
+            (own, same, Duty::Done),
+            (patch, same, Duty::Run),
+            (next, later, Duty::Run),
+            (absent, later, Duty::Await),
+            (absent, same, Duty::Await),
+            (bad, later, Duty::Await),
+            (patch, later, Duty::Await),
+            (absent, earlier, Duty::None),
+        ] {
+            assert_eq!(choose(&Switch { number: 1, to, release }, &programs), duty, "{to} {release:?}");
+        }
     }
 }

@@ -1,13 +1,12 @@
 //! What to do when a key is due for replacement, or may have been stolen.
 
 use super::Operator;
+use super::presence::{self, Presence};
 use super::vault::{self, Checked, Inquiry};
-use crate::probe;
 use crate::terminal::{Folder, print};
 use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
 use tallow_admin::{Change, ReadView, WithConsent};
-use tallow_curve::schnorr::SecretKey;
 use tallow_protocol::{Authorities, Role};
 use tallow_setup::{BankFolder, Bundle, Error, KeyRotation, PlannedNode, Vault};
 
@@ -87,7 +86,7 @@ fn seed(operator: Operator) -> Result<()> {
 /// What entitles an operator to replace the treasury's key or that of the feeds.
 enum Warrant {
     Vault,
-    TreasuryKey(SecretKey),
+    TreasuryKey,
 }
 
 impl Warrant {
@@ -95,7 +94,7 @@ impl Warrant {
     fn find(Operator { folder, plan, .. }: &Operator) -> Result<Self> {
         match folder.settings_as(Role::Vault, plan) {
             Ok(_) => Ok(Self::Vault),
-            Err(_) if folder.treasury_key_path().exists() => Ok(Self::TreasuryKey(folder.treasury_key()?)),
+            Err(_) if folder.treasury_key_path().exists() => Ok(Self::TreasuryKey),
             Err(error) if folder.holds(Role::Vault) => Err(error.into()),
             Err(_) => bail!("this takes treasury/ or vault/, and neither is in {}", folder.path().display()),
         }
@@ -104,14 +103,16 @@ impl Warrant {
     fn make(self, change: Change, operator: &Operator) -> Result<()> {
         match self {
             Self::Vault => operator.acting_as(Role::Vault)?.run(change),
-            Self::TreasuryKey(key) => operator.run(WithConsent { change, key }),
+            Self::TreasuryKey => operator.run(WithConsent { change, key: operator.folder.treasury_key()? }),
         }
     }
 }
 
 fn feed_key(operator: &Operator) -> Result<()> {
     let (warrant, rotation) = (Warrant::find(operator)?, KeyRotation::of_feeds(&operator.folder)?);
-    let key = rotation.next_key(&operator.run(ReadView)?.controls.feed_keys)?;
+    let view = operator.run(ReadView)?;
+    operator.folder.add_successors(&view.later_receipt_keys)?;
+    let key = rotation.next_key(&view.controls.feed_keys)?;
     warrant.make(Change::FeedKeys(vec![key]), operator)?;
     rotation.finish()?;
     operator.await_archive()?;
@@ -120,7 +121,9 @@ fn feed_key(operator: &Operator) -> Result<()> {
 
 fn treasury(operator: &Operator) -> Result<()> {
     let (warrant, rotation) = (Warrant::find(operator)?, KeyRotation::of_treasury(&operator.folder)?);
-    let key = rotation.next_key(&operator.run(ReadView)?.treasury_keys)?;
+    let view = operator.run(ReadView)?;
+    operator.folder.add_successors(&view.later_receipt_keys)?;
+    let key = rotation.next_key(&view.treasury_keys)?;
     warrant.make(Change::TreasuryKeys(vec![key]), operator)?;
     rotation.finish()?;
     operator.await_archive()?;
@@ -183,29 +186,29 @@ fn await_certificates(Operator { folder, plan, .. }: &Operator, vault: &Vault) -
             "{name} is not in bank.toml, so it would be cut off; first run `tallow apply`"
         );
     }
-    let nodes: Vec<_> = plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_some()).collect();
-    let digest = |node: &&_| Ok(Bundle::open(&folder.bundle_path(node))?.credentials()?.digest());
+    let nodes = presence::planned(plan, vault.roster.members());
+    let digest = |(_, node): &presence::Node| Ok(Bundle::open(&folder.bundle_path(node))?.credentials()?.digest());
     let digests: Vec<_> = nodes.iter().map(digest).collect::<Result<_>>()?;
     let began = Instant::now();
     loop {
-        let pages = probe::ask(nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
-        let (mut behind, mut silent) = (Vec::new(), Vec::new());
-        for ((node, digest), page) in nodes.iter().zip(&digests).zip(pages) {
-            match page {
-                Some((200, page)) if page.contains(digest) => {}
-                Some((200, _)) => behind.push(node.name.as_str()),
-                _ => silent.push(*node),
+        let (mut behind, mut hidden, mut silent) = (Vec::new(), None, Vec::new());
+        for (((_, node), digest), presence) in nodes.iter().zip(&digests).zip(presence::look(&nodes)) {
+            match presence {
+                Presence::Up(page) if page.contains(digest) => {}
+                Presence::Up(_) => behind.push(node.name.as_str()),
+                Presence::Hidden => hidden = Some(node),
+                Presence::Silent => silent.push(*node),
             }
         }
-        if behind.is_empty() && silent.is_empty() {
+        if behind.is_empty() && hidden.is_none() && silent.is_empty() {
             return Ok(());
         }
         if began.elapsed() >= RELOAD_TIME {
             ensure!(behind.is_empty(), "first copy machines/ again; these nodes lack it: {}", behind.join(", "));
-            if let Some(node) = silent.iter().find(|node| vault::is_listening(node)) {
+            if let Some(node) = hidden.or_else(|| silent.iter().find(|node| vault::is_listening(node))) {
                 let PlannedNode { name, metrics_address, .. } = node;
                 bail!(
-                    "{name} takes connections, but its metrics at {metrics_address} cannot be read, so it may lack the \
+                    "{name} is running, but its metrics at {metrics_address} cannot be read, so it may lack the \
                      last step. Run this where that port can be reached, or stop the node."
                 );
             }

@@ -8,6 +8,7 @@ mod members;
 pub mod mints;
 pub mod operators;
 mod page;
+mod presence;
 pub mod recover;
 pub mod revoke;
 pub mod statement;
@@ -85,8 +86,8 @@ impl Operator {
 
     /// Call it before saying that a change is made, so that no loss of the region can undo what an operator relies on.
     pub fn await_archive(&self) -> Result<()> {
-        let operator = Self { patience: PATIENCE, ..self.clone() };
-        self.plan.archive.as_ref().map_or(Ok(()), |_| operator.run(AwaitArchive::default()))
+        // The plan may be older than the bank's archive, so only the log can say that there is none.
+        Self { patience: PATIENCE, ..self.clone() }.run(AwaitArchive::default())
     }
 
     /// The members that have a bundle.

@@ -1,6 +1,7 @@
 //! `tallow status`.
 
-use super::{Operator, page};
+use super::{Operator, page, presence};
+use crate::node::{OVERDUE, Programs};
 use crate::probe::{self, Readiness};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, anyhow};
@@ -55,11 +56,26 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
     };
     std::thread::scope(|scope| {
         let faults = scope.spawn(faults);
+        let pages = scope.spawn(|| presence::metrics(operator.plan.nodes.iter()));
         let mut report = look_inside(operator)?;
+        for (node, page) in operator.plan.nodes.iter().zip(pages.join().unwrap_or_default()) {
+            page.inspect(|page| add_program(&mut report, &node.name, page));
+        }
         let faults = faults.join().unwrap_or_default();
         report.alarms.extend(faults.iter().map(|fault| format!("wallets cannot connect to {fault}")));
         Ok(report)
     })
+}
+
+/// Adds what a node's metrics say of the program that it runs.
+fn add_program(report: &mut StatusReport, name: &str, page: &str) {
+    let Some(node) = report.nodes.iter_mut().find(|node| node.name == name) else { return };
+    let info = page.lines().find_map(|line| line.strip_prefix("tallow_info{")?.split_once(",version=\""));
+    node.version = info.and_then(|(_, rest)| rest.split('"').next()).map(String::from);
+    node.program = Programs::parse(page).running;
+    if page.contains(OVERDUE) {
+        report.alarms.push(format!("{name} does not run the program of the last upgrade; run `tallow upgrade` again"));
+    }
 }
 
 /// Gateways take no calls from operators, so they are asked on their metrics ports.
@@ -68,9 +84,9 @@ fn look_inside(operator: &Operator) -> Result<StatusReport> {
     let mut readiness = probe::readiness(gateways.iter().map(|node| node.metrics_address.as_str()));
     // A gateway's predecessor may be answering at its address.
     let heard: Vec<_> = gateways.iter().zip(&mut readiness).filter(|(_, it)| it.0 != Readiness::Silent).collect();
-    let pages = probe::ask(heard.iter().map(|(node, _)| node.metrics_address.as_str()), "/metrics");
-    for ((node, readiness), page) in heard.into_iter().zip(pages) {
-        if !page.is_some_and(|(_, page)| page.contains(&format!("tallow_info{{node=\"{}\"", node.name))) {
+    let pages = presence::metrics(heard.iter().map(|(node, _)| **node));
+    for ((_, readiness), page) in heard.into_iter().zip(pages) {
+        if page.is_none() {
             *readiness = (Readiness::Silent, Vec::new());
         }
     }

@@ -2,23 +2,26 @@
 //!
 //! It follows the nodes by their metrics, which it can still read once they speak another wire version.
 
+use super::presence::{self, Node, Presence};
 use super::{Operator, status};
-use crate::node::Programs;
+use crate::node::{Programs, own_path};
 use crate::probe::{self, Readiness};
 use crate::terminal::{Folder, print};
-use anyhow::{Result, anyhow, bail, ensure};
-use std::collections::BTreeSet;
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::time::{Duration, Instant, SystemTime};
-use tallow_admin::{Change, Health, ReadView};
-use tallow_protocol::{Fingerprint, Role, Switch};
-use tallow_runtime::VersionConflict;
-use tallow_setup::PlannedNode;
+use tallow_admin::{Change, Health, ReadArchive, ReadView};
+use tallow_protocol::{Fingerprint, Member, NodeId, Release, Role, Switch, View};
+use tallow_runtime::{VersionConflict, monitor};
+use tallow_setup::{ArchiveAccess, Bundle, program};
 
 const OTHER_RELEASE: &str = "the nodes run a different release; run the command with the `tallow` of theirs";
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 /// A node that is silent for this long may be taken to be down.
 const SILENCE_MAX: Duration = Duration::from_secs(5);
+/// How long a verdict counts as fresh.
+const VERDICT_LIFE: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -35,40 +38,78 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
     let Operator { folder, plan, .. } = &operator;
     ensure!(folder.role() != Role::Auditor, "auditor/ is not enough for this, which takes operator/ or admin/");
+    let _turn = folder.lock_bundles()?;
     let view = unless_switched(operator.run(ReadView));
     let view = view.map_err(|error| if error.is::<VersionConflict>() { anyhow!(OTHER_RELEASE) } else { error })?;
-    for member in view.iter().flat_map(|view| &view.members) {
-        let has_bundle = plan.node(&member.name).is_some_and(|node| folder.bundle_path(node).exists());
-        ensure!(
-            has_bundle,
-            "{} is missing from bank.toml or machines/; run this where `tallow apply` is run",
-            member.name
-        );
-    }
-    let roster = view.as_ref().map_or_else(|| operator.roster(), |view| Ok(view.members.clone()))?;
-    let nodes = plan.nodes.iter().filter(|node| roster.iter().any(|member| member.name == node.name)).collect();
-    let mut upgrade = Upgrade { operator: &operator, program: folder.stage(&path)?, nodes, patience };
-    let program = upgrade.program;
+    let members = match &view {
+        Some(view) => check_bundles(&operator, view)?,
+        None => operator.roster()?,
+    };
+    let present = view.as_ref().and_then(|view| Some(view.controls.switch.as_ref()?.to));
+    let (program, nodes) = (folder.stage(&path)?, presence::planned(plan, &members));
+    let mut upgrade = Upgrade { operator: &operator, program, nodes, patience };
 
-    if let Some(view) = view {
-        let present = Vec::from_iter(view.controls.switch.map(|last| last.to));
+    let is_resumed = view.is_none() || present == Some(program);
+    if view.is_some() {
+        if let Some(source) = present.map(|it| find_program(&operator, it)).transpose()?.flatten() {
+            folder.stage(&source)?;
+        }
+        let present = Vec::from_iter(present);
         folder.unstage_all_but(&[&present[..], &[program]].concat())?;
         print(format_args!(
             "The program {program} is in the bundles. Copy machines/ to the machines; each node checks it."
         ))?;
-        let from = upgrade.await_checks().inspect_err(|_| _ = folder.unstage_all_but(&present))?;
+        let release = upgrade.await_checks().inspect_err(|_| _ = folder.unstage_all_but(&present))?;
         // A log that has lost its end may have lost a switch too, and the time is past that one's number.
-        let number = SystemTime::UNIX_EPOCH.elapsed()?.as_secs();
-        unless_switched(operator.run(Change::Switch(Switch { number, from, to: program })))?;
+        let switch = Switch { number: SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), to: program, release };
+        let last_checked = members.iter().map(|member| member.id).fold(NodeId(0), Ord::max);
+        unless_switched(operator.run(Change::Switch { switch, last_checked }))?;
     } else {
-        let running: Vec<_> = upgrade.look().into_iter().filter_map(|(_, programs)| Some(programs?.running)).collect();
+        let running: Vec<_> = upgrade.look().into_iter().filter_map(|it| Some(it.programs?.running)).collect();
         ensure!(running.is_empty() || running.contains(&Some(program)), OTHER_RELEASE);
     }
-    upgrade.await_return()?;
-    print(format_args!(
-        "{} nodes run the new program. Now install it as `tallow`, here and on every machine.",
-        upgrade.nodes.len()
-    ))
+    let count = upgrade.await_return(is_resumed)?;
+    print(format_args!("{count} nodes run the new program. Now install it as `tallow`, here and on every machine."))
+}
+
+/// Refuses bundles that are older than the bank, since they are about to be copied over the nodes' own. Returns their nodes.
+fn check_bundles(operator @ Operator { folder, plan, .. }: &Operator, view: &View) -> Result<Vec<Member>> {
+    let members = [&view.members[..], &view.registry.enrolled].concat();
+    let archive = operator.run(ReadArchive)?.named;
+    for Member { name, id, role, .. } in &members {
+        let check = || {
+            let bundle = Bundle::open(&folder.bundle_path(plan.node(name).context("it is not in bank.toml")?))?;
+            ensure!(bundle.member.id == *id, "it is that of a removed node");
+            let authorities = bundle.credentials()?.access().borrow().authorities.clone();
+            ensure!(!view.registry.access.authorities.is_newer_than(&authorities), "its certificates are old");
+            if *role == Role::Signer {
+                let seeds = bundle.signer_keys()?.seeds();
+                ensure!(view.needed_epochs().all(|epoch| seeds.contains(&epoch.seed)), "it lacks a seed");
+            } else if *role != Role::Gateway && archive.is_some() {
+                let own = ArchiveAccess::read(&bundle.path)?.map(|access| access.open()).transpose()?;
+                ensure!(own.map(|own| own.fingerprint()) == archive, "it lacks the bank's archive");
+            }
+            Ok(())
+        };
+        check().with_context(|| {
+            format!("nothing was changed; run this beside the newest bank.toml and machines/, since the bundle of {name} is unfit")
+        })?;
+    }
+    Ok(members)
+}
+
+/// Finds the file of the program that the bank has switched to, for new bundles. The machines may not have it installed yet, and a
+/// copy of bundles without it would then delete their only one. It is not needed once no node runs it.
+pub fn find_program(Operator { folder, plan, .. }: &Operator, wanted: Fingerprint) -> Result<Option<PathBuf>> {
+    let staged = folder.bundle_paths().unwrap_or_default().into_iter().map(|bundle| program::path_in(&bundle, wanted));
+    let found = staged.chain([own_path()]).find(|path| program::is_at(path, wanted));
+    let runs_it = |page: &String| Programs::parse(page).running == Some(wanted);
+    ensure!(
+        found.is_some() || !presence::metrics(plan.nodes.iter()).iter().flatten().any(runs_it),
+        "machines/ lacks the program {wanted}, which the bank runs, so no bundle was written; run this with that program, which is in \
+         each node's bundle"
+    );
+    Ok(found)
 }
 
 /// A bank that speaks a newer version has made its switch, in this run or in one that was interrupted.
@@ -83,43 +124,90 @@ struct Upgrade<'a> {
     operator: &'a Operator,
     program: Fingerprint,
     /// The members, less any that have turned out to be down.
-    nodes: Vec<&'a PlannedNode>,
+    nodes: Vec<Node<'a>>,
     patience: Duration,
 }
 
-impl<'a> Upgrade<'a> {
-    fn look(&self) -> Vec<(&'a str, Option<Programs>)> {
-        let pages = probe::ask(self.nodes.iter().map(|node| node.metrics_address.as_str()), "/metrics");
-        let read = |page: Option<(u16, String)>| page.filter(|page| page.0 == 200).map(|page| Programs::parse(&page.1));
-        self.nodes.iter().map(|node| node.name.as_str()).zip(pages.into_iter().map(read)).collect()
+/// What one look shows of a node.
+struct Sight<'a> {
+    node: Node<'a>,
+    programs: Option<Programs>,
+    /// Whether neither this computer nor any peer hears it.
+    is_silent: bool,
+}
+
+/// The nodes that were silent at the last look, and since when just those have been.
+struct Silence<'a>(Vec<&'a str>, Instant);
+
+impl<'a> Silence<'a> {
+    fn new() -> Self {
+        Self(Vec::new(), Instant::now())
     }
 
-    /// Waits until the program has passed its check on every node that is up, and returns what those run.
-    fn await_checks(&mut self) -> Result<BTreeSet<Fingerprint>> {
-        let mut wait = Wait::new("the program to reach", self.patience);
-        let (mut was_silent, mut silent_since) = (Vec::new(), Instant::now());
+    /// Notes a look. Returns the silent nodes, and whether they have been so for long enough to be taken for down.
+    fn note(&mut self, sights: &[Sight<'a>]) -> (Vec<&'a str>, bool) {
+        let silent = Vec::from_iter(sights.iter().filter(|it| it.is_silent).map(|it| it.node.1.name.as_str()));
+        if silent != self.0 {
+            *self = Self(silent.clone(), Instant::now());
+        }
+        (silent, self.1.elapsed() > SILENCE_MAX)
+    }
+}
+
+impl<'a> Upgrade<'a> {
+    fn addresses(&self) -> impl Iterator<Item = &'a str> {
+        self.nodes.iter().map(|(_, node)| node.metrics_address.as_str())
+    }
+
+    fn look(&self) -> Vec<Sight<'a>> {
+        let sight = |(&node, presence)| match presence {
+            Presence::Up(page) => Sight { node, programs: Some(Programs::parse(&page)), is_silent: false },
+            other => Sight { node, programs: None, is_silent: matches!(other, Presence::Silent) },
+        };
+        self.nodes.iter().zip(presence::look(&self.nodes)).map(sight).collect()
+    }
+
+    /// Waits until the program has passed its check on every node that is up, and returns its release.
+    ///
+    /// A node's files may have changed since it reached a verdict. So once the verdicts would decide, it asks for fresh ones.
+    fn await_checks(&mut self) -> Result<Release> {
+        let (mut wait, mut silence) = (Wait::new("the program to reach", self.patience), Silence::new());
+        let (mut rounds, mut asked_at) = (BTreeMap::new(), Instant::now());
         loop {
-            let (mut running, mut lacking, mut silent) = (BTreeSet::new(), Vec::new(), Vec::new());
-            for (name, programs) in self.look() {
-                match programs.as_ref().map(|it| (it.running, it.staged.get(&self.program))) {
-                    None => silent.push(name),
-                    Some((_, Some(Err(fault)))) => {
+            let sights = self.look();
+            let (silent, is_long) = silence.note(&sights);
+            let (mut passed, mut lacking, mut stale, mut is_doubted) = (None, Vec::new(), Vec::new(), false);
+            for Sight { node: node @ (id, planned), programs, .. } in sights.into_iter().filter(|it| !it.is_silent) {
+                let (name, mut programs) = (planned.name.as_str(), programs.unwrap_or_default());
+                match programs.verdicts.remove(&self.program) {
+                    None => lacking.push(name),
+                    Some(verdict) if rounds.get(&id).is_none_or(|round| programs.round < *round) => {
+                        is_doubted |= verdict.is_err();
+                        stale.push(node);
+                    }
+                    Some(Ok(release)) => passed = Some(release),
+                    Some(Err(fault)) => {
                         bail!("the program has failed its check on {name}, so no node was switched: {fault}")
                     }
-                    Some((Some(own), verdict)) if verdict.is_some() || own == self.program => _ = running.insert(own),
-                    Some(_) => lacking.push(name),
                 }
             }
-            if silent != was_silent {
-                (was_silent, silent_since) = (silent.clone(), Instant::now());
-            }
-            if lacking.is_empty()
-                && (silent.is_empty() || silent_since.elapsed() > SILENCE_MAX && self.can_spare(&silent)?)
+            if asked_at.elapsed() > VERDICT_LIFE {
+                (rounds, asked_at) = (BTreeMap::new(), Instant::now());
+            } else if let Some(release) = passed.filter(|_| lacking.is_empty() && stale.is_empty())
+                && (silent.is_empty() || is_long && self.can_spare(&silent)?)
             {
-                self.nodes.retain(|node| !silent.contains(&node.name.as_str()));
-                return Ok(running);
+                self.nodes.retain(|(_, node)| !silent.contains(&node.name.as_str()));
+                return Ok(release);
             }
-            wait.pause(&[lacking, silent].concat())?;
+            if lacking.is_empty() || is_doubted {
+                let unasked = Vec::from_iter(stale.iter().filter(|(id, _)| !rounds.contains_key(id)));
+                let answers =
+                    probe::ask(unasked.iter().map(|(_, node)| node.metrics_address.as_str()), monitor::RECHECK);
+                let numbers = answers.into_iter().map(|answer| answer?.1.parse::<u64>().ok());
+                rounds.extend(unasked.iter().zip(numbers).filter_map(|((id, _), round)| Some((*id, round?))));
+            }
+            let stale = stale.iter().filter(|_| lacking.is_empty()).map(|(_, node)| node.name.as_str()).collect();
+            wait.pause(&[lacking, stale, silent].concat())?;
         }
     }
 
@@ -136,25 +224,37 @@ impl<'a> Upgrade<'a> {
         if !zone.survives_loss {
             return Ok(false);
         }
-        eprintln!("warning: these are down, and switch when they come back with the program in their bundles: {names}");
+        warn_of_absence(silent);
         Ok(true)
     }
 
-    fn await_return(&self) -> Result<()> {
-        let mut wait = Wait::new("the program to run on", self.patience);
+    /// Returns how many nodes run the program. A run that `is_resumed` does not know which were down at the switch, and so
+    /// does without the silent nodes of one zone.
+    fn await_return(&self, is_resumed: bool) -> Result<usize> {
+        let (mut wait, mut silence) = (Wait::new("the program to run on", self.patience), Silence::new());
         loop {
-            let programs = self.look();
-            let readiness = probe::readiness(self.nodes.iter().map(|node| node.metrics_address.as_str()));
-            let behind = programs.into_iter().zip(readiness).filter_map(|((name, programs), (readiness, _))| {
-                let is_up = matches!(readiness, Readiness::Ready | Readiness::Stopped);
-                (!is_up || programs.and_then(|it| it.running) != Some(self.program)).then_some(name)
-            });
-            match behind.collect::<Vec<_>>() {
-                behind if behind.is_empty() => return Ok(()),
-                behind => wait.pause(&behind)?,
+            let sights = self.look();
+            let (silent, is_long) = silence.note(&sights);
+            let behind =
+                sights.into_iter().zip(probe::readiness(self.addresses())).filter_map(|(sight, (readiness, _))| {
+                    let is_up = matches!(readiness, Readiness::Ready | Readiness::Stopped);
+                    (!is_up || sight.programs.and_then(|it| it.running) != Some(self.program)).then_some(sight.node.1)
+                });
+            let (behind, zones): (Vec<_>, BTreeSet<_>) = behind.map(|node| (node.name.as_str(), &node.zone)).unzip();
+            if is_resumed && is_long && behind == silent && zones.len() == 1 {
+                warn_of_absence(&silent);
+            } else if !behind.is_empty() {
+                wait.pause(&behind)?;
+                continue;
             }
+            return Ok(self.nodes.len() - behind.len());
         }
     }
+}
+
+fn warn_of_absence(nodes: &[&str]) {
+    let names = nodes.join(", ");
+    eprintln!("warning: these are down, and switch when they come back with the program in their bundles: {names}");
 }
 
 /// Paces a loop, says for which nodes it waits, and ends it in time.

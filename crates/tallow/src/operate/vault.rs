@@ -93,6 +93,7 @@ impl<'a> Inquiry<'a> {
             // The log knows better, even where a recovery has undone a removal.
             self.revoked.clear();
             self.vault.roster.follow(view, *is_current);
+            self.vault.program = view.controls.switch.as_ref().map(|switch| switch.to);
         }
         Ok(answer)
     }
@@ -191,9 +192,11 @@ impl Checked {
 }
 
 /// Saves the vault, and writes the bundles from it.
-pub fn publish(Operator { folder, plan, .. }: &Operator, vault: &Vault) -> Result<()> {
+pub fn publish(operator @ Operator { folder, plan, .. }: &Operator, vault: &Vault) -> Result<()> {
+    let program = vault.program.map(|program| super::upgrade::find_program(operator, program)).transpose()?.flatten();
     vault.save()?;
-    Ok(folder.write_bundles(plan, vault)?)
+    folder.write_bundles(plan, vault)?;
+    Ok(program.map_or(Ok(()), |source| folder.stage(&source).map(drop))?)
 }
 
 /// Writes the bundles of a bank whose nodes are all on this computer and stopped, so that its files are all the evidence.

@@ -40,6 +40,7 @@ mod proxies;
 mod public;
 mod recover;
 mod refused_plans;
+mod remedies;
 mod restarts;
 mod rig;
 mod rollbacks;

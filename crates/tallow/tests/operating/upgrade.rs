@@ -1,5 +1,8 @@
 //! `tallow upgrade`, between programs that differ in their wire version.
 
+mod checks;
+mod programs;
+
 use crate::bank::{Bank, PATIENCE, Paid, TALLOW, fail, page, until};
 use rustix::process::Signal;
 use std::fs;
@@ -11,8 +14,12 @@ use tallow_wallet::{Client, Swap, random};
 
 /// A copy of the program whose wire version is later by so much. It refuses the original as another release would.
 fn release(bank: &Bank, name: &str, later_by: u8) -> PathBuf {
+    release_in(bank.dir(), name, later_by)
+}
+
+fn release_in(folder: &Path, name: &str, later_by: u8) -> PathBuf {
     const LABEL: &[u8] = b"tallow-wire-version=";
-    let [draft, path] = ["draft", name].map(|name| bank.dir().join(name));
+    let [draft, path] = ["draft", name].map(|name| folder.join(name));
     assert!(Command::new("strip").args([TALLOW, "-o"]).arg(&draft).status().unwrap().success());
     let mut bytes = fs::read(&draft).unwrap();
     let at = bytes.windows(LABEL.len()).position(|window| window == LABEL).unwrap() + LABEL.len();
@@ -152,9 +159,13 @@ fn a_machine_that_missed_the_switch_follows_its_peers_or_says_that_it_cannot() {
 #[test]
 fn a_program_that_fails_its_check_on_any_node_is_never_switched_to() {
     let bank = Bank::start(&["--no-restart"]);
-    let fussy = format!("case $2 in *b-store) echo no room >&2; exit 1;; esac; exec '{TALLOW}' \"$@\"");
+    let passed = r#"printf '{"version": [99, 0, 0], "wire": 99, "program": "%s"}' "${0##*-}""#;
+    let fussy = format!("case $2 in *b-store) echo no room >&2; exit 1;; esac; {passed}");
+    // shift-15
+    let launcher = format!("exec '{}' \"$@\"", release(&bank, "installed", 0).display());
     for (script, cause) in [
         (&fussy[..], "on b-store, so no node was switched: no room"),
+        (&launcher, "only starts another program"),
         ("true", "it is not Tallow"),
         (r#"echo '{"version": [0, 3, 0], "wire": 3}'"#, "older release"),
     ] {

@@ -230,7 +230,13 @@ impl Operator {
             }
             Wish::Upgrade => {
                 let (number, to) = (world.wall_clock().as_secs(), Hex(world.random.u128(..).to_le_bytes()));
-                Task::Control(Role::Operator, Change::Switch(Switch { number, from: [Hex([0; 16])].into(), to }))
+                Task::Control(
+                    Role::Operator,
+                    Change::Switch {
+                        switch: Switch { number, to, release: Default::default() },
+                        last_checked: NodeId(u32::MAX),
+                    },
+                )
             }
             Wish::Pause => {
                 let service = world.random.pick(&[Service::Deposits, Service::Payouts]);

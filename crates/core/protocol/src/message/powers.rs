@@ -52,6 +52,7 @@ impl Command {
             | Self::Authorities(_)
             | Self::Reseed(_)
             | Self::GiveUpSeed(_)
+            | Self::RetireArchiveKeys(_)
             | Self::Revoke { .. } => Role::Vault,
             _ => Role::Operator,
         }

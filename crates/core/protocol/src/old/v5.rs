@@ -93,7 +93,13 @@ fn epoch(reader: &mut impl Read) -> io::Result<Epoch> {
 }
 
 fn controls(reader: &mut impl Read) -> io::Result<Controls> {
-    Ok(Controls { feed_keys: read(reader)?, operators: read(reader)?, switch: read(reader)?, lost_seeds: Vec::new() })
+    Ok(Controls {
+        feed_keys: read(reader)?,
+        operators: read(reader)?,
+        switch: read::<Option<crate::ListedSwitch>>(reader)?.map(Into::into),
+        lost_seeds: Vec::new(),
+        archive_key_min: 0,
+    })
 }
 
 fn payouts(reader: &mut impl Read) -> io::Result<Payouts> {

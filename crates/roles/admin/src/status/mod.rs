@@ -168,6 +168,8 @@ impl Look<'_> {
                 None => 0i64.saturating_add_unsigned(self.position.saturating_sub(position)),
             }),
             detail,
+            version: None,
+            program: None,
         }
     }
 

@@ -2,8 +2,9 @@
 
 use crate::{EpochStatus, Money, table};
 use serde::Serialize;
+use std::collections::BTreeMap;
 use std::fmt;
-use tallow_protocol::{Position, Timestamp};
+use tallow_protocol::{Fingerprint, Position, Timestamp};
 
 /// The bank at a glance.
 #[derive(Clone, Debug, Serialize)]
@@ -87,6 +88,10 @@ pub struct NodeStatus {
     pub lag: Option<i64>,
     /// More about it, for people.
     pub detail: String,
+    /// The release that it runs, if its metrics could be read.
+    pub version: Option<String>,
+    /// The fingerprint of its program, once the bank has begun an upgrade.
+    pub program: Option<Fingerprint>,
 }
 
 /// Whether a node does its job.
@@ -132,6 +137,15 @@ impl fmt::Display for StatusReport {
         match &self.archive {
             Some(archive) => writeln!(f, "{archive}")?,
             None => writeln!(f, "There is no archive, so the bank would not survive the loss of all its machines")?,
+        }
+        let mut programs = BTreeMap::<_, Vec<&str>>::new();
+        for NodeStatus { name, version, program, .. } in &self.nodes {
+            version.iter().for_each(|version| programs.entry((version, program)).or_default().push(name));
+        }
+        for ((version, program), names) in &programs {
+            let program = program.map(|it| format!(", program {it},")).unwrap_or_default();
+            let nodes = if programs.len() == 1 { format!("{} nodes", names.len()) } else { names.join(", ") };
+            writeln!(f, "Release {version}{program} runs on {nodes}")?;
         }
         writeln!(f, "{} ranges, {} moving\n", self.ranges, self.ranges_moving)?;
 

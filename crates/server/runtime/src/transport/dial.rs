@@ -46,9 +46,8 @@ pub(super) async fn keep_link(transport: Rc<Transport>, peer: Peer, link: Rc<Lin
                 Err(error) => error,
             };
         transport.rejections.borrow_mut().extend(error.rejection().map(|why| (node, why)));
-        // Only a peer that we have dialled counts. One that dials us may be a mere command of the next release.
-        if let LinkError::Version(conflict) = &error {
-            conflict.newer().into_iter().for_each(|wire| transport.switching.meet_newer(wire));
+        if let LinkError::Switched(_, switch) = &error {
+            transport.switching.follow(switch.clone());
         }
         let complaint = error.to_string();
         if last_complaint.as_ref() != Some(&complaint) {

@@ -1,10 +1,13 @@
 //! The first bytes that each side sends after TLS: `tallow`, the version of its encoding, and a body.
 
 use super::LinkError;
+use tallow_protocol::Switch;
 use tallow_protocol::message::VERSION;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 const MAGIC: [u8; 6] = *b"tallow";
+/// The refusal, the tag of an option, and a [`Switch`].
+const REFUSAL_WITH_SWITCH_BYTES: usize = 1 + 1 + 38;
 
 /// The version stands once in the program's file, behind this label. The test of upgrades changes it in a copy, and so has
 /// a second release without a second build.
@@ -53,6 +56,23 @@ pub(super) async fn receive(stream: &mut (impl AsyncRead + Unpin)) -> Result<(),
     match stream.read_u16_le().await? {
         theirs if theirs == wire_version() => Ok(()),
         theirs => Err(VersionConflict(theirs).into()),
+    }
+}
+
+/// Reads the whole greeting of a peer that was dialled.
+pub(super) async fn receive_answer(stream: &mut (impl AsyncRead + Unpin)) -> Result<(), LinkError> {
+    match receive(stream).await {
+        Ok(()) if stream.read_u8().await? == 1 => Ok(()),
+        Ok(()) => Err(LinkError::Refused),
+        Err(LinkError::Version(conflict)) => {
+            // A peer that knows of no switch hangs up before this is full.
+            let mut body = [0; REFUSAL_WITH_SWITCH_BYTES];
+            let body =
+                stream.read_exact(&mut body).await.and_then(|_| borsh::from_slice::<(bool, Option<Switch>)>(&body));
+            let switch = body.ok().and_then(|(_, switch)| switch).filter(|it| it.release.wire > wire_version());
+            Err(switch.map_or(conflict.into(), |switch| LinkError::Switched(conflict, switch)))
+        }
+        Err(error) => Err(error),
     }
 }
 

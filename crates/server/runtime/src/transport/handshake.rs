@@ -1,7 +1,8 @@
 //! From a TCP connection to one whose peer is known.
 //!
 //! After TLS the dialler's [`greeting`] holds its role and its id, which must be those in its certificate, and the
-//! connection's [`Purpose`]. The other side's says whether it admits the dialler.
+//! connection's [`Purpose`]. The other side's says whether it admits the dialler. A dialler of another wire version cannot read
+//! the log, so it is also told the bank's last switch.
 
 use super::{LinkError, Transport, greeting};
 use crate::Identity;
@@ -107,10 +108,7 @@ pub(super) async fn dial(
     let (connector, began) = (TlsConnector::from(tls.client.clone()), Instant::now());
     let mut stream = Stream::from(connector.connect(peer.server_name(), prepare(socket)?).await?);
     greeting::send(&mut stream, &borsh::to_vec(&(own.role, own.id, purpose))?).await?;
-    greeting::receive(&mut stream).await?;
-    if stream.read_u8().await? != 1 {
-        return Err(LinkError::Refused);
-    }
+    greeting::receive_answer(&mut stream).await?;
     Ok(Session { trust: Trust::new(&stream, peer, tls)?, stream, purpose, handshake_time: began.elapsed() })
 }
 
@@ -127,7 +125,11 @@ pub(super) async fn answer(transport: &Transport, socket: TcpStream) -> Result<S
         Ok::<_, LinkError>((trust, purpose))
     };
     let trust = trust.await;
-    let greeted = greeting::send(&mut stream, &[trust.is_ok().into()]).await;
+    let body = match &trust {
+        Err(LinkError::Version(_)) => borsh::to_vec(&(false, &transport.switching.summons().borrow().switch))?,
+        trust => vec![trust.is_ok().into()],
+    };
+    let greeted = greeting::send(&mut stream, &body).await;
     let (trust, purpose) = trust?;
     // This side has seen only one of the two round trips.
     greeted.map(|()| Session { trust, stream, purpose, handshake_time: 2 * began.elapsed() })

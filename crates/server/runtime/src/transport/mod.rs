@@ -63,6 +63,9 @@ enum LinkError {
     Stranger,
     #[error(transparent)]
     Version(#[from] VersionConflict),
+    /// The peer knows of a switch to a newer wire version.
+    #[error("{0}")]
+    Switched(VersionConflict, tallow_protocol::Switch),
     #[error("the peer's certificate is not trusted: {0}")]
     Untrusted(#[from] rustls::Error),
     #[error("{} {} is not a member", .0.role.name(), .0.id)]
@@ -101,7 +104,7 @@ impl LinkError {
         use rustls::Error::{AlertReceived, InvalidCertificate};
         let tls = |error: &io::Error| error.get_ref().and_then(|cause| cause.downcast_ref::<rustls::Error>()).cloned();
         match self {
-            Self::Version(conflict) => Some(Rejection::Version(*conflict)),
+            Self::Version(conflict) | Self::Switched(conflict, _) => Some(Rejection::Version(*conflict)),
             Self::Untrusted(_) | Self::Refused => Some(Rejection::Certificate),
             Self::Io(error) if matches!(tls(error), Some(InvalidCertificate(_) | AlertReceived(_))) => {
                 Some(Rejection::Certificate)
@@ -268,6 +271,12 @@ impl Transport {
         metrics.counter("peer_forbidden_messages", "Messages that their sender's role may not send.", counts.forbidden);
         metrics.counter("peer_refused_connections", "Callers that failed to prove membership.", counts.refused);
         metrics.counter("peer_broken_connections", "Connections to other nodes that ended.", counts.broken);
+        let callers = links.iter().filter(|(peer, link)| !peer.is_dialled() && link.heard.is_recent());
+        for id in std::collections::BTreeSet::from_iter(callers.map(|(peer, _)| peer.node)) {
+            if self.directory.borrow().member(id).is_some() {
+                metrics.gauge("peer_heard", "A member that has called in the last 2 s.", 1.0).label("id", id.0);
+            }
+        }
     }
 
     fn spawn(&self, task: impl Future<Output = ()> + 'static) {

@@ -1,0 +1,67 @@
+//! The remedies for a theft, after an interruption or from a folder that knows less than the bank.
+
+use crate::bank::{Bank, copy_folder, fail, succeed};
+use crate::keys::copy_of;
+use std::fs;
+use tallow_setup::BankFolder;
+use tempfile::TempDir;
+
+/// shift-22
+#[test]
+fn a_rotation_never_adopts_the_key_that_an_interrupted_one_left() {
+    let bank = Bank::start(&[]);
+    for parts in [&["admin", "treasury"][..], &["admin", "treasury", "vault"]] {
+        // The bank has taken the next key, and the folder has not.
+        let desk = copy_of(&bank, parts);
+        bank.run(&["rotate", "treasury"]);
+        fs::copy(bank.dir().join("treasury/key.json"), desk.path().join("treasury/key-next.json")).unwrap();
+        succeed(desk.path(), &["rotate", "treasury"]);
+        succeed(desk.path(), &["issue", "1"]);
+        bank.has_replaced_key_of(copy_of(&bank, &["treasury"]).path());
+    }
+}
+
+/// trail-7
+#[test]
+fn a_revocation_keeps_no_seed_that_the_operator_has_begun_to_leave() {
+    let bank = Bank::start(&[]);
+    bank.run(&["rotate", "seed"]);
+    let (safe, view) =
+        (copy_of(&bank, &["vault", "admin"]), BankFolder::new(bank.dir()).unwrap().known_view().unwrap());
+    // This is all that a rotation has done while it waits for a signer.
+    let folder = BankFolder::new(safe.path()).unwrap();
+    folder.vault(&folder.plan().unwrap()).unwrap().add_seed().unwrap();
+    fail(safe.path(), &["revoke"], "did not finish");
+    bank.run(&["freeze", &view.active_epoch().number.to_string()]);
+    fail(bank.dir(), &["revoke"], "the active epoch is frozen");
+    assert!(!bank.run(&["changes"]).contains("revoked"));
+}
+
+/// coffer-8, lever-15
+#[test]
+fn a_treasury_that_is_kept_apart_gets_the_key_of_a_revocation() {
+    let bank = Bank::start(&[]);
+    let desk = copy_of(&bank, &["admin", "treasury"]);
+    fs::remove_dir_all(bank.dir().join("treasury")).unwrap();
+    bank.run(&["rotate", "seed"]);
+    let file = bank.dir().join("successors.json");
+    assert!(bank.run(&["revoke"]).contains(file.to_str().unwrap()));
+    fs::copy(file, desk.path().join("treasury/successors.json")).unwrap();
+    succeed(desk.path(), &["issue", "1"]);
+
+    succeed(desk.path(), &["rotate", "feed-key"]);
+    let reader = copy_of(&bank, &[]);
+    copy_folder(&desk.path().join("feeds"), &reader.path().join("feeds"));
+    succeed(reader.path(), &["treasury", "payouts", "--after=0"]);
+}
+
+/// lever-5
+#[test]
+fn a_folder_from_before_the_archive_waits_for_it_too() {
+    let (bank, parent) = (Bank::start(&[]), TempDir::new().unwrap());
+    let (desk, archive) = (copy_of(&bank, &["admin", "treasury"]), parent.path().join("archive"));
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = \"file://{}\"\n", archive.display()));
+    bank.apply();
+    fs::rename(&archive, parent.path().join("unmounted")).unwrap();
+    fail(desk.path(), &["rotate", "treasury"], "not archived yet");
+}
