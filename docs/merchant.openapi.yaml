@@ -260,11 +260,10 @@ paths:
           application/json:
             schema:
               type: object
-              required: [ticket]
-              oneOf: [required: [amount], required: [refund]]
+              oneOf: [required: [ticket, amount], required: [refund]]
               additionalProperties: false
               properties:
-                ticket: { type: string, pattern: "^[0-9a-f]{64}$", description: Random bytes of the customer's. Whoever has them gets the token. }
+                ticket: { type: string, pattern: "^[0-9a-f]{64}$", description: Random bytes of the customer's. Whoever has them gets the token. A refund without one gives the same token to all who know it. }
                 amount: { $ref: "#/components/schemas/Amount" }
                 refund: { type: string, description: What a payout gave. It is `ready` if the bank rejects that. }
       responses:

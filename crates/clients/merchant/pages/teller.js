@@ -19,7 +19,7 @@ function parseAmount(text) {
 function onDoubt(reason) {
   // Nobody should start a transfer that the bank may not take.
   element("waiting").hidden = true;
-  write({ status: `Waiting for the bank${reason ? `: ${reason}` : ""}. Keep this page open.` });
+  write({ status: `Waiting for the bank. Keep this page open.${reason ? ` Last answer: ${reason}.` : ""}` });
 }
 
 function newTicket() {

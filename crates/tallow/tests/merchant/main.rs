@@ -15,5 +15,6 @@ mod orders;
 mod pages;
 mod public;
 mod rig;
+mod teller;
 mod trial;
 mod webhooks;

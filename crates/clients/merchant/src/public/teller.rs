@@ -214,16 +214,27 @@ impl Teller {
             _ => return Err(Error::Amount.into()),
         };
         let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
-        let quote = MeltQuote::with_password(amount, destination, password);
+        let quote = MeltQuote::with_password(amount, destination.clone(), password);
         let refund = quote.refund(password);
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
             Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
             None => coin.to_input(),
         };
-        let inputs = token.coins.iter().map(input).collect();
-        let melt = MeltRequest { quote, inputs, outputs: None };
-        match self.client.perform(&Call::Melt(melt)).into_result() {
-            Ok(Answer::MeltQuote(_)) => Ok(PayoutView { amount, price: show(amount, &self.unit), refund }),
+        let melt = |quote| {
+            let inputs = token.coins.iter().map(input).collect();
+            self.client.perform(&Call::Melt(MeltRequest { quote, inputs, outputs: None })).into_result()
+        };
+        let melted = match melt(quote) {
+            // Release 0.5.0 may have melted it, under the quote that it derived.
+            Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
+                melt(MeltQuote { amount, nonce: password, destination })
+            }
+            melted => melted,
+        };
+        match melted {
+            Ok(Answer::MeltQuote(melted)) => {
+                Ok(PayoutView { amount, price: show(amount, &self.unit), refund: melted.refund.unwrap_or(refund) })
+            }
             Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
                 Err(Code::TokenSpent.because("the token is already spent"))
             }
