@@ -326,3 +326,18 @@ fn a_public_certificate_that_is_running_out_shows_in_status_readiness_and_metric
         until("the renewal", || page(&gateway, "/ready").is_some_and(|page| page == "ok\n"));
     }
 }
+
+/// port-7. The limit is scaled down with the proxy's places, so that the test needs few files.
+#[test]
+#[ignore = "needs HAProxy"]
+fn one_address_cannot_take_all_of_haproxys_places() {
+    let bank = Bank::start(&[]);
+    let config =
+        read("deploy/haproxy.cfg").replace("gt 2000", "gt 20").replace("global\n", "global\n    maxconn 100\n");
+    let proxy = Proxy::start(&bank, "haproxy", config.replace("client 2m", "client 1h"));
+    let held = Vec::from_iter((0..100).flat_map(|_| TcpStream::connect(("127.0.0.1", proxy.port))));
+    held.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
+    let is_open =
+        |it: &&TcpStream| it.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
+    until("most to be closed", || (1..=20).contains(&held.iter().filter(is_open).count()));
+}
