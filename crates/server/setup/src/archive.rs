@@ -62,6 +62,11 @@ impl ArchiveAccess {
         self.url == planned.url && self.s3.as_ref().map(|it| &it.endpoint) == planned.s3.as_ref().map(|it| &it.endpoint)
     }
 
+    /// Whether it has the same server, region and access key.
+    pub fn calls_like(&self, other: &Self) -> bool {
+        self.s3 == other.s3
+    }
+
     /// It asks nothing of the bucket yet.
     pub fn open(&self) -> Result<Archive, Error> {
         let bucket = RealBucket::new(&self.url, self.s3.as_ref()).at(Path::new(&self.url))?;

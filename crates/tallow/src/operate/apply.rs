@@ -4,7 +4,7 @@
 //! after an interruption the same command carries on. Each step is therefore guarded by the state of the bank, and never by
 //! what this run has added: an earlier one may have added it.
 
-use super::archive_change::{Change, Without};
+use super::archive_change::{Change, Without, follow_archive};
 use super::members::Changes;
 use super::vault::{self, Checked, GLANCE};
 use super::{Operator, terms};
@@ -91,19 +91,30 @@ pub fn run(options: Options) -> Result<()> {
 /// `tallow bundles`.
 pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
-    let checked = Checked::open(&operator, GLANCE)?;
+    let mut checked = Checked::open(&operator, GLANCE)?;
     if let Some(archive) = vet(&operator, &checked)? {
         archive.refuse_move(&without)?;
         archive.prepare(&operator.plan)?;
+    } else {
+        follow_archive(&operator.plan, &mut checked.vault)?;
     }
     without.begin_anew(&operator.plan, &checked.vault)?;
+    let has_leader = checked.view.is_some();
     let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
     let vault = checked.settle(&operator)?;
     for PlannedNode { name, .. } in operator.plan.nodes.iter().filter(|node| vault.roster.named(&node.name).is_none()) {
         eprintln!("warning: {name} is in bank.toml but not in the bank, so it has no bundle until `tallow apply`");
     }
-    for Member { name, .. } in vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none()) {
+    for Member { name, role, zone, .. } in
+        vault.roster.members().iter().filter(|it| operator.plan.node(&it.name).is_none())
+    {
         eprintln!("warning: {name} is in the bank but not in bank.toml, so `tallow apply` would remove it");
+        if !has_leader {
+            eprintln!(
+                "  For a restore, put it in bank.toml as a {} in zone {zone}, run this again, and restart any node.",
+                role.name()
+            );
+        }
     }
     if !has_heard_log && has_heard_node {
         eprintln!("No sequencer answers, so the members may be out of date. Run this again once one does.");

@@ -121,8 +121,12 @@ pub fn donor(
         let donor = donor.with_context(|| format!("cannot read the archive at {url}"))?;
         donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`"))
     };
+    let is_past_proof = options.accepted_loss.is_some() || options.disks_are_current;
     let opened = match (folder.archive()?, &plan.archive) {
-        (None, None) => return Ok(None),
+        (None, None) if !is_past_proof || operator.quietly(CheckBundles(None))?.is_empty() => return Ok(None),
+        (None, None) => {
+            Err(anyhow!("the bank has an archive that bank.toml lacks; name it there, and run `tallow bundles`"))
+        }
         (None, Some(_)) => Err(anyhow!("bank.toml names an archive that admin/ lacks; run `tallow bundles`")),
         (Some(access), _) => refuse_other_places(operator, &access, options).map(|()| open(access))?,
     };
@@ -141,7 +145,7 @@ pub fn donor(
             }
             Ok(Some(Box::new(donor)))
         }
-        Err(error) if options.accepted_loss.is_some() || options.disks_are_current => {
+        Err(error) if is_past_proof => {
             bail!(
                 "{error:#}\nNothing was changed. It may have spends that no disk has; to give those up, add --without archive"
             )
@@ -158,7 +162,7 @@ pub fn donor(
 fn refuse_other_places(operator: &Operator, access: &ArchiveAccess, options: &RecoverOptions) -> Result<()> {
     let others = match &operator.plan.archive {
         Some(planned) if !access.is_at(planned) => vec!["admin/".into()],
-        _ if options.accepted_loss.is_some() => operator.quietly(CheckBundles(access.open()?.fingerprint()))?,
+        _ if options.accepted_loss.is_some() => operator.quietly(CheckBundles(Some(access.open()?.fingerprint())))?,
         _ => Vec::new(),
     };
     ensure!(

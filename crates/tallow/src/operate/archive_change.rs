@@ -5,7 +5,7 @@ use super::Operator;
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, SetArchive, SetAtRisk};
-use tallow_archive::Archive;
+use tallow_archive::{Archive, ArchiveDonor};
 use tallow_protocol::Fingerprint;
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
@@ -32,6 +32,18 @@ impl Without {
     }
 }
 
+/// Has the vault learn of the members that joined after its backup. With the region lost, only the archive knows them, and no
+/// restore can do without their bundles.
+pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
+    let Some(planned) = &plan.archive else { return Ok(()) };
+    let archive = ArchiveAccess::new(planned, &vault.keys)?.open()?;
+    match ArchiveDonor::open(archive, |call| call(), false, |_| {}) {
+        Ok(donor) => donor.iter().for_each(|donor| vault.roster.follow(&donor.summary().ledger.view, false)),
+        Err(error) => eprintln!("warning: the members were not compared with those in the archive: {error}"),
+    }
+    Ok(())
+}
+
 fn cannot_write(archive: &Archive) -> String {
     format!("cannot write to {}, so nothing was changed", archive.url())
 }
@@ -40,6 +52,8 @@ fn cannot_write(archive: &Archive) -> String {
 pub struct Change {
     old: ArchiveFacts,
     new: Option<Archive>,
+    /// Whether the bundles here reach the new archive in just the same way, with the same credentials.
+    is_bundled: bool,
     new_at_risk: Option<u64>,
 }
 
@@ -52,9 +66,13 @@ impl Change {
             "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
              `archive = \"none\"` under [bank] to stop archiving."
         );
-        let new = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open());
+        let access = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
+        let bundled =
+            plan.nodes.iter().find_map(|node| ArchiveAccess::read(&operator.folder.bundle_path(node)).ok()?);
+        let is_bundled = access.as_ref().zip(bundled).is_some_and(|(access, bundled)| access.calls_like(&bundled));
+        let new = access.as_ref().map(ArchiveAccess::open);
         let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
-        Ok(Self { old, new: new.transpose()?, new_at_risk })
+        Ok(Self { old, new: new.transpose()?, is_bundled, new_at_risk })
     }
 
     fn target(&self) -> Option<Fingerprint> {
@@ -99,10 +117,11 @@ impl Change {
         }
     }
 
-    /// Tries a new archive before any node is told of it, since the core system would wait for one that does not work.
+    /// Tries a new archive or access key before any node is told of it, since the core system would wait for one that does not work.
     /// A folder that this computer lacks is left for the nodes to try.
     pub fn prepare(&self, plan: &Plan) -> Result<()> {
-        let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| self.is_needed()) else {
+        let is_untried = self.is_needed() || !self.is_bundled;
+        let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| is_untried) else {
             return Ok(());
         };
         planned.create_folder()?;

@@ -24,10 +24,6 @@ impl Place {
         self.0.path().join("the archive")
     }
 
-    pub fn create(&self) {
-        fs::create_dir(self.folder()).unwrap();
-    }
-
     pub fn url(&self) -> String {
         format!("file://{}", self.folder().display())
     }

@@ -258,6 +258,31 @@ fn a_restore_from_an_old_plan_refuses_the_archive_that_the_bank_has_left() {
     paid.still_stands(&rig.gateways());
 }
 
+/// lever-1
+#[test]
+fn no_loss_is_accepted_from_a_folder_that_is_older_than_the_archive() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let (coins, backup) = (rig.issue(1), rig.back_up("all"));
+    Paid::new(&rig.client(), coins);
+    await_archived(&rig);
+    rig.restore(&backup);
+    rig.edit_plan(|plan| plan.replace(&format!("[archive]\nurl = {:?}", place.url()), ""));
+    _ = fs::remove_file(rig.dir().join("admin/archive.json"));
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
+}
+
+#[test]
+#[ignore = "known bug: relic-14"]
+#[should_panic(expected = "a restore that lost nothing reports a loss")]
+fn a_restore_with_nothing_at_risk_reports_no_loss() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(limited_bank(&place, 0));
+    lose_region(&mut rig);
+    let report = rig.run(&["recover", "--accept-loss=0"]);
+    assert!(!report.contains("The loss is unknown"), "a restore that lost nothing reports a loss");
+}
+
 /// A bank that is not for trials, on ports of its own.
 struct Region {
     nodes: Vec<Process>,
@@ -357,4 +382,29 @@ fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_o
     succeed(new.dir(), &["status", "--wait=2min"]);
     succeed(new.dir(), &["issue", "4"]);
     succeed(new.dir(), &["audit"]);
+}
+
+/// lever-2, lever-17
+#[test]
+fn a_vault_from_before_a_change_of_members_learns_of_them_from_the_archive() {
+    let (place, old) = (Place::new(), TempDir::new().unwrap());
+    let bank = Bank::start(&[&place.flag(), "--no-restart"]);
+    copy_folder(&bank.dir().join("vault"), &old.path().join("vault"));
+    for (old, new) in [("a", "a2"), ("b", "b2")] {
+        bank.edit_plan(|plan| without_machine(&plan, old) + &machine(new, old, EVERY_ROLE));
+    }
+    bank.run(&["apply"]);
+    until("the old nodes to go", || bank.nodes().iter().all(|node| !["a-", "b-"].contains(&&node.name[..2])));
+    let mut rig = Rig::take_over(bank);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    rig.erase("all");
+    for part in ["vault", "admin", "auditor", "treasury", "machines"] {
+        fs::remove_dir_all(rig.dir().join(part)).unwrap();
+    }
+    copy_folder(&old.path().join("vault"), &rig.dir().join("vault"));
+    rig.run(&["bundles"]);
+    rig.start("all");
+    restore(rig.dir());
+    paid.still_stands(&rig.gateways());
 }

@@ -181,3 +181,15 @@ fn without_certificates_a_plain_server_is_called_and_any_other_counts_as_down() 
         assert!(said.contains(expected), "{said}");
     }
 }
+
+/// lever-12
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_new_access_key_for_the_same_archive_is_tried_before_any_node_gets_it() {
+    let (server, bank) = (Server::start(), Bank::start(&[]));
+    server.plan_for(&bank);
+    bank.run(&["apply"]);
+    let path = bank.dir().join("credentials");
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("not/so", "wrong")).unwrap();
+    fail(bank.dir(), &["apply"], "cannot write to s3://bank/tallow, so nothing was changed");
+}

@@ -84,7 +84,7 @@ fn payments_stop_at_the_limit_and_go_on_in_another_bucket_if_the_first_is_gone()
     assert_eq!(verdict(&bank.client(), &beyond, Duration::from_secs(5)), None);
     assert!(bank.status()["alarms"].to_string().contains("payments past `at_risk` wait"), "{}", bank.status());
     bank.edit_plan(|plan| plan.replace(&place.url(), &other.url()));
-    other.create();
+    // lever-10: nobody has made the new folder.
     bank.run(&["bundles", "--without=archive"]);
     bank.run(&["apply"]);
     paid.still_stands(&bank.gateways());
