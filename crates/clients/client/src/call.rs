@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use tallow_cashu::limits::{BODY_BYTES_MAX, SECRET_BYTES_MAX, WITNESS_BYTES_MAX};
 use tallow_cashu::token::Coin;
-use tallow_cashu::treasury::{METHOD, MeltQuote, MeltQuoteResponse, MeltRequest};
+use tallow_cashu::treasury::{METHOD, MeltQuote, MeltQuoteResponse, MeltRequest, RefundQuery};
 use tallow_cashu::treasury::{MintQuote, MintQuoteResponse, MintRequest};
 use tallow_cashu::{KeysetId, Point, RestoreRequest, RestoreResponse, Spent, StatusRequest, SwapRequest, SwapResponse};
 use tallow_cashu::{Proof, SaleState, SalesRequest, SalesResponse};
@@ -36,6 +36,8 @@ pub enum Call {
     Mint(MintRequest),
     /// `GET /v1/melt/quote/treasury/{quote}`.
     MeltQuote(MeltQuote),
+    /// `POST /v1/melt/refund/treasury`. Its answer is [`Answer::MeltQuote`].
+    Refund(RefundQuery),
     /// `POST /v1/melt/treasury`. Its answer is [`Answer::MeltQuote`].
     Melt(MeltRequest),
 }
@@ -100,6 +102,7 @@ impl Call {
             Self::MintQuote(quote) => format!("/v1/mint/quote/{METHOD}/{quote}"),
             Self::Mint(_) => format!("/v1/mint/{METHOD}"),
             Self::MeltQuote(quote) => format!("/v1/melt/quote/{METHOD}/{quote}"),
+            Self::Refund(_) => format!("/v1/melt/refund/{METHOD}"),
             Self::Melt(_) => format!("/v1/melt/{METHOD}"),
         }
     }
@@ -110,6 +113,7 @@ impl Call {
             Self::Keysets | Self::Keys(_) | Self::Time | Self::MintQuote(_) | Self::MeltQuote(_) => None,
             Self::Sales(request) => Some(to_json(request)),
             Self::Mint(request) => Some(to_json(request)),
+            Self::Refund(query) => Some(to_json(query)),
             Self::Melt(request) => Some(to_json(request)),
             Self::Swap(request) => Some(to_json(request)),
             Self::Swaps(swaps) => Some(to_json(&BTreeMap::from([("swaps", swaps)]))),
@@ -140,7 +144,7 @@ impl Call {
             Self::Sales(_) => read_plain(status, body).map(|SalesResponse { states }| Answer::Sales(states)),
             Self::MintQuote(_) => read_plain(status, body).map(Answer::MintQuote),
             Self::Mint(_) => read_plain(status, body).map(Answer::Swap),
-            Self::MeltQuote(_) | Self::Melt(_) => read_plain(status, body).map(Answer::MeltQuote),
+            Self::MeltQuote(_) | Self::Refund(_) | Self::Melt(_) => read_plain(status, body).map(Answer::MeltQuote),
         }
     }
 }

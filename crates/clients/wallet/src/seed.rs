@@ -102,6 +102,11 @@ impl Seed {
         Hex(self.part(&[b"Tallow_Order_v1", name.as_bytes()]))
     }
 
+    /// What release 0.5.0 made the nonce of a withdrawal's quote from. The bank shows the refund to whoever knows it.
+    pub(crate) fn refund_secret(&self, id: Id) -> Hex<32> {
+        Hex(self.derive(&[b"Tallow_RefundSecret_v1", &id.0]))
+    }
+
     /// What mints a withdrawal's refund.
     pub(crate) fn refund_password(&self, id: Id) -> Hex<16> {
         Hex(self.part(&[b"Tallow_RefundPassword_v1", &id.0]))

@@ -164,6 +164,17 @@ mod tests {
         );
     }
 
+    /// assay-3
+    #[test]
+    fn a_statement_of_release_0_5_0_verifies() {
+        let (day, key) = (signed(1, 0, 5, 5), schnorr::SecretKey::new(&[7; 32]).unwrap());
+        let line = day.to_csv().replace(&format!(",{}", day.signature), "");
+        let digest = <sha2::Sha256 as sha2::Digest>::digest(format!("Tallow_Statement_v1{line}"));
+        let header = Statement::CSV_HEADER.replace("successors,", "");
+        let days = read(format!("{header}\n{line}{}", Hex(key.sign(&digest.into()))).as_bytes()).unwrap();
+        check(&days, &[day.bank]).unwrap();
+    }
+
     #[test]
     fn no_changed_byte_of_either_format_passes_with_another_meaning() {
         let days = [signed(1, 0, 1 << 70, 1 << 70), signed(2, 1 << 70, -1, (1 << 70) - 1)];

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_cashu::token::Token;
 use tallow_cashu::treasury::QuoteState;
-use tallow_cashu::treasury::{MeltQuote, MeltQuoteResponse, MeltRequest, MintQuote, MintQuoteResponse, MintRequest};
+use tallow_cashu::treasury::{
+    MeltQuote, MeltQuoteResponse, MeltRequest, MintQuote, MintQuoteResponse, MintRequest, QuoteVersion,
+};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Receipt, Refusal};
 use tallow_cashu::{RestoreResponse, SpendId, Spent, SwapRequest, SwapResponse, fee, keyset_id, lock, side_digest};
 use tallow_cashu::{Sale, SaleNames, SaleState};
@@ -176,6 +178,14 @@ impl Bank {
                 let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
                 Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", state))
             }
+            Call::Refund(query) => {
+                let refund = self.payouts.contains(&query.quote).then(|| old_refund(&query.quote));
+                let state = if refund.is_some() { QuoteState::Paid } else { QuoteState::Unpaid };
+                Answer::MeltQuote(MeltQuoteResponse {
+                    refund,
+                    ..MeltQuoteResponse::new(query.quote.clone(), "sat", state)
+                })
+            }
             Call::Melt(MeltRequest { quote, inputs, .. }) => {
                 let swap = SwapRequest { inputs: inputs.clone(), outputs: Vec::new(), sale: None };
                 return self
@@ -229,7 +239,7 @@ impl Bank {
     }
 
     fn mint(&mut self, MintRequest { quote, outputs, .. }: &MintRequest) -> Outcome<Answer> {
-        assert!(!quote.request().is_refund() || quote.has_owners_password());
+        assert!(!matches!(quote.version, QuoteVersion::PasswordRefund { .. }) || quote.has_owners_password());
         let refused = |code| Outcome::Refused(Refusal::new(code, "no").into());
         match self.deposits.get(&quote.request().to_string()) {
             None => return Outcome::Unknown("unpaid".into()),
@@ -344,4 +354,9 @@ impl Bank {
         let signed = Backend::library().sign(&[Blinded { key, b }]).expect("no fault")[0];
         BlindSignature { id, amount, c: Hex(signed.c), dleq: Dleq { e: Hex(signed.e), s: Hex(signed.s) } }
     }
+}
+
+/// The refund of a quote that release 0.5.0 made.
+pub fn old_refund(melted: &MeltQuote) -> MintQuote {
+    MintQuote { version: QuoteVersion::Refund, amount: melted.amount, nonce: melted.nonce, pubkey: None }
 }

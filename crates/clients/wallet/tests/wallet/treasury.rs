@@ -254,3 +254,21 @@ fn the_words_take_a_refund_whenever_in_its_tokens_life_they_were_restored() {
         assert_eq!((held, bank.payouts.len()), (1000, 1), "{restored_at}, {is_archived}: {standing:?}");
     }
 }
+
+/// assay-1, assay-2
+#[test]
+fn a_withdrawal_of_release_0_5_0_can_be_repeated_and_gets_its_refund() {
+    let (mut bank, mut lost, _) = world(0);
+    lost.order(&mut bank, withdraw(600, "here")).unwrap();
+    // The nonce that 0.5.0 derives for this seed and order.
+    bank.payouts[0].nonce = "1448aa075851657b3a4d67a21384e9b5".parse().unwrap();
+    bank.now += LIFE - 100;
+    bank.rotate();
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
+    for _ in 0..2 {
+        assert_eq!(user.order(&mut bank, withdraw(600, "here")).unwrap(), Standing::Melted);
+    }
+    bank.pay_in(super::bank::old_refund(&bank.payouts[0]));
+    assert_eq!(check_all(&mut user, &mut bank).unwrap(), 600);
+}

@@ -69,13 +69,18 @@ statement! {
     /// How many losses of unknown size had been accepted by then. The figures lack whatever those took.
     unknown_losses: i128,
     /// The keys that have replaced the bank's first, as [`Statement::write_successors`] spells them.
+    #[serde(default)]
     successors: String,
 }
 
 impl Statement {
-    /// What the bank signs.
+    /// What the bank signs. Without successors it lacks their column, as all that release 0.5.0 signed does.
     pub fn digest(&self) -> Digest {
-        Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(self.signed_text()).finalize().into())
+        let mut text = self.signed_text();
+        if self.successors.is_empty() {
+            text.pop();
+        }
+        Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(text).finalize().into())
     }
 
     /// Each as `KEY:SIGNATURE`, with spaces between them.
