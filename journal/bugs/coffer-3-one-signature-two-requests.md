@@ -1,4 +1,4 @@
-# coffer-3, coffer-13: one signature opened two requests
+# coffer-3, coffer-13, assay-5, assay-6, assay-7: one signature opened two requests
 
 **Found by** a tester of the bank's answers (a model).
 
@@ -16,8 +16,13 @@ end of the epoch for a deadline. Dating the claim, as for notes, was tried first
 
 **Cost.** Such requests lose the tenth of an epoch in which a wallet may go on with the previous keyset.
 
-**What remains.** If the active keyset changes between the signing and the clearing, the carrier can still move the outputs to the new one. The bank sees the very bytes
-that an honest wallet would send then. NUT-20's earlier message covers no amounts, so a carrier can share the sum differently among the minter's own outputs, and restore gives the true amounts.
-A sum has several splits of one length, so no rule allows one without refusing honest wallets.
+**What a tester of this fix (a model) found.** A melt's spare blank escaped the rule, and with another keyset made another spend (assay-5). It is held to the rule now. And NUT-20's earlier message covers
+no amounts, which was taken for harmless, but exchanging them burns outputs whose locks name their coins (assay-7). That message now counts only with the smallest outputs first.
+
+**What remains.** If the active keyset changes between the signing and the clearing, whoever saw the request can move its outputs to the new one (assay-6). The bank sees the very bytes
+that an honest wallet would send then. The 12002 widens that case, since the onlooker no longer has to be first, only quicker than the owner's next try. It stays, because without it
+every such request in the overlap can be moved, and not only those of wallets with an old list. A second kind of witness that opens a moved coin would end the loss, and was not tried.
+
+Under the earlier message, more outputs than the sum needs can still be split in another way, as 2, 2, 2, 4 and 1, 1, 4, 4. Allowing only the fewest would refuse wallets that stock up on small coins.
 
 **Tests.** `outputs_that_share_their_sig_all_message_with_others_are_refused` in `cashu`, and `signed_outputs_clear_under_the_active_keyset_alone` in the signer.

@@ -33,7 +33,7 @@ pub(super) struct Allotment {
     /// What this request overpays. A retry's may differ from that of the melt that committed.
     pub change: u64,
     /// The epoch of each blank. Without change there are none, and the blanks are no part of the spend.
-    epochs: Vec<EpochNumber>,
+    pub epochs: Vec<EpochNumber>,
     /// The blanks to sign, by index and in order, each with its key.
     pub paid: Vec<(usize, KeyName)>,
     pub holder: Holder,

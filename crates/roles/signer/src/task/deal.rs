@@ -167,7 +167,10 @@ impl<'a> Deal<'a> {
     pub(super) fn authority(self) -> Option<Check> {
         let Self::Mint(mint) = self else { return None };
         let keys = vec![mint.quote.pubkey?];
-        Some(Check::Signature { keys, digests: mint.digests().to_vec(), signature: mint.signature })
+        // The earlier message covers no amounts, so whoever carries it could exchange them.
+        let [earlier, present] = mint.digests();
+        let digests = [present].into_iter().chain(mint.outputs.is_sorted_by_key(|it| it.amount).then_some(earlier));
+        Some(Check::Signature { keys, digests: digests.collect(), signature: mint.signature })
     }
 
     /// Whether a signature covers its outputs. None of Cashu's messages covers their keysets.

@@ -343,6 +343,15 @@ impl Task {
                 spend::Spend::start(Deal::expect(operation), &setting)
                     .map(|(spend, need)| (State::Spend(spend), need))?
             }
+            // A signer that has just started knows only the bank's first key, which a thief may have.
+            Operation::Status(request)
+                if request.receipts
+                    && !known.is_synced
+                    && self.refreshed.is_none()
+                    && !known.secrets.unrevoked_receipt_keys().contains(&known.receipt_key()) =>
+            {
+                (State::Refreshing, Need::Refresh)
+            }
             Operation::Status(request) => {
                 status::Status::start(request, &setting).map(|(status, need)| (State::Status(status), need))?
             }

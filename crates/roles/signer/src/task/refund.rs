@@ -12,9 +12,9 @@ use tallow_protocol::message::operation::{Doubt, Outcome};
 pub(super) enum Holder {
     /// No input is locked, so whoever has the secrets has the coins.
     Bearer,
-    /// This key opened a lock by itself.
+    /// This key opened every lock by itself.
     Key(Point),
-    /// No one key owned a locked input, so the answer has no quote.
+    /// No one key owned the locked inputs, so the answer has no quote.
     Nobody,
 }
 

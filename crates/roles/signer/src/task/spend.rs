@@ -129,7 +129,8 @@ impl Spend {
                     Ok(self.read(view.version, deal, setting))
                 }
                 held => {
-                    self.lock_refund(held?, deal, setting);
+                    held?;
+                    self.lock_refund(&results, deal, setting);
                     self.check_locks_or_claim(deal, setting)
                 }
             },
@@ -200,9 +201,11 @@ impl Spend {
         self.claim.writes.extend(self.allotment.as_ref().map(|it| it.write(blanks, &self.claim.spend, setting.known)));
     }
 
-    /// Gives a melt's refund to the key that has opened a lock, if one has.
-    fn lock_refund(&mut self, opener: Option<tallow_cashu::Point>, deal: Deal, setting: &Setting) {
-        let (Some(key), Some(allotment)) = (opener, &mut self.allotment) else { return };
+    /// Gives a melt's refund to the key that has opened every lock, if one has. Any less would let a payer take it, by adding
+    /// a coin that it had locked to itself and signed.
+    fn lock_refund(&mut self, results: &[Checked], deal: Deal, setting: &Setting) {
+        let common = results.first().filter(|first| results.iter().all(|it| it == *first));
+        let (Some(&Checked::OpenedBy(key)), Some(allotment)) = (common, &mut self.allotment) else { return };
         allotment.holder = Holder::Key(key);
         *self.claim.writes.last_mut().expect("the allotment comes last") =
             allotment.write(&self.points[deal.inputs().len()..], &self.claim.spend, setting.known);
@@ -349,8 +352,11 @@ impl Spend {
     }
 
     fn epoch_objection(&self, deal: Deal, view: &View) -> Option<Outcome> {
+        // A spare blank writes nothing, but with another keyset it makes another spend of a signed request.
+        let blanks = self.allotment.iter().filter(|_| deal.signs_outputs(&self.locks)).flat_map(|it| &it.epochs);
+        let used = self.claim.writes.iter().map(|it| (it.kind, it.epoch)).chain(blanks.map(|it| (Kind::Output, *it)));
         // The books have no epoch, and allow anything.
-        let epochs = || self.claim.writes.iter().filter_map(|write| Some((write.kind, view.epoch(write.epoch)?)));
+        let epochs = || used.clone().filter_map(|(kind, epoch)| Some((kind, view.epoch(epoch)?)));
         // Whoever carries a signed request could move its outputs to any keyset that signs, so it may use only one.
         let is_barred = |epoch: &Epoch| deal.signs_outputs(&self.locks) && epoch.number != view.active_epoch().number;
         let is_next = |epoch: &Epoch| view.epochs.last().is_some_and(|next| next.number == epoch.number);
@@ -440,20 +446,18 @@ impl Spend {
     }
 }
 
-/// Returns the first key that a check names as a lock's opener.
-fn all_hold(results: &[Checked], deal: Deal) -> Result<Option<tallow_cashu::Point>, Stop> {
-    let (mut opens_at, mut opener) = (None, None);
+fn all_hold(results: &[Checked], deal: Deal) -> Result<(), Stop> {
+    let mut opens_at = None;
     for result in results {
         match *result {
-            Checked::Holds => {}
-            Checked::OpenedBy(key) => opener = opener.or(Some(key)),
+            Checked::Holds | Checked::OpenedBy(_) => {}
             Checked::NotYet(time) => opens_at = opens_at.max(Some(time)),
             Checked::Forged => return Err(Stop::Unsure(Outcome::Refused(deal.forged()))),
             Checked::Locked(error) => return Err(stays_locked(error)),
         }
     }
     // Waiting helps only if no other lock is shut for good.
-    opens_at.map_or(Ok(opener), |time| Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet(time)))))
+    opens_at.map_or(Ok(()), |time| Err(Stop::Unsure(Outcome::Unknown(Doubt::NotYet(time)))))
 }
 
 fn stays_locked(error: lock::Error) -> Stop {

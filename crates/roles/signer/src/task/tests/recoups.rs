@@ -75,6 +75,15 @@ fn a_mark_under_a_revoked_key_is_no_evidence_and_one_under_a_later_key_is() {
     }
 }
 
+/// tape-5
+#[test]
+fn a_signer_that_has_just_started_signs_no_receipt_with_a_key_that_may_be_revoked() {
+    let mut rig = Rig::new();
+    rig.is_synced = false;
+    let request = tallow_cashu::StatusRequest { ys: vec![rig.output("a", 1).b], keyset: None, receipts: true };
+    assert!(matches!(rig.start(Operation::Status(request)).1, Need::Refresh));
+}
+
 /// relic-12
 #[test]
 fn a_mark_that_the_log_lacks_is_not_replaced_even_if_its_key_is_revoked() {

@@ -184,3 +184,13 @@ fn a_quote_goes_by_the_leaders_seed_and_pauses() {
     assert_eq!(quoted, rig.run(call(melt)));
     assert!(matches!(paused, Outcome::Unknown(Doubt::Restricted(_))), "{paused:?}");
 }
+
+/// assay-9
+#[test]
+fn a_payer_who_adds_a_coin_under_its_own_key_gets_no_refund() {
+    let mut rig = Rig::new();
+    let keys = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let inputs = keys.map(|key| locked(&rig, &Condition::to_key(Hex(key.public())), &[&key])[1].clone()).into();
+    let quote = MeltQuote { amount: 16, ..rig.banks_quote() };
+    assert_eq!(rig.melt_quote(Call::Melt(api::MeltRequest { quote, inputs, outputs: None })).refund, None);
+}

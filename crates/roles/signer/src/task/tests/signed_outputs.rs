@@ -4,7 +4,7 @@ use super::deposits::call;
 use super::*;
 use tallow_cashu::SpendId;
 use tallow_cashu::lock::{self, Condition};
-use tallow_cashu::treasury::{MintRequest, QuoteVersion};
+use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteVersion};
 
 /// A SIG_ALL swap and a locked mint that were signed for the active keyset, with their outputs moved to this one.
 fn moved_to(epoch: EpochNumber, quote: MintQuote, rig: &Rig) -> [Operation; 2] {
@@ -20,14 +20,20 @@ fn moved_to(epoch: EpochNumber, quote: MintQuote, rig: &Rig) -> [Operation; 2] {
     ]
 }
 
-/// coffer-13
-#[test]
-fn signed_outputs_clear_under_the_active_keyset_alone() {
-    let mut rig = Rig::new();
+/// A locked quote of 8, whose deposit is in the books.
+fn paid_quote(rig: &mut Rig) -> MintQuote {
     let pubkey = Some(Hex(rig.treasury.public()));
     let quote = MintQuote { version: QuoteVersion::V2, amount: 8, nonce: Hex([1; 16]), pubkey };
     let writes = traces::money(&quote.request(), &rig.known()).collect();
     rig.records.extend(Claim { spend: SpendId(Hex([1; 32])), writes, payout: None }.into_records());
+    quote
+}
+
+/// coffer-13
+#[test]
+fn signed_outputs_clear_under_the_active_keyset_alone() {
+    let mut rig = Rig::new();
+    let quote = paid_quote(&mut rig);
     let length = rig.view.terms.schedule.active;
     rig.pass(length, 1);
     assert!(rig.view.epochs.iter().all(|epoch| epoch.state == tallow_protocol::EpochState::Issuing));
@@ -43,4 +49,49 @@ fn signed_outputs_clear_under_the_active_keyset_alone() {
     assert!(matches!(answers, [Outcome::Swapped(_), Outcome::Swapped(_)]));
     rig.pass(2 * length, 2);
     assert_eq!(requests.map(|request| rig.run(request)), answers);
+}
+
+/// assay-5
+#[test]
+fn a_signed_melts_spare_blank_is_of_the_active_keyset_too() {
+    let (mut rig, quote) = (Rig::new(), MeltQuote::with_password(4, "DE01".into(), Hex([1; 16])));
+    let condition = Condition { sig_all: true, ..Condition::to_key(Hex(rig.treasury.public())) };
+    let (mut inputs, mut blanks) =
+        (vec![rig.coin(&condition.to_secret(&[7; 32]).unwrap(), 8)], ["a", "b"].map(|it| rig.output(it, 0)));
+    lock::sign(&mut inputs, &blanks, Some(&quote.to_string()), &[&rig.treasury], None).unwrap();
+    let outcomes = [2, 1].map(|epoch| {
+        blanks[1].id = rig.keyset(epoch);
+        rig.run(call(Call::Melt(MeltRequest {
+            quote: quote.clone(),
+            inputs: inputs.clone(),
+            outputs: Some(blanks.into()),
+        })))
+    });
+    assert!(matches!(outcomes, [Outcome::Unknown(Doubt::NotActive), Outcome::Treasury(_)]), "{outcomes:?}");
+}
+
+/// assay-7
+#[test]
+fn the_amounts_of_a_mint_under_the_earlier_message_cannot_be_exchanged() {
+    let mut rig = Rig::new();
+    let quote = paid_quote(&mut rig);
+    let [exchanged, signed] = [[4, 2, 2], [2, 2, 4]].map(|amounts| {
+        let outputs = ["a", "b", "c"].into_iter().zip(amounts).map(|(secret, amount)| rig.output(secret, amount));
+        let mint = MintRequest { quote, outputs: outputs.collect(), signature: None };
+        let signature = Some(Hex(rig.treasury.sign(&mint.digests()[0].0)));
+        rig.run(call(Call::Mint(MintRequest { signature, ..mint })))
+    });
+    assert_eq!(code(exchanged), Code::SignatureInvalid);
+    assert!(matches!(signed, Outcome::Swapped(_)));
+}
+
+#[test]
+#[ignore = "known bug: assay-6"]
+#[should_panic(expected = "a signature opened outputs of a later keyset")]
+fn a_request_that_outlives_its_keyset_opens_nothing_under_the_next() {
+    let mut rig = Rig::new();
+    let quote = paid_quote(&mut rig);
+    let [swap, _] = moved_to(2, quote, &rig);
+    rig.pass(rig.view.terms.schedule.active, 1);
+    assert!(!matches!(rig.run(swap), Outcome::Swapped(_)), "a signature opened outputs of a later keyset");
 }

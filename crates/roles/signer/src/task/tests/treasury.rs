@@ -26,7 +26,7 @@ fn a_deposit_is_minted_once_by_its_owner_after_it_is_paid() {
         pubkey: Some(Hex(owner.public())),
     };
     let mint = |rig: &Rig, secret: &str, key: &schnorr::SecretKey| {
-        let outputs = vec![rig.output(secret, 4), rig.output(&secret.repeat(2), 1)];
+        let outputs = vec![rig.output(secret, 1), rig.output(&secret.repeat(2), 4)];
         let mut request = api::MintRequest { quote, outputs, signature: None };
         request.signature = Some(Hex(key.sign(&request.digests()[0].0)));
         call(Call::Mint(request))
