@@ -417,6 +417,7 @@ components:
         order: { type: string }
         state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can have its coins, as when they expired while the server was off." }
         amount: { $ref: "#/components/schemas/Amount" }
+        returned: { type: integer, description: "What came back, if the customer collected only some of the coins." }
         token: { type: [string, "null"], description: Hand this to the customer. }
         created_at: { type: integer }
 

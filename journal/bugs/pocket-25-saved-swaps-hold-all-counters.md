@@ -10,4 +10,5 @@ nearly all of a shop's money.
 **Fix.** A swap leaves room for one more unless all others are held up, a mint always does, and a leap keeps its distant free
 counters. Reserving half the reach failed the test of throughput.
 
-**Test.** `mints_that_wait_for_a_pause_leave_counters_for_a_sale`.
+**Test.** `mints_that_wait_for_a_pause_leave_counters_for_a_sale`,
+`a_leap_leaves_no_gap_past_the_reach_however_many_counters_are_free`.

@@ -9,6 +9,7 @@
 //! | `order` | The caller's id is used. `send` and `withdraw` have the same. |
 //! | `pairing` | That id paid this invoice. |
 
+use super::offers::is_request;
 use super::selling::check_lock;
 use super::{Error, Key, OrderId, Payment, Shop, Task};
 use crate::{Id, Invoice};
@@ -57,6 +58,14 @@ impl Shop<'_> {
                 check_lock(invoice.lock.as_ref().map(|lock| lock.seconds))?;
                 if !self.keysets().0.contains_key(&invoice.keyset) {
                     return Err(self.unlisted(Error::Invoice("it is for another bank, or very old")));
+                }
+                // Its payee can collect it only on outputs of its own keyset, and would leave the coins locked.
+                let names_outputs = invoice.mark_key().is_none() && !is_request(invoice);
+                if names_outputs && invoice.lock.is_some() {
+                    self.now()?;
+                    if self.keysets()[invoice.keyset].expiry() < self.keysets().active()?.expiry() {
+                        return Err(Error::Invoice("it is from an earlier release, and has lapsed"));
+                    }
                 }
             }
             Some(payment) if name.is_none() || payment.order.as_ref() == name => {}

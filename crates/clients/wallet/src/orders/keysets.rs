@@ -36,6 +36,9 @@ pub struct Entry {
     /// The bank has refused to refresh its coins, so the shop does not ask again until this time.
     #[serde(skip)]
     pub rests_until: u64,
+    /// It is withheld, and the shop has asked about it since it was opened.
+    #[serde(skip)]
+    pub was_asked_about: bool,
 }
 
 /// A search for signed counters.
@@ -64,6 +67,7 @@ impl Entry {
             is_searched: false,
             collided: None,
             rests_until: 0,
+            was_asked_about: false,
         }
     }
 
@@ -84,6 +88,12 @@ impl Entry {
 
     pub fn is_frozen(&self) -> bool {
         self.info.frozen && !self.info.expired
+    }
+
+    /// Whether a confirmed list lacks it before its expiry, as when the bank has given up its seed. The bank then holds
+    /// every question about it, so it counts as frozen, and no scan waits for it.
+    pub fn is_withheld(&self) -> bool {
+        !self.is_listed && self.is_frozen()
     }
 
     pub fn disown(&mut self) {
@@ -132,15 +142,17 @@ impl Keysets {
     }
 
     /// Takes in what the bank's list says of the keysets that are known.
-    pub fn update(&mut self, listing: &[KeysetInfo]) {
+    pub fn update(&mut self, listing: &[KeysetInfo], is_confirmed: bool) {
         for (id, entry) in &mut self.0 {
             let listed = listing.iter().find(|info| info.id == *id);
+            entry.is_searched &= !(entry.is_withheld() && listed.is_some());
+            entry.info.frozen = listed.map_or(is_confirmed || entry.is_withheld(), |info| info.frozen);
             entry.is_listed = listed.is_some();
             if entry.is_listed && std::mem::take(&mut entry.is_disowned) {
                 entry.info.expired = false;
             }
             entry.info.active = listed.is_some_and(|info| info.active);
-            entry.info.frozen = listed.is_some_and(|info| info.frozen);
+
             entry.info.revoked |= listed.is_some_and(|info| info.revoked);
             entry.info.expired |= listed.is_some_and(|info| info.expired);
             if entry.is_gone() {

@@ -88,7 +88,10 @@ impl Online {
     /// unsettled. Returns whether the shop is now [up to date](Shop::is_up_to_date).
     pub fn catch_up(&mut self) -> Result<bool, Error> {
         self.begin()?;
-        self.tell(|shop| shop.check_all())?;
+        self.tell(|shop| {
+            shop.check_all();
+            shop.probe();
+        })?;
         loop {
             self.pursue(Aim::Everything, |_| Ok(false))?;
             if !self.shop(|shop| Ok(shop.may_be_behind()))? || !self.wait_for_better_facts()? {
@@ -127,6 +130,12 @@ impl Online {
     /// Works on one order until it is no longer [working](Standing::Working), or patience runs out. Any coins that must
     /// be moved are moved then.
     pub fn finish(&mut self, key: Key) -> Result<Standing, Error> {
+        self.work_on(key)?;
+        self.shop(|shop| shop.standing(key)?.ok_or(Error::NoSuchPayment(key.id())))
+    }
+
+    /// The same, for an order that may leave no record.
+    pub fn work_on(&mut self, key: Key) -> Result<(), Error> {
         self.renew();
         let is_working = |shop: &mut Shop| shop.working().any(|(other, _)| other == key);
         if self.shop(|shop| Ok(is_working(shop)))? {
@@ -136,7 +145,7 @@ impl Online {
         if self.shop(|shop| Ok(shop.has_coins_to_move() && !is_working(shop)))? {
             self.pursue(Aim::Upkeep, |shop| Ok(!shop.has_coins_to_move()))?;
         }
-        self.shop(|shop| shop.standing(key)?.ok_or(Error::NoSuchPayment(key.id())))
+        Ok(())
     }
 
     /// Returns once a payment's coins are spent, or after `time`.
@@ -272,13 +281,14 @@ fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Opt
         (_, subject) if subject.is_of_bank() => Some(Effort::Insist),
         // With one request at a time, the most pressing walk is best finished first.
         (_, walk @ Subject::Walk(_)) if shop.has_asked(Subject::Scan) || !shop.is_first_walk(walk) => None,
+        (Aim::Order(_) | Aim::Upkeep, Subject::Withheld) => None,
         (Aim::Order(own), Subject::Order(key)) if own == key => Some(Effort::Insist),
         (Aim::Order(_), _) if !is_own_waiting => None,
         _ if request.is_blocked => Some(Effort::Once),
         (Aim::Upkeep, subject) if subject.is_of_scan() && shop.scan_gap().is_some() => {
             shop.has_coins_to_move().then_some(Effort::Insist)
         }
-        (Aim::Upkeep, Subject::Names) => Some(Effort::Insist),
+        (Aim::Upkeep, Subject::Names | Subject::Quote) => Some(Effort::Insist),
         (Aim::Upkeep, Subject::Order(key)) if is_pressing(key) => Some(Effort::Insist),
         (Aim::Upkeep, _) => Some(Effort::Once),
         _ => Some(Effort::Insist),

@@ -12,6 +12,7 @@ use super::database::Table;
 use super::keysets::{Entry, Walk};
 use super::purse::{Belief, key_of};
 use super::question::{Heard, Pause, Question, Step};
+use super::shop::Exchange;
 use super::{Error, Key, Shop, Subject, Task};
 use crate::{Origin, Output, Source};
 use serde::{Deserialize, Serialize};
@@ -128,6 +129,7 @@ impl Shop<'_> {
 
     fn begin_scan(&mut self, gap: u64) {
         self.memory.stored.scan = Some(Scan { gap, is_to_repeat: false, has_all_keysets: false });
+        self.memory.stored.has_scanned = true;
         self.memory.purse.doubt_all();
         self.relist();
     }
@@ -196,11 +198,31 @@ impl Shop<'_> {
         step.map(drop)
     }
 
+    /// Asks once about a coin of each withheld keyset, since the bank does answer if a recovery has undone that.
+    pub(super) fn ask_about_withheld(&mut self, exchange: &mut Exchange) -> Step<()> {
+        let due =
+            self.keysets().0.values().filter(|it| it.is_withheld() && !it.was_asked_about && self.scan_gap().is_none());
+        let Some(coin) =
+            due.filter_map(|entry| self.memory.purse.free().find(|coin| coin.id == entry.info.id)).next_back().cloned()
+        else {
+            return Ok(());
+        };
+        if exchange.failures == 0 {
+            exchange.heard.look(std::slice::from_ref(&coin), false)?;
+        }
+        self.memory.stored.keysets.entry(coin.id).was_asked_about = true;
+        Ok(())
+    }
+
     pub(super) fn walk(&mut self, id: KeysetId, failures: u32) -> Step<()> {
         // The bank may have room for one restore only, which the first walk must get.
         let gives_way = failures > 1 && !self.is_first_walk(Subject::Walk(id));
         // The purse is asked about first, so that a walk finds the change of any coin that is dropped from it.
-        let has_doubts = self.memory.purse.iter().any(|kept| kept.belief == Belief::Doubted);
+        let has_doubts = self
+            .memory
+            .purse
+            .iter()
+            .any(|kept| kept.belief == Belief::Doubted && !self.keysets()[kept.coin.id].is_withheld());
         if gives_way || has_doubts || self.unchecked().count() > ARRAY_ITEMS_MAX {
             return Err(Pause::Wait);
         }
@@ -231,11 +253,12 @@ impl Shop<'_> {
     }
 
     fn unchecked(&self) -> impl Iterator<Item = &Coin> {
-        self.memory.purse.odd().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin)
+        let doubted = self.memory.purse.odd().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin);
+        doubted.filter(|coin| !self.keysets()[coin.id].is_withheld())
     }
 
     fn next_counters(&self, entry: &Entry, walk: Walk) -> Vec<u64> {
-        if entry.is_gone() || !entry.has_keys {
+        if entry.is_gone() || entry.is_withheld() || !entry.has_keys {
             return Vec::new();
         }
         // Only low counters can have very long gaps, and those matter only in a keyset that has issued and is alive.

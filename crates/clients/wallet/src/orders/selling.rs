@@ -110,6 +110,15 @@ impl Shop<'_> {
             Some((order, sale)) if order.ending == Some(PAID_OTHERWISE) => {
                 sale.invoice.is_none_or(|it| it.amount != price).then_some(None).ok_or(Error::Conflict)
             }
+            // A price that was mistyped after a restore must not keep out the one at which a lost copy was paid.
+            Some((order, Sale { invoice: Some(invoice), .. }))
+                if order.ending.is_none()
+                    && invoice.amount != price
+                    && self.memory.stored.has_scanned
+                    && self.are_used(vec![self.sale_names(id, price).exact])? == [true] =>
+            {
+                self.file(Key::In(id), Order { ending: Some(PAID_OTHERWISE), ..order }).map(|()| None)
+            }
             known => Ok(known.map(|(_, sale)| sale)),
         }
     }
@@ -131,7 +140,10 @@ impl Shop<'_> {
             }
             (known.invoice, known.outputs) = (sale.invoice, sale.outputs);
         }
-        known.offer = known.offer.or(sale.offer);
+        if known.offer.is_none() && sale.offer.is_some() {
+            let fees = self.keysets().0.values().filter(|it| !it.info.expired).map(|it| it.info.input_fee_ppk);
+            (known.offer, known.fee_ppk) = (sale.offer, fees.max().filter(|fee| *fee > 0));
+        }
         self.memory.wake_after(known.expires_at());
         order.name = order.name.or(name.cloned());
         self.file(Key::In(id), order)?;

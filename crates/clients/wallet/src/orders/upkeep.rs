@@ -39,6 +39,7 @@ impl Shop<'_> {
             let entry = &self.keysets()[coin.id];
             let is_held_up = entry.info.frozen || self.keysets().active().is_ok_and(|active| active.info.frozen);
             !self.keysets().is_dead(coin)
+                && !entry.is_withheld()
                 && self.is_stale(coin)
                 && (is_held_up || self.memory.facts.now() < entry.rests_until)
         };
@@ -53,6 +54,7 @@ impl Shop<'_> {
         let is_asking = self.scan_gap().is_some()
             || self.has_asked(Subject::Scan)
             || !self.keysets_to_walk().is_empty()
+            || self.memory.probe.is_due
             || self.memory.sweep.is_some();
         self.is_informed()
             && !(self.may_be_behind() || is_asking || self.memory.purse.iter().any(|kept| is_due(&kept.coin)))
@@ -258,7 +260,11 @@ impl Shop<'_> {
             let mut tokens = Vec::new();
             for &key in keys.iter().filter(|key| !self.memory.jobs.contains_key(key)).collect::<Vec<_>>() {
                 tokens.push(match self.order(key)?.map(|order| order.task) {
-                    Some(Task::Pay(Payment { token, payout: None, .. })) => (key, token),
+                    Some(Task::Pay(Payment { token, payout: None, .. }))
+                        if !token.iter().any(|coin| self.keysets()[coin.id].is_withheld()) =>
+                    {
+                        (key, token)
+                    }
                     _ => (key, Vec::new()),
                 });
             }

@@ -25,6 +25,8 @@ pub struct Bank {
     pub archived: usize,
     /// The index of a keyset that is frozen.
     pub frozen: Option<usize>,
+    /// The index of a keyset whose seed is given up: it is not listed, and nothing about it is answered.
+    pub given_up: Option<usize>,
     /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
     pub allows_locked_twins: bool,
     /// Each mint quote that is paid, with the outputs that it was minted for. A cancellation spends it for none.
@@ -55,6 +57,7 @@ impl Bank {
             furthest: 0,
             archived: 0,
             frozen: None,
+            given_up: None,
             allows_locked_twins,
             deposits: BTreeMap::new(),
             payouts: Vec::new(),
@@ -140,6 +143,9 @@ impl Bank {
         if named.is_some_and(|id| self.keysets.iter().all(|(keyset, _)| keyset.info.id != id)) {
             return Outcome::Refused(Refusal::new(Code::KeysetUnknown, "no").into());
         }
+        if named.is_some_and(|id| Some(self.index(id)) == self.given_up) {
+            return Outcome::Unknown("no signer has its seed".into());
+        }
         Outcome::Cleared(match call {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
@@ -147,7 +153,15 @@ impl Bank {
                     expired: info.final_expiry < Some(self.now),
                     ..info.clone()
                 };
-                Answer::Keysets(self.keysets.iter().enumerate().skip(self.archived).map(listed).collect())
+                Answer::Keysets(
+                    self.keysets
+                        .iter()
+                        .enumerate()
+                        .skip(self.archived)
+                        .filter(|it| Some(it.0) != self.given_up)
+                        .map(listed)
+                        .collect(),
+                )
             }
             Call::Time => Answer::Time(self.now),
             Call::Keys(info) => Answer::Keys(self.keysets[self.index(info.id)].0.clone()),
@@ -194,7 +208,7 @@ impl Bank {
             }
             Call::Status(request) => {
                 let spent = |receipt: &Receipt| Spent {
-                    witness: receipt.witness.clone(),
+                    witness: receipt.witness.clone().filter(|_| self.index(receipt.id) >= self.archived),
                     receipt: (request.receipts && self.index(receipt.id) >= self.archived)
                         .then(|| Box::new(receipt.clone())),
                     ..Spent::default()

@@ -76,6 +76,19 @@ fn a_restored_shop_finds_the_outputs_of_an_old_locked_invoice_and_is_paid_once()
     }
 }
 
+/// trail-30
+#[test]
+fn no_coins_are_locked_to_an_old_invoice_that_has_lapsed() {
+    let (mut bank, mut payer, _) = world(0);
+    let lock =
+        tallow_wallet::Lock { key: bank.key(), seconds: 60, payee: bank.key(), signature: Hex([0; 64]), until: None };
+    let invoice = Invoice { lock: Some(lock), ..old_invoice(&mut bank).0 };
+    bank.now += 1;
+    bank.rotate();
+    payer.restart(&mut bank);
+    assert!(matches!(payer.wallet.pay(&invoice), Err(Error::Invoice(_))));
+}
+
 /// sale-6
 #[test]
 fn a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first() {

@@ -2,7 +2,7 @@
 
 use super::Session;
 use crate::cli::report::{Outcome, State};
-use crate::cli::{EXIT_ALREADY_RECEIVED, describe, unreported};
+use crate::cli::{EXIT_ALREADY_RECEIVED, EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, For, Key, OrderId, Reason, Shop, Standing, Task};
 use crate::{Id, Invoice};
 use anyhow::{Result, bail};
@@ -82,6 +82,14 @@ impl Session {
                 }
                 self.report_sale(key, &ending, order, is_repeat)?;
                 if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
+            }
+            Ok(Standing::Ended(Ending::Refused(Reason::Spent(_))))
+                if evidence.is_none() && self.online.shop(|shop| shop.has_coins_of(key))? =>
+            {
+                let reason = "this wallet has the token's money already, for another order or for none";
+                let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Refused, None)? };
+                self.format.print(format!("refused for good: {reason}"), &json)?;
+                EXIT_REFUSED.into()
             }
             Ok(Standing::Ended(ending)) => self.report(key, &ending, evidence)?,
             Ok(_) => bail!("the wallet has filed the token as another kind of order"),

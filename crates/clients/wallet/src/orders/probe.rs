@@ -1,0 +1,78 @@
+//! Noticing a copy of the wallet that has left no other sign, as after a snapshot, or a swap that cleared after a scan.
+//!
+//! A copy's next swap takes the same counter as this shop's would, so the shop asks whether that one output is signed.
+//! A payment of the exact amount takes no counter, so it also asks about coins. A server asks about all, since its batches
+//! tie its swaps together anyway. A wallet asks only about its smallest, which most payments spend.
+
+use super::counters::REACH;
+use super::purse::key_of;
+use super::question::{Heard, Pause, Question, Step};
+use super::{Shop, Subject};
+use tallow_cashu::KeysetId;
+use tallow_cashu::token::Coin;
+
+/// A server first probes this long after it is opened, and then each time that its age has doubled.
+const FIRST_SECONDS: u64 = 10;
+
+#[derive(Default)]
+pub struct Probe {
+    pub is_due: bool,
+    asked: Option<(KeysetId, u64)>,
+    coins: Vec<Coin>,
+    /// When a server was opened, and when it next probes.
+    schedule: Option<(u64, u64)>,
+}
+
+impl Shop<'_> {
+    /// Has it ask whether a copy has used its next counter, and scan if so.
+    pub fn probe(&mut self) {
+        (self.memory.probe.is_due, self.memory.probe.asked) = (true, None);
+        self.memory.exchanges.remove(&Subject::Probe);
+    }
+
+    pub(super) fn probe_if_due(&mut self) {
+        if self.memory.stored.reach == REACH {
+            return;
+        }
+        let time = self.memory.facts.time;
+        let (opened, mut next) = self.memory.probe.schedule.unwrap_or((time, time + FIRST_SECONDS));
+        if next <= time {
+            next = time.saturating_add(time - opened);
+            self.probe();
+        }
+        self.memory.probe.schedule = Some((opened, next));
+        self.memory.wake_after(Some(next));
+    }
+
+    pub(super) fn work_on_probe(&mut self, heard: &Heard) -> Step<()> {
+        if !self.memory.probe.is_due || !self.is_informed() {
+            return Ok(());
+        }
+        let active = self.keysets().active()?;
+        let (id, next) = (active.info.id, active.counters.choose(1, u64::MAX).expect("it is within any reach")[0]);
+        if self.memory.probe.asked.is_none() {
+            let mut coins = Vec::from_iter(self.memory.purse.free().filter(|it| self.keysets().worth(it) > 0).cloned());
+            coins.sort_by_key(|coin| coin.amount);
+            coins.truncate(if self.memory.stored.reach == REACH { 1 } else { usize::MAX });
+            (self.memory.probe.asked, self.memory.probe.coins) = (Some((id, next)), coins);
+        }
+        if self.scan_gap().is_none() {
+            let ask = || Pause::ask(Question::Restore(self.seed().outputs(id, [(next, 1)].into_iter())));
+            // If the shop has used that counter since, its own swap meets the copy's.
+            let is_signed =
+                self.memory.probe.asked == Some((id, next)) && !heard.restored.get(&id).ok_or_else(ask)?.is_empty();
+            if is_signed
+                || heard
+                    .look(&self.memory.probe.coins, false)?
+                    .spent
+                    .iter()
+                    .any(|(coin, _)| self.would_surprise(&key_of(coin)))
+            {
+                self.suspect();
+            }
+        }
+        self.memory.probe.coins = Vec::new();
+        self.memory.probe.is_due = false;
+        Ok(())
+    }
+}
