@@ -38,7 +38,7 @@ mod vault;
 
 pub use admin::Admin;
 pub use archive::{ArchiveFacts, AwaitArchive, CheckBundles, LeaveArchive, ReadArchive, SetArchive, SetAtRisk};
-pub use audit::{Audit, AuditReport, EpochAudit, RaiseBooks, Verdict};
+pub use audit::{Audit, AuditReport, CheckSources, EpochAudit, RaiseBooks, SourceCheck, Verdict};
 pub use change::{Change, WithConsent};
 pub use confirm_time::ConfirmTime;
 pub use correct_deposits::CorrectDeposits;

@@ -128,6 +128,8 @@ impl Store {
             position: self.position(),
             durable,
             complete,
+            damaged: self.replica.damaged().clone(),
+            undated_through: self.replica.undated_through,
             copied_bytes: self.fetcher.bytes(),
             disk_bytes: usage.disk(),
             archive: self.exporter.seen,
@@ -407,7 +409,9 @@ impl Store {
 
     /// Drops the slots that have moved away and that a new owner holds.
     fn release_moved(&mut self, cx: &mut Context) {
-        if self.replica.leaving().is_empty() || self.replica.has_pooled() {
+        // An heir in another generation may lack this store's records.
+        let is_apart = self.directory.view().generation != self.replica.generation();
+        if self.replica.leaving().is_empty() || self.replica.has_pooled() || is_apart {
             return;
         }
         let held = self.replica.leaving().intersection(&self.peers.held_by_heirs(&self.directory));

@@ -11,6 +11,9 @@ use tallow_protocol::NodeId;
 use tallow_setup::Bundle;
 use tallow_store::OpenError;
 
+/// How the name of the folder begins in which a removed node's files are kept.
+pub const ASIDE_PREFIX: &str = "removed-";
+
 /// Opens a role. If its folder is that of a removed node of this bank, it sets those files aside and starts empty.
 pub fn open_past<M>(bundle: &Bundle, disk: &dyn Disk, mut open: impl FnMut() -> Result<M>) -> Result<M> {
     open().or_else(|error| {
@@ -34,7 +37,7 @@ fn removed_owner(bundle: &Bundle, error: &anyhow::Error) -> Option<NodeId> {
 /// The files go into a folder within, since the node may have no right to rename its own.
 fn set_aside(bundle: &Bundle, disk: &dyn Disk, owner: NodeId) -> Result<()> {
     let data = &bundle.settings.data_dir;
-    let aside = data.join(format!("removed-{owner}"));
+    let aside = data.join(format!("{ASIDE_PREFIX}{owner}"));
     fs::DirBuilder::new().recursive(true).mode(0o700).create(&aside)?;
     let mut names = disk.list()?;
     // What it knows of revoked certificates and of its program holds for any node. A draft of either may be on its way.

@@ -3,11 +3,13 @@
 use super::Operator;
 use super::archive::{self, Trouble};
 use crate::terminal::{Folder, print};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
-use tallow_admin::{Applicant, Ending, RaiseBooks, RaiseLoss, Recover, RecoverOptions};
+use tallow_admin::{
+    Applicant, CheckSources, Ending, Exposure, RaiseBooks, RaiseLoss, Recover, RecoverOptions, SourceCheck,
+};
 use tallow_cashu::amount::Typed;
 use tallow_disk::OsDisk;
 use tallow_protocol::message::recover::Donor;
@@ -120,7 +122,17 @@ pub fn run(options: Options) -> Result<ExitCode> {
         report.deficit = operator.run(RaiseBooks::default()).unwrap_or_default();
         report.awaits_recount = report.deficit.is_none();
     }
+    let check = match (report.ending, report.loss) {
+        (Ending::Recovered | Ending::Resumed, Exposure::Nothing) => {
+            operator.run(CheckSources::new(!report.refilling.is_empty())).unwrap_or(SourceCheck::Unfinished)
+        }
+        _ => SourceCheck::Sound,
+    };
+    report.is_unchecked = check != SourceCheck::Sound;
     print(if json { serde_json::to_string_pretty(&report)? } else { report.to_string() })?;
+    if let SourceCheck::Failed(why) = check {
+        bail!("{why}; see `tallow status`, and run `tallow recover` again with every backup");
+    }
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
 }
 
@@ -149,7 +161,8 @@ fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[
     for folder in backups {
         let bank = settings.credentials.identity().bank;
         recover.add_donor(
-            open_backup(folder, bank).with_context(|| format!("cannot use the backup {}", folder.display()))?,
+            open_backup(folder, backups, bank)
+                .with_context(|| format!("cannot use the backup {}", folder.display()))?,
         );
     }
     // That folder may be another user's, and the bank must be recoverable without it.
@@ -169,8 +182,18 @@ fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[
     Ok(recover)
 }
 
-fn open_backup(folder: &Path, bank: Fingerprint) -> Result<Box<dyn Donor>> {
+fn open_backup(folder: &Path, all: &[PathBuf], bank: Fingerprint) -> Result<Box<dyn Donor>> {
     ensure!(folder.is_dir(), "there is no such folder");
+    let given = Vec::from_iter(all.iter().filter_map(|it| it.canonicalize().ok()));
+    for entry in folder.read_dir()? {
+        let entry = entry?;
+        let is_aside = entry.file_name().to_string_lossy().starts_with(crate::node::ASIDE_PREFIX);
+        ensure!(
+            !is_aside || given.contains(&entry.path().canonicalize()?),
+            "the data of an earlier node of that name was set aside in {}; give that folder to `--store-backup`, or move it away",
+            entry.path().display()
+        );
+    }
     let disk = Arc::new(OsDisk::new(folder)?.read_only());
     Ok(match tallow_sequencer::Backup::is_in(&*disk)? {
         true => Box::new(tallow_sequencer::Backup::open(disk, bank)?),

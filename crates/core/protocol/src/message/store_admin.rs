@@ -24,6 +24,10 @@ pub struct StoreStatus {
     pub durable: Position,
     /// The slots of which it holds every record as of `position`, and would still after a power loss.
     pub complete: SlotSet,
+    /// The slots in which it cannot read some records.
+    pub damaged: SlotSet,
+    /// Records that it has copied count as written by any entry up to this one, so it sends them all to whoever missed such an entry.
+    pub undated_through: Position,
     /// How much it has copied from peers since it started.
     pub copied_bytes: u64,
     /// The size of its files.

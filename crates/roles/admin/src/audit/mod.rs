@@ -1,8 +1,10 @@
 //! Recounting a live bank's records against its books, at one log position.
 
 mod report;
+mod sources;
 
 pub use report::{AuditReport, EpochAudit, Verdict};
+pub use sources::{CheckSources, SourceCheck};
 
 use crate::{Error, Procedure, Progress, Step, Survey};
 use std::collections::{BTreeMap, BTreeSet};

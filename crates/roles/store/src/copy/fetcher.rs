@@ -44,8 +44,10 @@ struct Piece {
     peer: Option<NodeId>,
     /// When every peer will have said that it has reached the piece's position. The first to do so is seldom the best.
     choose_at: Duration,
-    /// When the peer was asked for the chunk, and for how many bytes.
-    asked: Option<(Duration, usize)>,
+    /// When the peer was asked for the chunk, for how many bytes, and when to give up on it.
+    asked: Option<(Duration, usize, Duration)>,
+    /// Whether the chunk has been asked for in vain. Its arrival then shows nothing of how long a fetch takes.
+    is_overdue: bool,
     /// The peer that last failed us, which is the last choice.
     failed: Option<NodeId>,
 }
@@ -67,10 +69,16 @@ impl Fetcher {
         peers: &mut Peers,
         cx: &mut Context,
     ) {
-        let Some(piece) = self.pieces.iter_mut().find(|piece| piece.id == reply.id) else { return };
+        let Some(piece) = self.pieces.iter_mut().find(|piece| piece.id == reply.id) else {
+            let stride = self.strides.get_mut(&from).filter(|_| reply.chunk.is_some());
+            return stride.into_iter().for_each(|stride| stride.note_repeat(config));
+        };
         match reply.chunk.and_then(|(head, chunk)| Some((head, Chunk::next_of(&chunk).ok()?, chunk))) {
             Some((head, next, chunk)) if head.position >= piece.position => {
-                if let Some(((at, bytes), stride)) = piece.asked.take().zip(self.strides.get_mut(&from)) {
+                let is_timed = !std::mem::take(&mut piece.is_overdue);
+                if let Some(((at, bytes, _), stride)) =
+                    piece.asked.take().filter(|_| is_timed).zip(self.strides.get_mut(&from))
+                {
                     stride.note(bytes, cx.now - at, config);
                 }
                 (piece.position, piece.peer) = (head.position, Some(from));
@@ -170,6 +178,7 @@ impl Fetcher {
                 peer: None,
                 choose_at,
                 asked: None,
+                is_overdue: false,
                 failed: None,
             });
         }
@@ -194,10 +203,12 @@ impl Fetcher {
     ) {
         let piece = &mut self.pieces[index];
         let Some(cursor) = piece.cursor.filter(|_| piece.unwritten.is_none()) else { return };
-        let latest = piece.peer.and_then(|peer| self.strides.get(&peer)).map_or(Duration::ZERO, |it| it.latest);
         match piece.asked {
-            Some((at, _)) if cx.now < at + config.fetch_timeout + latest => return,
-            Some(_) => piece.give_up_on_peer(peers),
+            Some((.., until)) if cx.now < until => return,
+            Some(_) => {
+                piece.is_overdue = true;
+                piece.give_up_on_peer(peers);
+            }
             None if cx.now < piece.choose_at => return,
             None => {}
         }
@@ -207,19 +218,26 @@ impl Fetcher {
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
         let Piece { id, slots, written, position: position_min, .. } = *piece;
         let (generation, cursor) = (peers.generation, encode(&cursor));
-        let bytes = self.strides.entry(peer).or_insert_with(|| Stride::new(config)).bytes;
+        let stride = self.strides.entry(peer).or_insert_with(|| Stride::new(config));
+        let (bytes, until) = (stride.bytes, cx.now + stride.patience(config));
         let bytes_max = bytes as u32;
         cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, bytes_max, remains: None });
         let piece = &mut self.pieces[index];
-        (piece.peer, piece.asked) = (Some(peer), Some((cx.now, bytes)));
+        (piece.peer, piece.asked) = (Some(peer), Some((cx.now, bytes, until)));
     }
 
-    /// The zone's own store spares the links between zones. Otherwise pieces spread over the peers.
+    /// A peer that sends only what is wanted comes first. The zone's own store spares the links between zones. Otherwise pieces spread over the peers.
     fn best_peer(&self, piece: &Piece, peers: &Peers, directory: &Directory) -> Option<NodeId> {
         let load = |peer| self.pieces.iter().filter(|other| other.peer == Some(peer)).count();
         let able = peers.at(piece.position).filter(|(_, complete)| complete.covers(piece.slots));
-        able.map(|(peer, _)| peer)
-            .min_by_key(|&peer| (piece.failed == Some(peer), !directory.is_near(peer), load(peer)))
+        able.map(|(peer, _)| peer).min_by_key(|&peer| {
+            (
+                piece.failed == Some(peer),
+                peers.sends_more_than(peer, piece.written),
+                !directory.is_near(peer),
+                load(peer),
+            )
+        })
     }
 
     /// Some missing slots that one peer holds.

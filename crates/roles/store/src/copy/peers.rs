@@ -5,7 +5,7 @@ use crate::directory::Directory;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{StoreQuery, StoreStatus};
-use tallow_protocol::{Generation, NodeId, Position, Role, SlotSet, View};
+use tallow_protocol::{Generation, NodeId, Position, Positions, Role, SlotSet, View};
 
 /// How long an answer counts.
 const FRESH: Duration = Duration::from_secs(1);
@@ -52,6 +52,11 @@ impl Peers {
             move |status: &StoreStatus| status.generation == self.generation && status.position >= position;
         let current = self.answers.iter().filter(move |(_, (status, _))| has_reached(status));
         current.map(|(id, (status, _))| (*id, &status.complete))
+    }
+
+    /// Whether a peer cannot tell the records of these entries from those that it has copied.
+    pub(crate) fn sends_more_than(&self, peer: NodeId, written: Positions) -> bool {
+        self.answers.get(&peer).is_some_and(|(status, _)| (1..=status.undated_through).contains(&written.first))
     }
 
     /// About how much one slot holds, by the fullest peer.

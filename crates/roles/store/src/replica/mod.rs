@@ -60,6 +60,8 @@ pub(crate) struct Replica {
     /// What the placement gives it and is not complete.
     gaps: SlotSet,
     is_whole: bool,
+    /// As of the start, or of the last copy that it adopted.
+    pub(crate) undated_through: Position,
     /// What a restart would find.
     durable: Progress,
     /// Checkpoints under way, oldest first, with the engine's number for each.
@@ -103,10 +105,12 @@ impl Replica {
             answerable: SlotSet::default(),
             gaps: SlotSet::default(),
             is_whole: false,
+            undated_through: 0,
             saving: VecDeque::new(),
             save_at: None,
         };
         replica.engine.reach(replica.position());
+        replica.undated_through = replica.engine.undated_through();
         replica.follow_view();
         replica.notice_damage();
         replica
@@ -297,6 +301,7 @@ impl Replica {
     pub(crate) fn adopt(&mut self, slots: Slots, import: Import) {
         assert!(self.followed.covers(slots), "a copy is abandoned when its slots move away");
         self.engine.adopt(import);
+        self.undated_through = self.position();
         let slots = SlotSet::from(slots);
         self.note.held = self.note.held.union(&slots);
         self.forget_missed(&slots);

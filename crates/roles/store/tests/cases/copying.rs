@@ -111,3 +111,18 @@ fn stores_on_two_sides_of_a_fork_do_not_outvote_each_other() {
     assert_eq!(rig.metric(10, "store_digest_mismatches"), 0.0);
     assert!(!rig.store(10).status().complete.is_empty());
 }
+
+/// tomb-8
+#[test]
+fn a_narrow_link_carries_each_chunk_about_once() {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    (0..10).for_each(|_| _ = rig.pay_together(100));
+    rig.run(3000);
+    rig.wipe(12);
+    rig.line_bytes = Some(1);
+    rig.run(25_000);
+    let sent = rig.metric(10, "store_copy_sent_bytes") + rig.metric(11, "store_copy_sent_bytes");
+    let received = rig.metric(12, "store_copy_received_bytes");
+    assert!(received > 0.7 * sent, "{received} of {sent} bytes were of use");
+}

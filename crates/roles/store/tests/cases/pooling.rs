@@ -3,6 +3,7 @@
 use crate::log::RECOVERY;
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
+use tallow_admin::{CheckSources, SourceCheck};
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::message::recover::{Donor, Holdings};
 use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
@@ -390,4 +391,33 @@ fn a_donor_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
     assert_eq!(rig.inspect(10).taken.1, []);
     let lots = [Lot { complete: rig.inspect(11).complete, ..lot(&mut rig, 11, None) }];
     rig.backfill(10, &lots);
+}
+
+#[test]
+#[ignore = "known bug: shelf-4"]
+#[should_panic(expected = "the stores do not mend each other")]
+fn stores_that_lack_different_runs_mend_each_other() {
+    let (mut rig, spends, _) = damaged(|rig, store, old, new| remove(rig, store, if store == 10 { new } else { old }));
+    rig.run(20_000);
+    assert!(finds_all(&mut rig, 10, &spends), "the stores do not mend each other");
+}
+
+/// relic-13
+#[test]
+fn the_only_copy_of_a_range_is_recounted_before_it_is_believed() {
+    for harm in ["none", "is damaged", "the books have"] {
+        let mut rig = Rig::new(1, 1);
+        rig.paying = false;
+        (11..=12).for_each(|store| rig.crash(store));
+        rig.log.cheated = (harm == "the books have").then(|| (NodeId(10), rig.next_key()));
+        rig.pay_together(100);
+        rig.run(3000);
+        if harm == "is damaged" {
+            flip_runs(&rig, 10, &files(&rig, 10));
+        }
+        match rig.operate(CheckSources::new(false)).unwrap() {
+            SourceCheck::Failed(why) => assert!(why.contains(harm), "{why}"),
+            check => assert_eq!((check, harm), (SourceCheck::Sound, "none")),
+        }
+    }
 }

@@ -172,3 +172,28 @@ fn a_backup_from_the_middle_of_a_copy_is_completed_after_a_recovery() {
         assert_has_all(&mut rig, &[&old, &missed]);
     }
 }
+
+/// tomb-3
+#[test]
+fn a_store_copies_what_it_missed_from_the_peer_that_was_not_refilled_meanwhile() {
+    for restarts in [false, true] {
+        let mut rig = Rig::new(1, 1);
+        rig.paying = false;
+        rig.pay_together(300);
+        rig.run(1500);
+        rig.stop(12);
+        rig.pay();
+        rig.run(100);
+        rig.wipe(10);
+        rig.run_until_whole(10);
+        if restarts {
+            rig.stop(10);
+            rig.start(10);
+            rig.run_until_whole(10);
+        }
+        rig.start(12);
+        rig.run_until_whole(12);
+        let copied = rig.store(12).status().copied_bytes;
+        assert!(rig.metric(12, "store_catch_ups") == 1.0 && copied < 2000, "it copied {copied} bytes");
+    }
+}

@@ -37,7 +37,7 @@ pub struct Rig {
     /// Pairs of a node and one that it does not hear.
     pub deaf: BTreeSet<(NodeId, NodeId)>,
     pub loss_percent: u8,
-    /// How many bytes of the log a millisecond each connection carries, if that is limited.
+    /// How many bytes of the log or of copies a millisecond each connection carries, if that is limited.
     pub line_bytes: Option<usize>,
     /// Whether payments go on.
     pub paying: bool,
@@ -330,7 +330,11 @@ impl Rig {
             let mut at = self.now + self.random.u64(1..=2);
             if let Some(line) = self.line_bytes {
                 let ahead = self.network.iter().rev().find(|it| (it.1, it.2) == (from, to)).map_or(0, |it| it.0);
-                let bytes = if let Message::Span(span) = &message { span.weight() } else { 0 };
+                let bytes = match &message {
+                    Message::Span(span) => span.weight(),
+                    Message::FetchReply(reply) => reply.chunk.as_ref().map_or(0, |(_, chunk)| chunk.len()),
+                    _ => 0,
+                };
                 at = at.max(ahead) + (bytes / line) as u64;
             }
             self.network.push((at, from, to, message));

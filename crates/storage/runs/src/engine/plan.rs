@@ -176,9 +176,9 @@ impl<'a> Family<'a> {
         })
     }
 
-    /// Rewrites a part that an older release wrote.
-    pub fn migrate(&self, first_packed: RunId) -> Option<Merge> {
-        self.parts.iter().find(|part| part.run.id() < first_packed).map(|part| self.rewrite(part))
+    /// Rewrites a part that an older release wrote, or whose filter is damaged.
+    pub fn migrate(&self, is_outworn: impl Fn(RunId) -> bool) -> Option<Merge> {
+        self.parts.iter().find(|part| is_outworn(part.run.id())).map(|part| self.rewrite(part))
     }
 
     fn rewrite(&self, part: &Part) -> Merge {

@@ -28,6 +28,7 @@ pub(super) struct Planner {
     pub fences: Vec<Position>,
     pub damaged: BTreeSet<RunId>,
     pub first_packed: RunId,
+    pub worn: BTreeSet<RunId>,
     pub imports: usize,
     /// The merges that are under way, and their inputs.
     pub merges: Vec<MergeClass>,
@@ -92,15 +93,16 @@ impl Planner {
         }
         // Only one merge at a time is for a closed place, which leaves the other to the shelves that swaps need.
         let only_open = is_urgent || self.merges.iter().any(|class| !class.is_open);
-        // Old blocks cost only space, so they are rewritten only while no other merge runs.
-        let first_packed = if !is_urgent && self.merges.is_empty() { self.first_packed } else { RunId::default() };
+        // Old blocks and bad filters cost no record, so they are rewritten only while no other merge runs.
+        let is_idle = !is_urgent && self.merges.is_empty();
+        let is_outworn = |id| is_idle && (id < self.first_packed || self.worn.contains(&id));
         let for_locator = if only_open { None } else { self.locator_merge(&families) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
         let due = due.flat_map(|(place, parts)| self.between_fences(parts).map(move |group| (place, group)));
         let due = due.filter_map(|(place, (parts, config))| {
             let (family, all) = (Family::new(place, stages.is_open(place), parts), self.layout.stacks(place));
             let join = || family.join_slivers(all?, &self.flushed.held, &self.config).filter(|_| !is_urgent);
-            family.best_merge(&config).or_else(|| Some((0, join().or_else(|| family.migrate(first_packed))?)))
+            family.best_merge(&config).or_else(|| Some((0, join().or_else(|| family.migrate(is_outworn))?)))
         });
         for_locator.into_iter().chain(due).max_by_key(|(depth, _)| *depth).map(|(_, merge)| merge)
     }

@@ -85,8 +85,8 @@ pub(super) enum Outcome {
         checkpoint: u64,
     },
     FilterLoaded(RunId, Result<Filter, Damage>),
-    /// With the run and the last prefix that is done with.
-    Scrubbed((RunId, u64), Option<Damage>),
+    /// With the run and the last prefix that is done with, and the runs whose filters are damaged.
+    Scrubbed((RunId, u64), Option<Damage>, Vec<RunId>),
     Rechecked(Vec<Healed>),
     Swept,
 }
@@ -135,15 +135,18 @@ impl Job for Task {
 }
 
 fn scrub(stretches: &[(Owned, (u64, u64))], bytes: u64) -> Outcome {
-    let mut done = Default::default();
+    let (mut done, mut worn) = (Default::default(), Vec::new());
     for (Owned { run, filter }, prefixes) in stretches {
         match run.scrub(*prefixes, filter.as_deref(), bytes) {
-            Ok(None) => done = (run.id(), prefixes.1),
-            Ok(Some(next)) => return Outcome::Scrubbed((run.id(), next - 1), None),
-            Err(damage) => return Outcome::Scrubbed((run.id(), damage.slots.prefixes().1), Some(damage)),
+            Ok(None) => {
+                done = (run.id(), prefixes.1);
+                worn.extend((!run.has_sound_filter()).then(|| run.id()));
+            }
+            Ok(Some(next)) => return Outcome::Scrubbed((run.id(), next - 1), None, worn),
+            Err(damage) => return Outcome::Scrubbed((run.id(), damage.slots.prefixes().1), Some(damage), worn),
         }
     }
-    Outcome::Scrubbed(done, None)
+    Outcome::Scrubbed(done, None, worn)
 }
 
 /// Turns scans into runs.

@@ -11,6 +11,7 @@ use crate::format::{Filter, NewRun, Run, RunId};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Error};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_protocol::{Positions, SlotSet, Slots};
 
@@ -47,6 +48,8 @@ pub(super) struct Upkeep {
     scrubbed: Option<(RunId, u64)>,
     /// The first run that is too new for this round of the scrub.
     scrub_end: RunId,
+    /// Runs whose blocks are sound and whose filters are not. Each is due to be rewritten.
+    worn: BTreeSet<RunId>,
 }
 
 /// A merge that is under way.
@@ -96,7 +99,8 @@ impl Engine {
                 self.upkeep.unlisted.extend(self.upkeep.saving.take().into_iter().flatten());
             }
             Outcome::FilterLoaded(id, result) => self.finish_filter(id, result),
-            Outcome::Scrubbed(scrubbed, damage) => {
+            Outcome::Scrubbed(scrubbed, damage, worn) => {
+                worn.into_iter().for_each(|id| self.report_worn(id));
                 (self.upkeep.is_scrubbing, self.upkeep.scrubbed) = (false, Some(scrubbed));
                 damage.into_iter().for_each(|damage| self.report_damage(damage));
             }
@@ -104,6 +108,17 @@ impl Engine {
             Outcome::Swept => self.upkeep.is_sweeping = false,
         }
         Ok(())
+    }
+
+    fn report_worn(&mut self, id: RunId) {
+        self.upkeep.worn.retain(|id| self.shelves.run(*id).is_some());
+        if self.upkeep.worn.insert(id) {
+            tracing::error!(
+                file = id.file_name(),
+                "the checksum of a filter failed; rewriting the run from its blocks"
+            );
+            (self.counters.damage, self.upkeep.is_stale) = (self.counters.damage + 1, true);
+        }
     }
 
     pub(super) fn finish_filter(&mut self, id: RunId, result: Result<Filter, Damage>) {
@@ -262,6 +277,7 @@ impl Engine {
             fences: self.fences.clone(),
             damaged: self.known_damage().map(|damage| damage.run).collect(),
             first_packed: self.first_packed,
+            worn: self.upkeep.worn.clone(),
             imports: Arc::strong_count(&self.importing) - 1,
             merges: self.upkeep.merges.iter().map(|merging| merging.class).collect(),
             merging: self.upkeep.merges.iter().flat_map(|merging| &merging.inputs).copied().collect(),

@@ -378,6 +378,20 @@ impl Run {
         is_sound.then_some(None).ok_or_else(|| self.total_damage())
     }
 
+    /// Whether the filter on the disk, if there is one, has its checksum. It is read in pieces, as it may not fit in memory.
+    pub fn has_sound_filter(&self) -> bool {
+        let (Section { offset, bytes, checksum }, mut hasher) = (self.summary.filter, crc32fast::Hasher::new());
+        let Some(file) = self.file().filter(|_| self.summary.has_filter()) else { return true };
+        let (end, mut buffer) = (offset + bytes, Vec::new());
+        file.evict(offset..end);
+        let read = (offset..end).step_by(READ_BYTES_MAX as usize).try_for_each(|at| {
+            buffer.resize((end - at).min(READ_BYTES_MAX) as usize, 0);
+            file.read_at(&mut buffer, at).map(|()| hasher.update(&buffer))
+        });
+        file.evict(offset..end);
+        read.is_ok() && hasher.finalize() == checksum
+    }
+
     /// Whether the blocks of these slots and the index can all be read from the disk.
     pub fn is_sound_in(&self, slots: Slots, filter: Option<&Filter>) -> bool {
         // A scrub ends with the index. The last block goes first, so that a bad index does not cost a read of the whole run.

@@ -34,3 +34,18 @@ fn the_scrub_reaches_old_runs_however_many_keysets_are_in_use() {
     assert!(finds_old_damage(3));
     assert!(finds_old_damage(12), "the scrub never came back to an old run");
 }
+
+/// tomb-6
+#[test]
+fn a_run_whose_filter_is_damaged_is_rewritten() {
+    let mut rig = Rig::new(1, Config { open_threads: 1, ..Config::default() });
+    rig.insert(model::record(1, Table::Outputs, 0));
+    rig.save();
+    let runs =
+        |rig: &Rig| Vec::from_iter(rig.disk.mount().list().unwrap().into_iter().filter(|it| it.ends_with(".run")));
+    let old = runs(&rig).remove(0);
+    rig.disk.flip(&old, 8 * rig.disk.mount().open(&old).unwrap().size().unwrap() - 1);
+    rig.engine.scrub();
+    rig.settle();
+    assert!(runs(&rig).len() == 1 && runs(&rig) != [old] && rig.engine.damaged().is_empty());
+}

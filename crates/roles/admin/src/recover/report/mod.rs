@@ -106,6 +106,8 @@ pub struct RecoveryReport {
     pub mints_held: bool,
     /// Whether the books have yet to be raised to records that were pooled, which the next audit does.
     pub awaits_recount: bool,
+    /// Whether `loss` is nothing only on the word of stores whose records have not passed a recount since.
+    pub is_unchecked: bool,
     /// The value that has been honoured twice in all, if the command has raised the books.
     pub deficit: Option<u128>,
     /// What came of `--accept-loss` on a bank that was running.
@@ -203,6 +205,7 @@ impl RecoveryReport {
             doubtful_payouts: choice.parent.ledger.payouts.doubtful().len() + feed_gap.doubtful.len(),
             mints_held: choice.parent.ledger.mint_hold.is_some(),
             awaits_recount: false,
+            is_unchecked: false,
             deficit: None,
             accepted: None,
             unit: view.charter.unit.clone(),
@@ -261,6 +264,7 @@ impl RecoveryReport {
             doubtful_payouts: 0,
             mints_held: status.ledger.mint_hold.is_some(),
             awaits_recount: false,
+            is_unchecked: false,
             deficit: None,
             accepted: None,
             unit: status.ledger.view.charter.unit.clone(),

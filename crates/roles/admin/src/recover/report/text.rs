@@ -10,6 +10,8 @@ const SEND_AGAIN: &str = "Have your core system send again each recent cancellat
                           or `\"again\": true`, and only then each recent deposit that got one. \
                           No deposit can be minted until you then run `tallow resume-mints`.";
 
+const UNCHECKED: &str = "The stores report no loss, but the only copy of some records has not passed a recount. Keep \
+    every backup until `tallow audit --recount` passes.";
 const RECOUNT_DUE: &str =
     "The books do not count all records yet, so honest spends may wait. Run `tallow audit`, which raises them.";
 
@@ -117,6 +119,9 @@ impl RecoveryReport {
     /// What may be lost.
     fn verdict(&self) -> Vec<String> {
         match self.loss {
+            Exposure::Nothing if self.is_unchecked => {
+                [UNCHECKED].into_iter().chain(self.mints_held.then_some(STILL_HELD)).map(Into::into).collect()
+            }
             Exposure::Nothing if self.mints_held => {
                 vec![format!("{STILL_HELD} This recovery adds nothing to that loss.")]
             }

@@ -5,6 +5,14 @@ use crate::LostKeyset;
 use tallow_protocol::{Epoch, EpochState, Lot, Pooled};
 
 impl Bank {
+    /// Whether the command orders a generation within ten seconds.
+    fn installs_soon(&mut self, admin: &mut Admin<Recover>, cx: &mut Context<NoJob>) -> bool {
+        (0..400).any(|_| {
+            cx.now += Duration::from_millis(25);
+            self.serve(admin, cx).is_some()
+        })
+    }
+
     /// Each source that has something to take, with a donor, and the positions after and through which it reads a log.
     fn lots(&self) -> Vec<(u32, u32, Option<Position>, Position)> {
         let after = |lot: &Lot| lot.after.filter(|_| lot.route == Route::Log).map(|it| it.position);
@@ -43,17 +51,11 @@ fn no_generation_begins_until_a_damaged_source_has_what_its_peers_and_the_logs_h
 
     let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
     let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
-    let mut installs = |bank: &mut Bank| {
-        (0..400).any(|_| {
-            cx.now += Duration::from_millis(25);
-            bank.serve(&mut admin, &mut cx).is_some()
-        })
-    };
-    assert!(!installs(&mut bank));
+    assert!(!bank.installs_soon(&mut admin, &mut cx));
     assert_eq!(bank.store_of(14).sealed, Generation::default(), "a donor may drop what has not been read");
     let generation = bank.log_of(1).report.fence;
     bank.store_of(13).taken = (generation, bank.plan().unwrap().lots[&NodeId(13)].clone());
-    assert!(installs(&mut bank));
+    assert!(bank.installs_soon(&mut admin, &mut cx));
     assert_eq!(bank.store_of(14).sealed, generation);
 }
 
@@ -359,20 +361,29 @@ fn a_donor_that_is_repaired_after_it_was_read_is_read_again() {
 
     let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
     let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
-    let mut installs = |bank: &mut Bank| {
-        (0..400).any(|_| {
-            cx.now += Duration::from_millis(25);
-            bank.serve(&mut admin, &mut cx).is_some()
-        })
-    };
     let take_lots = |bank: &mut Bank| {
         let generation = bank.log_of(1).report.fence;
         bank.plan().unwrap().lots.into_iter().for_each(|(id, lots)| bank.store_of(id.0).taken = (generation, lots));
     };
-    assert!(!installs(&mut bank) && bank.lots().contains(&(13, 14, None, 3)));
+    assert!(!bank.installs_soon(&mut admin, &mut cx) && bank.lots().contains(&(13, 14, None, 3)));
     take_lots(&mut bank);
     bank.store_of(14).complete = owned;
-    assert!(!installs(&mut bank), "it passes for having been read whole");
+    assert!(!bank.installs_soon(&mut admin, &mut cx), "it passes for having been read whole");
     take_lots(&mut bank);
-    assert!(installs(&mut bank));
+    assert!(bank.installs_soon(&mut admin, &mut cx));
+}
+
+/// tomb-5
+#[test]
+fn a_pooling_outlasts_a_pause_of_the_command() {
+    let mut bank = Bank::new(20, 10);
+    [(13, 9), (14, 5), (15, 1)].into_iter().for_each(|(id, records)| _ = bank.partial(id, records));
+    bank.log(1, 10, 10).after_min = 6;
+    let command = recover(RecoverOptions { accepted_loss: Some(80), ..RecoverOptions::default() });
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+    assert!(!bank.installs_soon(&mut admin, &mut cx));
+    cx.now += Duration::from_secs(4);
+    let generation = bank.log_of(1).report.fence;
+    bank.store_of(13).taken = (generation, bank.plan().unwrap().lots[&NodeId(13)].clone());
+    assert!(bank.installs_soon(&mut admin, &mut cx));
 }
