@@ -54,6 +54,14 @@ impl Group {
             [self.election.silences.longest(self.clock.awake()), self.write_time(cx.now)]
                 .map(|time| time.as_millis().try_into().unwrap_or(u16::MAX));
         cx.reply(from, self.envelope(term, Step::Pong { sent_micros, silence_millis, write_millis }, None));
+        if term == self.term() && self.is_elected() && self.replication.follower(from.node, term).is_held_up(cx.now) {
+            // It is of no round, so its reply shows only that we are heard, and not that appends get through.
+            let unheard_millis = self.unheard_for().as_millis().try_into().unwrap_or(u16::MAX);
+            cx.reply(
+                from,
+                self.envelope(term, Step::Heartbeat { committed: 0, round: u64::MAX, unheard_millis }, None),
+            );
+        }
         self.pings.follow_term(self.term(), cx.now);
         if self.leads() {
             self.pings.note_leading();

@@ -1,10 +1,12 @@
 //! Elections: quick when the leader is gone, and absent when it is not. All times are simulated.
 
+use crate::links::Links;
 use crate::rig::*;
 use std::time::Duration;
+use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 use tallow_protocol::message::view::ViewQuery;
-use tallow_protocol::{Halt, Message};
+use tallow_protocol::{Halt, Kind, Message, Write};
 
 /// The longest, over many seeds, from a fault at the leader to another's first commit.
 fn worst_gap(fault: impl Fn(&mut Rig, u32)) -> Duration {
@@ -355,4 +357,43 @@ fn a_candidate_that_hears_nobody_does_not_hold_up_the_others() {
         rig.cuts = [(1, 3), (2, 3)].into();
         assert!(rig.until(ms(500), |rig| rig.find_leader()).is_some_and(|leader| leader != 3), "seed {seed}");
     }
+}
+
+/// A bank on links of 100 Mbit/s, whose leader has just taken so many claims of 2 MB. Returns that leader too.
+fn sending_long_entries(count: u64) -> (Rig, u32) {
+    let mut rig = Rig::created(count);
+    rig.links = Some(Links::narrow());
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    let leader = rig.leader();
+    rig.run(ms(2000));
+    for first in (0..count).map(|n| 1001 * n) {
+        let coin = |n| Write { witness: Some(format!("{n:2048}").as_bytes().into()), ..write(Kind::Coin, 1, n, 8) };
+        let deposits = (first..first + 1000).flat_map(|n| deposit(1, 1_000_000 + n).writes);
+        let spend = (first..first + 1000).map(coin).chain([write(Kind::Output, 1, first + 1000, 8)]);
+        for claim in [claim(deposits), claim(spend)] {
+            rig.send_claim(leader, rig.status(leader).committed, claim);
+            rig.run(ms(2));
+        }
+    }
+    (rig, leader)
+}
+
+/// shelf-2. Each entry takes longer to arrive than the time-out.
+#[test]
+fn long_entries_on_narrow_links_depose_no_leader() {
+    for count in [1, 7] {
+        let (mut rig, leader) = sending_long_entries(count);
+        let term = rig.status(leader).term;
+        rig.run(ms(3000));
+        assert_eq!((rig.find_leader(), rig.status(leader).term), (Some(leader), term));
+        assert!(rig.links.unwrap().carried(leader, leader % 3 + 1) > count * 2_000_000);
+    }
+}
+
+/// shelf-2. It still answers pings, but can commit nothing.
+#[test]
+fn a_leader_whose_long_entry_never_arrives_is_replaced() {
+    let (mut rig, old) = sending_long_entries(7);
+    rig.links.as_mut().unwrap().cannot_dial = Some(old);
+    rig.until(ms(3000), |rig| rig.find_leader().filter(|&new| new != old)).expect("a new leader");
 }

@@ -307,7 +307,8 @@ impl Rig {
             } else if to == CLIENT || matches!(message, Message::Verdicts(_) | Message::ViewReply(_)) {
                 self.inbox.push((from, message));
             } else if let Some(process) = self.nodes.get_mut(&to).and_then(|node| node.process.as_mut()) {
-                process.events.push(Event::Message(Peer::dialled(NodeId(from)), message));
+                let link = self.links.as_ref().map_or(0, |links| links.link_of(&message));
+                process.events.push(Event::Message(Peer { node: NodeId(from), link }, message));
             }
         }
         for id in self.nodes.keys().copied().collect::<Vec<_>>() {

@@ -17,6 +17,10 @@ const WINDOW_BYTES: usize = 8 << 20;
 const RESEND: Duration = Duration::from_millis(100);
 /// The same for a snapshot, which is sent whole.
 const RESEND_SNAPSHOT: Duration = Duration::from_secs(1);
+/// Only one large claim makes an append this long. It can have 2 MB, and hold heartbeats up for longer than the time-out.
+const APPEND_BYTES_LONG: usize = 384 << 10;
+/// A connection that delivers no heartbeat for this long is taken for dead, whatever it carries.
+const HELD_UP_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Replication {
@@ -102,6 +106,11 @@ impl Follower {
             self.progressed_at = now;
         }
         is_due
+    }
+
+    /// Whether its heartbeats may be waiting behind a long append, on a connection that has lately delivered something.
+    pub fn is_held_up(&self, now: Duration) -> bool {
+        now < self.progressed_at + HELD_UP_MAX && self.window.iter().any(|(_, bytes)| *bytes > APPEND_BYTES_LONG)
     }
 
     /// Whether its window has room, and it lacks entries or has not been told of this commit.
