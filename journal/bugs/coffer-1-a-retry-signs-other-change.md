@@ -25,3 +25,6 @@ For an allotment of 0.5.0, which has no sum, these were weighed:
 **Cost.** 15 more bytes for a melt with change, and one more read for the retry of an old one.
 
 **Tests.** `a_retry_that_changes_the_kind_of_its_input_gets_the_change_that_was_committed` in the signer, and the simulator's rule `RecordedChange`.
+
+Both checkers' clients now retry with other kinds of input, witnesses and sales, and both judges hold every signature that a client gets to what its spend paid for. With the recorded sum ignored,
+2 of the simulator's first 24 seeds fail, and the new chaos scenario `fees` breaks its rule on the form of answers 22 times.
