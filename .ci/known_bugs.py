@@ -12,8 +12,9 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-PAGE = "docs/known-issues.md"
+from bug_scripts import ROOT, list_scripts, run_scripts
+
+PAGE = "README.md"
 ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
 MARK = re.compile(
     rf'#\[ignore = "known bug: (?P<ids>{ID}(?:, {ID})*)"\]\s*'
@@ -88,25 +89,25 @@ def run(marks: list[Mark], whole: bool) -> bool:
     return not missed and all(passed for _, passed in results)
 
 
-def compare_with_page(marks: list[Mark]) -> Iterator[str]:
-    items = re.findall(r"(?ms)^- (.*?)(?=^- |^#|\Z)", (ROOT / PAGE).read_text())
-    described: dict[str, str] = {}
-    for item in items:
-        ids = re.match(rf"\*\*({ID}(?:, {ID})*)\W?\*\*", " ".join(item.split()))
-        if ids is None:
-            yield f"This known issue does not begin with its ids in bold: {item.splitlines()[0]}"
-        else:
-            described |= dict.fromkeys(ids[1].split(", "), " ".join(item.split()))
-    for mark in marks:
-        for bug in mark.ids:
-            if bug not in described:
-                yield f"{bug} is marked in {mark.file}, but is not in {PAGE}."
-    for bug, item in described.items():
-        tests = [mark.test for mark in marks if bug in mark.ids]
-        if not tests and "No sure test" not in item:
-            yield f"{bug} is in {PAGE}, but no test is marked with it."
+def compare_with_page(marks: list[Mark], scripts: dict[str, Path]) -> Iterator[str]:
+    section = (ROOT / PAGE).read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    described: set[str] = set()
+    for lines in re.findall(r"(?ms)^- (.*?)(?=^- |^#|\Z)", section):
+        item = " ".join(lines.split())
+        heading = re.match(rf"\*\*({ID}(?:, {ID})*)\W?\*\*", item)
+        if heading is None:
+            yield f"This known issue does not begin with its ids in bold: {lines.splitlines()[0]}"
+            continue
+        ids = set(heading[1].split(", "))
+        described |= ids
+        tests = [mark.test for mark in marks if ids.intersection(mark.ids)]
+        if not tests and ids.isdisjoint(scripts) and not re.search("No sure test|No test yet", item):
+            yield f"{heading[1]} is in {PAGE}, but has neither a marked test nor a script."
         if tests and not any(f"`{test}`" in item for test in tests):
-            yield f"{PAGE} does not name the test of {bug}, `{tests[0]}`."
+            yield f"{PAGE} does not name the test of {heading[1]}, `{tests[0]}`."
+    places = {bug: mark.file for mark in marks for bug in mark.ids} | scripts
+    for bug in sorted(places.keys() - described):
+        yield f"{bug} has a test in {places[bug]}, but is not in {PAGE}."
 
 
 def main() -> None:
@@ -115,16 +116,20 @@ def main() -> None:
     parser.add_argument("ids", nargs="*", help="list or run only the tests of these bugs")
     arguments = parser.parse_args()
     marks, wanted = list(read_marks()), set(arguments.ids)
-    if unknown := wanted.difference(*(mark.ids for mark in marks)):
+    scripts = {bug: script for bug, script in list_scripts().items() if not wanted or bug in wanted}
+    if unknown := wanted.difference(scripts, *(mark.ids for mark in marks)):
         sys.exit(f"No test is marked with {', '.join(sorted(unknown))}.")
     chosen = [mark for mark in marks if not wanted or wanted.intersection(mark.ids)]
     if arguments.action == "list":
         for mark in chosen:
             print(", ".join(mark.ids), mark.test, mark.file, sep="\t")
+        for bug, script in scripts.items():
+            print(bug, "a script", script.relative_to(ROOT), sep="\t")
     elif arguments.action == "run":
-        sys.exit(0 if run(chosen, whole=not wanted) else 1)
+        passed = [run(chosen, whole=not wanted), run_scripts(list(scripts.values()))]
+        sys.exit(0 if all(passed) else 1)
     else:
-        sys.exit("\n".join(compare_with_page(marks)) or None)
+        sys.exit("\n".join(compare_with_page(marks, list_scripts())) or None)
 
 
 if __name__ == "__main__":
