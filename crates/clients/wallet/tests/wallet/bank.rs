@@ -43,7 +43,7 @@ pub struct Bank {
     pub successors: Vec<tallow_cashu::Successor>,
     keysets: Vec<(Keyset, BTreeMap<u64, SigningKey>)>,
     spent: BTreeMap<(KeysetId, Point), Receipt>,
-    signed: BTreeMap<Point, BlindedMessage>,
+    pub signed: BTreeMap<Point, BlindedMessage>,
     pub sales: BTreeSet<Hex<32>>,
 }
 

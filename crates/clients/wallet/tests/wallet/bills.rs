@@ -145,3 +145,19 @@ fn a_cheap_token_that_was_taken_by_its_memo_does_not_pay_the_invoice() {
     };
     assert!(matches!(shop.order(&mut bank, give), Err(Error::WrongAmount { asked: 100, .. })));
 }
+
+/// spec-9
+#[test]
+fn a_payment_of_a_release_that_recorded_no_id_is_not_made_again_by_its_retry() {
+    let (mut bank, mut old, _) = world(0);
+    let bill = request(None, Some(true));
+    old.wallet.shop(|shop| shop.invoice_for(&bill, None, &[]).and_then(|invoice| shop.pay(&invoice))).unwrap();
+    let Call::Swap(mut swap) = old.next_swap(&mut bank).call else { panic!("no swap") };
+    swap.sale.as_mut().unwrap().more.clear();
+    assert!(matches!(bank.answer(&Call::Swap(swap)), Outcome::Cleared(_)));
+    let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
+    for (order, left) in [("1", 979), ("2", 958), ("1", 958)] {
+        token(user.order(&mut bank, pay(&bill, order))).unwrap();
+        assert_eq!(user.available(), left);
+    }
+}

@@ -97,3 +97,43 @@ fn a_keyset_that_the_bank_has_given_up_holds_up_no_other_coin() {
     user.catch_up(&mut bank);
     assert_eq!(user.available(), 900);
 }
+
+#[test]
+#[ignore = "known bug: withdraw-6"]
+#[should_panic(expected = "its own refund was called refused")]
+fn a_backup_knows_that_its_lost_self_took_a_rejected_payout_back() {
+    let (mut bank, mut lost, _) = world(0);
+    let withdraw = |shop: &mut Shop| shop.withdraw(Some(&name("w")), 60, "here");
+    lost.order(&mut bank, withdraw).unwrap();
+    let disk = lost.copy_of_disk();
+    bank.reject(0);
+    assert_eq!(closed(lost.order(&mut bank, withdraw).unwrap()), Ending::Back { amount: 60 });
+    let ending = closed(User::noticed_copy(&mut bank, disk).order(&mut bank, withdraw).unwrap());
+    assert_eq!(ending, Ending::Back { amount: 60 }, "its own refund was called refused");
+}
+
+#[test]
+#[ignore = "known bug: spec-12"]
+#[should_panic(expected = "the token is on no counter")]
+fn the_coins_of_a_named_token_are_where_other_wallets_restore_them() {
+    let (mut bank, mut user, _) = world(0);
+    let key = user.wallet.shop(|shop| shop.send(Some(&name("gift")), 900)).unwrap();
+    user.next_swap(&mut bank);
+    let swap = user.wallet.shop(|shop| shop.order(key)).unwrap().unwrap().swap.unwrap();
+    assert!(
+        swap.outputs.iter().all(|it| matches!(it.source, tallow_wallet::Source::Counter(_))),
+        "the token is on no counter"
+    );
+}
+
+#[test]
+#[ignore = "known bug: basket-1"]
+#[should_panic(expected = "the words missed a later sale")]
+fn the_words_find_what_was_earned_after_the_bank_lost_many_outputs() {
+    let (mut bank, _, mut shop) = world(0);
+    (0..40).for_each(|_| shop.fund(&mut bank, 1023));
+    bank.signed.clear();
+    shop.restart(&mut bank);
+    shop.fund(&mut bank, 5000);
+    assert!(User::restore(&mut bank, 2, Origin::Current, 300).available() >= 5000, "the words missed a later sale");
+}

@@ -102,3 +102,26 @@ fn an_orders_own_memo_names_no_other_invoice() {
         cleared(21)
     );
 }
+
+#[test]
+#[ignore = "known bug: spec-8"]
+#[should_panic(expected = "a good token was refused for its memo")]
+fn two_tokens_whose_memo_only_looks_like_an_invoices_both_clear() {
+    let (mut bank, _, mut shop) = world(0);
+    let tokens = [(); 2].map(|()| Token { memo: Some(STOCK_MEMO.into()), ..bank.issue(50) });
+    assert_eq!(shop.receive(&mut bank, &tokens[0]).unwrap(), cleared(50));
+    assert_eq!(shop.receive(&mut bank, &tokens[1]).unwrap(), cleared(50), "a good token was refused for its memo");
+}
+
+#[test]
+#[ignore = "known bug: trail-18"]
+#[should_panic(expected = "the order was not paid")]
+fn a_token_whose_first_reply_was_lost_can_still_be_given_an_order() {
+    let (mut bank, _, mut shop) = world(0);
+    let token = bank.issue(21);
+    shop.wallet.receive(&token).unwrap();
+    let swap = shop.next_swap(&mut bank);
+    let _lost = bank.answer(&swap.call);
+    let ending = closed(shop.order(&mut bank, |shop| shop.receive(&token, For::Order(&name("1")))).unwrap());
+    assert!(matches!(ending, Ending::Cleared { .. }), "the order was not paid");
+}

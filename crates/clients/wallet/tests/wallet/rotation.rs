@@ -201,3 +201,23 @@ fn a_wallet_is_not_short_of_a_fee_that_the_bank_has_dropped() {
     let sent = payer.order(&mut bank, |shop| shop.send(None, all)).unwrap();
     assert!(matches!(&sent, Standing::Handed(token) if token.amount() == all.into()), "{sent:?}");
 }
+
+#[test]
+#[ignore = "known bug: trail-21"]
+#[should_panic(expected = "the payment cannot be settled")]
+fn a_wallet_can_settle_after_the_bank_has_lost_a_receipt_key_and_made_another() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let key = |byte| tallow_curve::schnorr::SecretKey::new(&[byte; 32]).unwrap();
+    let standings = [2, 3].map(|byte| {
+        let next = Hex(key(byte).public());
+        let signature = Hex(key(1).sign(&tallow_cashu::Successor::digest(&next).0));
+        (bank.receipts, bank.successors) = (key(byte), vec![tallow_cashu::Successor { key: next, signature }]);
+        payer.wallet.rescan(300).unwrap();
+        let (payment, token) = payer.send(&mut bank, 21);
+        payee.receive(&mut bank, &token).unwrap();
+        payer.wallet.settle(payment).unwrap();
+        payer.finish(&mut bank, payment).unwrap()
+    });
+    assert_ne!(standings[0], Standing::Working);
+    assert_ne!(standings[1], Standing::Working, "the payment cannot be settled");
+}
