@@ -17,7 +17,8 @@ pub fn provider() -> Arc<CryptoProvider> {
 
 /// Reads the certificates of a PEM file. There must be at least one.
 pub fn read_authority(path: &Path) -> Result<Vec<CertificateDer<'static>>, ClientError> {
-    match CertificateDer::pem_file_iter(path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+    let text = crate::read_text(path).map_err(|error| ClientError::Authority(path.to_owned(), error.to_string()))?;
+    match CertificateDer::pem_slice_iter(text.as_bytes()).collect::<Result<Vec<_>, _>>() {
         Ok(certificates) if !certificates.is_empty() => Ok(certificates),
         Ok(_) => Err(ClientError::Authority(path.to_owned(), "it holds no PEM certificate".into())),
         Err(error) => Err(ClientError::Authority(path.to_owned(), error.to_string())),

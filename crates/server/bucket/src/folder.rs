@@ -7,26 +7,38 @@ use bytes::Bytes;
 use std::fs::{self, File};
 use std::hash::{BuildHasher, RandomState};
 use std::io::{self, ErrorKind, Write};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::path::Path;
 
 /// Creates a whole, synced object under `root`, which must exist. Returns false if the name is taken.
 pub fn create(root: &Path, name: &str, bytes: &Bytes) -> io::Result<bool> {
     let (parents, file) = name.rsplit_once('/').unwrap_or(("", name));
-    let mut folder = root.to_owned();
+    let (mut folder, model) = (root.to_owned(), fs::metadata(root)?);
     for part in parents.split_terminator('/') {
         if is_new(fs::create_dir(folder.join(part)))? {
             File::open(&folder)?.sync_all()?;
         }
         folder.push(part);
+        share(&File::open(&folder)?, &model, 0o777);
     }
     // `object_store` leaves a name that ends like this out of its listings.
     let staged = folder.join(format!("{file}#{}", RandomState::new().hash_one(name)));
     let mut writer = File::create_new(&staged)?;
+    share(&writer, &model, 0o666);
     let written = writer.write_all(bytes).and_then(|()| writer.sync_all());
     let linked = written.and_then(|()| is_new(fs::hard_link(&staged, folder.join(file))));
     _ = fs::remove_file(&staged);
     File::open(&folder)?.sync_all()?;
     linked
+}
+
+/// Gives a file or folder the group and these permissions of the root, whatever the umask, since each node may be another user.
+/// That fails for what another user has made and on file systems without owners, where there is nothing to do.
+fn share(file: &File, root: &fs::Metadata, bits: u32) {
+    if file.metadata().is_ok_and(|own| (own.gid(), own.mode() & bits) != (root.gid(), root.mode() & bits)) {
+        _ = fchown(file, None, Some(root.gid()));
+        _ = file.set_permissions(fs::Permissions::from_mode(root.mode() & bits));
+    }
 }
 
 fn is_new(result: io::Result<()>) -> io::Result<bool> {
@@ -39,6 +51,18 @@ fn is_new(result: io::Result<()>) -> io::Result<bool> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// shift-16
+    #[test]
+    fn whoever_may_use_the_root_may_use_what_is_made_below_it() {
+        let root = tempfile::tempdir().unwrap();
+        fs::set_permissions(&root, fs::Permissions::from_mode(0o770)).unwrap();
+        create(root.path(), "log/1", &Bytes::new()).unwrap();
+        assert_eq!(
+            ["log", "log/1"].map(|name| root.path().join(name).metadata().unwrap().mode() & 0o777),
+            [0o770, 0o660]
+        );
+    }
 
     /// mount-1
     #[test]

@@ -1,6 +1,6 @@
 //! Picks up new certificates and keys while a node runs. Files that are wrong are reported and change nothing.
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -89,7 +89,6 @@ impl Watcher {
 }
 
 fn read_public(files: &PublicTls) -> Result<(String, Zeroizing<String>)> {
-    let chain = std::fs::read_to_string(&files.certificate);
-    let chain = chain.with_context(|| format!("cannot read {}", files.certificate.display()))?;
-    Ok((chain, tallow_setup::read_secret(&files.key)?))
+    let (chain, key) = (tallow_client::read_text(&files.certificate)?, tallow_setup::read_secret(&files.key)?);
+    Ok((chain, key.trim_start_matches('\u{feff}').to_owned().into()))
 }

@@ -82,7 +82,7 @@ impl Proxy {
             config = config.replace(&format!("{example} port 3339"), &checked).replace(&example, address);
         }
         let listen = format!(" 127.0.0.1:{port} ");
-        let config = config.replace("/etc/tallow", folder).replace(" :443 ", &listen).replace(" 443 ", &listen);
+        let config = config.replace("/etc/tallow-public", folder).replace(" :443 ", &listen).replace(" 443 ", &listen);
         let (flag, config) = match program {
             "nginx" => {
                 let own =
@@ -340,4 +340,24 @@ fn one_address_cannot_take_all_of_haproxys_places() {
     let is_open =
         |it: &&TcpStream| it.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
     until("most to be closed", || (1..=20).contains(&held.iter().filter(is_open).count()));
+}
+
+/// spec-15
+#[test]
+fn pem_files_may_begin_with_a_byte_order_mark() {
+    let mut bank = bank_with_tls(&[]);
+    bank.stop();
+    for path in ["public.pem", "public.key"].map(|name| bank.dir().join(name)) {
+        fs::write(&path, format!("\u{feff}{}", fs::read_to_string(&path).unwrap())).unwrap();
+    }
+    bank.restart(&[]);
+    bank.run(&["issue", "1"]);
+}
+
+/// shift-21
+#[test]
+fn no_proxy_keeps_its_files_where_a_copy_of_the_bundles_deletes_them() {
+    for config in [include_str!("../../../../deploy/haproxy.cfg"), include_str!("../../../../deploy/nginx.conf")] {
+        assert!(!config.contains("/etc/tallow/"));
+    }
 }
