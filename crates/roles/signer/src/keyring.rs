@@ -43,7 +43,7 @@ impl Keyring {
         let lost_seeds = &view.controls.lost_seeds;
         for key in view.later_receipt_keys.iter().skip(self.revocations) {
             if secrets.receipt_secret(key).is_some() {
-                self.add_successor(key, secrets);
+                self.add_successor(key, view, secrets);
             } else if !lost_seeds.is_empty() && view.needed_epochs().all(|it| secrets.receipt_key_of(it.seed).is_some())
             {
                 // The key follows from a lost seed, and must not block the next revocation.
@@ -66,8 +66,8 @@ impl Keyring {
 
     /// The log may have lost a revocation, whose key wallets have met and now insist on. So the chain also passes through the
     /// keys of the seeds between the last one and this. Never through a newer one, which would then vouch for a stolen key.
-    fn add_successor(&mut self, key: &Point, secrets: &Secrets) {
-        let ([older, _], present) = (secrets.receipt_keys_around(key), self.receipt_key(secrets));
+    fn add_successor(&mut self, key: &Point, view: &View, secrets: &Secrets) {
+        let ([older, _], present) = (secrets.receipt_keys_around(key, view), self.receipt_key(secrets));
         // The first key is the charter's, and the second that of the first seed, which no revocation keeps.
         let first = older.iter().position(|it| *it == present).map_or(older.len(), |place| (place + 1).max(2));
         for key in older.iter().skip(first.max(older.len().saturating_sub(PASSED_KEYS_MAX))).chain([key]) {
@@ -131,6 +131,25 @@ impl EpochKeys {
 mod tests {
     use super::*;
     use crate::seed_fingerprint;
+
+    /// lever-7, lever-14
+    #[test]
+    fn the_newest_key_vouches_for_no_revoked_one_whatever_the_order_of_the_seeds() {
+        for seeds in [[0, 1, 2, 3], [0, 3, 1, 2], [0, 1, 3, 2], [0, 3, 2, 1]] {
+            let secrets = Secrets::new([1; 32], [2; 32], seeds.map(|seed| [seed; 32]).into());
+            let (mut keyring, mut view) = (Keyring::default(), tallow_protocol::fixture::view(1));
+            for seed in [1, 2, 3].map(|seed| seed_fingerprint(&[seed; 32])) {
+                view.apply(1, &tallow_protocol::Command::Reseed(seed));
+                view.later_receipt_keys.extend(secrets.receipt_key_of(seed));
+            }
+            keyring.extend(&view, &secrets);
+            assert_eq!(
+                Vec::from_iter(keyring.successors.iter().map(|it| it.key)),
+                view.later_receipt_keys,
+                "{seeds:?}"
+            );
+        }
+    }
 
     /// chain-1
     #[test]

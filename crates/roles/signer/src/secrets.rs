@@ -79,8 +79,18 @@ impl Secrets {
     }
 
     /// The keys for receipts that are older than this one, and the rest.
-    pub(crate) fn receipt_keys_around(&self, present: &Point) -> [Vec<Point>; 2] {
+    ///
+    /// An imported seed comes last in `keys.json` whatever its age, so the seeds that the view has take its order.
+    pub(crate) fn receipt_keys_around(&self, present: &Point, view: &tallow_protocol::View) -> [Vec<Point>; 2] {
+        let mut logged = Vec::new();
+        for key in
+            view.epochs.chunk_by(|one, next| one.seed == next.seed).filter_map(|run| self.receipt_key_of(run[0].seed))
+        {
+            logged.retain(|earlier| *earlier != key);
+            logged.push(key);
+        }
         let mut older = Vec::from_iter(self.receipt_keys.iter().map(|(key, _)| *key));
+        older.iter_mut().filter(|key| logged.contains(key)).zip(&logged).for_each(|(place, key)| *place = *key);
         let rest = older.split_off(older.iter().position(|key| key == present).unwrap_or(older.len()));
         [older, rest]
     }

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use std::path::Path;
 use tallow_cashu::Hex;
 use tallow_curve::schnorr;
-use tallow_protocol::{Charter, Fingerprint};
+use tallow_protocol::{Charter, Fingerprint, View};
 use tallow_signer::{Secrets, seed_fingerprint};
 use zeroize::Zeroize;
 
@@ -67,10 +67,23 @@ impl SignerKeys {
         }
     }
 
+    /// Puts the seeds that the bank has used in the order of its epochs. An import adds a seed last, where it would pass for the newest.
+    pub fn order_like(&mut self, view: &View) {
+        let age = |seed: &Secret| {
+            let seed = seed_fingerprint(&seed.0.0);
+            view.epochs.iter().rposition(|epoch| epoch.seed == seed)
+        };
+        // The first stays first.
+        let places = Vec::from_iter((1..self.seeds.len()).filter(|&place| age(&self.seeds[place]).is_some()));
+        let mut used = Vec::from_iter(places.iter().map(|&place| Secret(self.seeds[place].0)));
+        used.sort_by_cached_key(age);
+        places.into_iter().zip(used).for_each(|(place, seed)| self.seeds[place] = seed);
+    }
+
     /// Adds the seeds of a `keys.json` or a sealed file, or of all such files in a folder.
     pub(crate) fn import(&mut self, path: &Path) -> Result<(), Error> {
         if path.is_dir() {
-            let paths = files::list(path, |name| name == Self::FILE || sealed::is_sealed(name))?;
+            let paths = [files::list(path, |name| name == Self::FILE)?, sealed::paths_in(path)].concat();
             if paths.is_empty() {
                 return Err(Error::file(path, "it holds no keys.json and no sealed seed"));
             }
@@ -94,7 +107,8 @@ impl SignerKeys {
         let paths = sealed::paths_in(data_dir);
         let mut errors: Vec<_> = paths.iter().filter_map(|path| self.import(path).err()).collect();
         // Every copy of the vault has the first seed.
-        errors.extend(self.seeds.iter().skip(1).filter_map(|seed| self.seal().write(data_dir, &seed.0.0).err()));
+        let later = self.seeds.iter().enumerate().skip(1);
+        errors.extend(later.filter_map(|(place, seed)| self.seal().write(data_dir, &seed.0.0, place).err()));
         errors
     }
 
@@ -150,4 +164,26 @@ pub(crate) fn create_treasury_key(path: &Path) -> Result<schnorr::SecretKey, Err
 pub(crate) fn read_treasury_key(path: &Path) -> Result<schnorr::SecretKey, Error> {
     let TreasuryFile { key } = files::read_secret_json(path)?;
     schnorr::SecretKey::new(&key.0.0).ok_or_else(|| Error::file(path, "it is not a secp256k1 key"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// lever-7, lever-14
+    #[test]
+    fn seeds_keep_their_order_through_a_data_folder_and_regain_it_from_the_log() {
+        let (folder, mut keys) = (tempfile::tempdir().unwrap(), SignerKeys::generate());
+        let (data, mut view) = (folder.path().join("data"), tallow_protocol::fixture::view(1));
+        keys.write(folder.path()).unwrap();
+        (0..12).for_each(|_| view.apply(1, &tallow_protocol::Command::Reseed(keys.add_seed())));
+        assert!(keys.sync_with(&data).is_empty());
+        let [mut signer, mut vault] = [(); 2].map(|()| SignerKeys::read(folder.path()).unwrap());
+        assert!(signer.sync_with(&data).is_empty());
+        vault.import(&data).unwrap();
+        assert!(signer == keys && vault == keys);
+        vault.seeds[1..].reverse();
+        vault.order_like(&view);
+        assert!(vault == keys);
+    }
 }

@@ -66,11 +66,12 @@ impl Vault {
         Holdings { seeds: self.keys.seeds(), authority_keys, authorities: self.authorities.clone() }
     }
 
-    /// Saves the roster and the authorities.
+    /// Saves the roster, the authorities and the order of the seeds.
     pub fn save(&self) -> Result<(), Error> {
         if self.authorities.is_numbered() {
             files::write_atomically(&self.path.join(AUTHORITIES), self.list(&self.authorities)?.as_bytes())?;
         }
+        self.keys.write(&self.path)?;
         self.roster.write(&self.path)
     }
 

@@ -93,6 +93,7 @@ impl<'a> Inquiry<'a> {
             // The log knows better, even where a recovery has undone a removal.
             self.revoked.clear();
             self.vault.roster.follow(view, *is_current);
+            self.vault.keys.order_like(view);
             self.vault.program = view.controls.switch.as_ref().map(|switch| switch.to);
         }
         Ok(answer)

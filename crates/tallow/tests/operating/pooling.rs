@@ -203,6 +203,12 @@ fn a_pooled_seed_that_nobody_has_can_be_given_up_until_it_is_found() {
     rig.run(&["bundles"]);
     until("a signer to know its keyset", || verdict(&rig.client(), &stranded, PATIENCE).is_some());
     rig.await_health();
+    // lever-6
+    for gateway in ["a", "b", "c"].map(|zone| rig.client_of(zone)) {
+        until("its keyset to be listed", || {
+            gateway.keysets().into_result().unwrap().iter().any(|it| it.id == stranded[0].id)
+        });
+    }
     Paid::new(&rig.client(), stranded);
     let audit: Value = serde_json::from_str(&rig.run(&["audit", "--json"])).unwrap();
     assert_eq!(audit["epochs"][1]["books"]["outstanding"], 0, "{audit}");

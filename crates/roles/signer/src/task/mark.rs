@@ -48,7 +48,7 @@ impl MarkExchange {
             (Self::CheckingMark, Progress::Checked(_)) => (Self::Refreshing, Need::Refresh),
             // A bank that has gone back to before a revocation must still know the key that it had afterwards.
             (Self::Refreshing, Progress::Refreshed(position)) => {
-                let keys = known.secrets.receipt_keys_around(&known.view.receipt_key());
+                let keys = known.secrets.receipt_keys_around(&known.view.receipt_key(), known.view);
                 (Self::SortingMark(position), check_mark(keys, query))
             }
             (Self::SortingMark(position), Progress::Checked(results)) => match results[..] {
