@@ -78,7 +78,14 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
 }
 
 pub fn create_bank(folder: &BankFolder, start_within: Duration) -> Result<()> {
-    Ok(folder.create_bank(&folder.plan()?, SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), start_within)?)
+    let plan = folder.plan()?;
+    folder.create_bank(&plan, SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), start_within)?;
+    let mut vault = folder.vault(&plan)?;
+    // An interrupted run may have made the bank from another plan.
+    if vault.genesis.terms == plan.terms {
+        apply::note_agreement(&plan, &mut vault)?;
+    }
+    Ok(vault.save()?)
 }
 
 /// Call it once the bank has answered. Bundles that are copied from here afterwards cannot create the bank again.

@@ -4,6 +4,7 @@ use crate::error::Error;
 use crate::{Plan, PlannedNode, files};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::path::Path;
 use tallow_protocol::{Member, NodeId, Position, Role, View};
 
@@ -21,6 +22,9 @@ pub struct Roster {
     /// Whether bundles have been written without `dev = true`. The bank may then hold real money for good.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_real: bool,
+    /// Settings of `bank.toml`, by key, as they were when this folder's plan and the bank last agreed.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub agreed: BTreeMap<String, String>,
 }
 
 impl Roster {
@@ -28,7 +32,7 @@ impl Roster {
     pub(crate) fn of_founders(plan: &Plan) -> Self {
         let member = |(node, id): (&PlannedNode, u32)| node.applicant().with_id(NodeId(id));
         let members: Vec<_> = plan.nodes.iter().zip(1..).map(member).collect();
-        Self { view_version: 0, last_id: last_id(&members), members, is_real: !plan.dev }
+        Self { view_version: 0, last_id: last_id(&members), members, is_real: !plan.dev, agreed: BTreeMap::new() }
     }
 
     pub(crate) fn read(folder: &Path) -> Result<Self, Error> {
@@ -85,7 +89,8 @@ impl Roster {
         let age = |roster: &Self| (roster.view_version, roster.last_id, Reverse(roster.members.len()));
         self.is_real |= other.is_real;
         if age(&other) > age(self) {
-            *self = Self { last_id: self.last_id.max(other.last_id), is_real: self.is_real, ..other };
+            (self.view_version, self.members) = (other.view_version, other.members);
+            self.last_id = self.last_id.max(other.last_id);
         }
     }
 

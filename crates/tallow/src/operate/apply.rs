@@ -7,14 +7,14 @@
 use super::archive_change::{Change, Without, follow_archive};
 use super::members::Changes;
 use super::vault::{self, Checked, GLANCE};
-use super::{Operator, terms};
+use super::{Operator, archive_change, drift, terms};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use std::collections::BTreeSet;
 use std::time::Duration;
 use tallow_admin::{Enrol, ReadView};
-use tallow_protocol::{Member, View};
-use tallow_setup::PlannedNode;
+use tallow_protocol::{Member, Role, View};
+use tallow_setup::{ArchiveAccess, Plan, PlannedNode, Vault};
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -26,6 +26,11 @@ pub struct Options {
     /// How long to wait without progress, for example for a new machine to be started
     #[arg(long, default_value = "10min", value_parser = tallow_time::parse_duration)]
     patience: Duration,
+    // There is no gain to measure. It is off since an old plan could lift a limit unnoticed, so turn it on only to undo another
+    // operator's change. See journal/bugs/trail-6-an-old-plan-undid-a-remedy.md.
+    /// Also undo changes of the terms or the archive that were not made from this folder
+    #[arg(long)]
+    overwrite: bool,
     #[command(flatten)]
     without: Without,
 }
@@ -41,9 +46,12 @@ pub struct BundlesOptions {
 pub fn run(options: Options) -> Result<()> {
     let operator = Operator::open(options.bank.open()?)?;
     let (folder, plan) = (&operator.folder, &operator.plan);
-    let (checked, view) = Checked::with_bank(&operator)?;
+    let (mut checked, view) = Checked::with_bank(&operator)?;
     refuse_strangers(&operator, &checked)?;
-    let archive = vet_with_bank(&operator, &checked, &view)?;
+    let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
+    if !options.overwrite {
+        drift::refuse(&settings(plan, &view, &archive), &checked.vault.roster.agreed)?;
+    }
     let is_unwanted = |node: &&Member| checked.knew(node) && plan.node(&node.name).is_none();
     let call_off = view.registry.enrolled.iter().filter(is_unwanted);
     let enrol = Enrol {
@@ -75,6 +83,11 @@ pub fn run(options: Options) -> Result<()> {
         print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
     }
     archive.carry_out(&Operator { patience: options.patience, ..operator.clone() })?;
+    if let Some(planned) = plan.archive.as_ref().filter(|planned| planned.key_number > 1) {
+        operator.acting_as(Role::Vault)?.run(tallow_admin::Change::RetireArchiveKeys(planned.key_number))?;
+    }
+    note_agreement(plan, &mut vault)?;
+    vault.save()?;
     Changes::new(&view, &wanted, plan.dev)?
         .carry_out(&Operator { patience: options.patience, ..operator.clone() }, &view)?;
 
@@ -92,7 +105,7 @@ pub fn run(options: Options) -> Result<()> {
 pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
     let mut checked = Checked::open(&operator, GLANCE)?;
-    if let Some(archive) = vet(&operator, &checked)? {
+    if let Some(archive) = vet(&operator, &mut checked)? {
         archive.refuse_move(&without)?;
         archive.prepare(&operator.plan)?;
     } else {
@@ -131,22 +144,51 @@ pub fn check(operator: &Operator) -> Result<()> {
     if !operator.folder.can_read_vault() {
         return vet_without_bank(operator);
     }
-    let checked = Checked::open(operator, GLANCE)?;
+    let mut checked = Checked::open(operator, GLANCE)?;
     refuse_strangers(operator, &checked)?;
-    vet(operator, &checked).map(drop)
+    let Some((archive, view)) = vet(operator, &mut checked)?.zip(checked.view) else { return Ok(()) };
+    drift::refuse(&settings(&operator.plan, &view, &archive), &checked.vault.roster.agreed)
+}
+
+/// Opens the vault for a command that writes bundles but applies no plan, so that no edit of the plan slips in unchecked.
+pub fn open_vault(operator: &Operator) -> Result<(Checked, View)> {
+    let (mut checked, view) = Checked::with_bank(operator)?;
+    vet_with_bank(operator, &mut checked.vault, &view)?.refuse_any().map(|()| (checked, view))
+}
+
+/// Has the vault note that the bank has the plan's terms and archive.
+pub fn note_agreement(plan: &Plan, vault: &mut Vault) -> Result<()> {
+    let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open()).transpose()?;
+    let archive = (archive.map(|it| it.fingerprint()), plan.archive.as_ref().and_then(|planned| planned.at_risk));
+    let settings = terms::compare(plan, &plan.terms).chain(archive_change::settings(archive, archive));
+    drift::note(settings.collect(), &mut vault.roster.agreed);
+    Ok(())
+}
+
+fn settings(plan: &Plan, view: &View, archive: &Change) -> Vec<drift::Setting> {
+    terms::compare(plan, &view.terms).chain(archive.settings()).collect()
 }
 
 /// Applies every rule on members and the archive that it can. [`Checked`] has applied those on the terms and the vault.
-fn vet(operator: &Operator, checked: &Checked) -> Result<Option<Change>> {
+fn vet(operator: &Operator, checked: &mut Checked) -> Result<Option<Change>> {
     match &checked.view {
-        Some(view) => vet_with_bank(operator, checked, view).map(Some),
+        Some(view) => vet_with_bank(operator, &mut checked.vault, view).map(Some),
         None => vet_without_bank(operator).map(|()| None),
     }
 }
 
-fn vet_with_bank(operator: &Operator, Checked { vault, .. }: &Checked, view: &View) -> Result<Change> {
+pub(super) fn vet_with_bank(operator: &Operator, vault: &mut Vault, view: &View) -> Result<Change> {
     Changes::allowed(operator, view)?.refuse_unsafe_moves(operator, vault, view)?;
-    Change::work_out(operator, vault)
+    let least = view.controls.archive_key_min;
+    ensure!(
+        operator.plan.archive.as_ref().is_none_or(|planned| planned.key_number >= least),
+        "the bank has retired the archive's keys below `key_number = {least}`, which a thief may have, so nothing was changed; \
+         use the newer bank.toml"
+    );
+    let archive = Change::work_out(operator, vault)?;
+    drift::forget_after_recovery(view, &mut vault.roster.agreed);
+    drift::note(settings(&operator.plan, view, &archive), &mut vault.roster.agreed);
+    Ok(archive)
 }
 
 /// Any address may change while the bank is down, since a restore on new machines begins so.

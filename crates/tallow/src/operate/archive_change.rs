@@ -2,6 +2,7 @@
 //! names another, so that no restore from an old plan takes its end for the bank's.
 
 use super::Operator;
+use super::drift::Setting;
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, SetArchive, SetAtRisk};
@@ -42,6 +43,15 @@ pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
         Err(error) => eprintln!("warning: the members were not compared with those in the archive: {error}"),
     }
     Ok(())
+}
+
+/// Compares an archive and its `at_risk`.
+pub fn settings(bank: (Option<Fingerprint>, Option<u64>), plan: (Option<Fingerprint>, Option<u64>)) -> [Setting; 2] {
+    fn setting<T: ToString>(key: &'static str, values: [Option<T>; 2]) -> Setting {
+        let [in_bank, in_plan] = values.map(|value| value.map_or("none".into(), |it| it.to_string()));
+        Setting { key, in_bank, in_plan }
+    }
+    [setting("archive", [bank.0, plan.0]), setting("archive.at_risk", [bank.1, plan.1])]
 }
 
 fn cannot_write(archive: &Archive) -> String {
@@ -102,6 +112,21 @@ impl Change {
             "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive"
         );
         Ok(())
+    }
+
+    /// For a command that writes bundles for another purpose, and so must leave the nodes on their archive.
+    pub fn refuse_any(&self) -> Result<()> {
+        let is_used = self.old.used.as_ref().is_some_and(|used| Some(used.fingerprint) == self.target());
+        ensure!(
+            !self.is_needed() || is_used,
+            "the archive in bank.toml is not the bank's, so nothing was changed; first run `tallow apply`, or use the bank.toml \
+             that was last applied"
+        );
+        Ok(())
+    }
+
+    pub fn settings(&self) -> [Setting; 2] {
+        settings((self.old.named, self.old.at_risk), (self.target(), self.new_at_risk))
     }
 
     pub fn describe(&self) -> Result<()> {

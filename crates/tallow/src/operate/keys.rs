@@ -1,8 +1,9 @@
 //! What to do when a key is due for replacement, or may have been stolen.
 
 use super::Operator;
+use super::apply::{open_vault, vet_with_bank};
 use super::presence::{self, Presence};
-use super::vault::{self, Checked, Inquiry};
+use super::vault::{self, Inquiry};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
@@ -69,7 +70,7 @@ fn give_up_seed(operator: &Operator, seed: tallow_protocol::Fingerprint) -> Resu
 
 /// Always a fresh seed, since one left by an interrupted run may have been stolen meanwhile.
 fn seed(operator: Operator) -> Result<()> {
-    let mut vault = Checked::with_bank(&operator)?.0.settle(&operator)?;
+    let mut vault = open_vault(&operator)?.0.settle(&operator)?;
     let seed = vault.add_seed()?;
     vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
@@ -132,7 +133,7 @@ fn treasury(operator: &Operator) -> Result<()> {
 
 /// A new key is on disk before the log names it, and the log has each step before any bundle does.
 fn certificates(operator: &Operator) -> Result<()> {
-    let mut vault = Checked::with_bank(operator)?.0.settle(operator)?;
+    let mut vault = open_vault(operator)?.0.settle(operator)?;
     ensure!(vault.authorities.is_numbered(), "no node's metrics can be read, so the step that is due is not known");
     await_certificates(operator, &vault)?;
     let next = match vault.authorities.advance() {
@@ -159,8 +160,11 @@ fn certificates_at_once(operator: &Operator) -> Result<()> {
     let holdings = inquiry.vault.holdings();
     if let Ok(likely) = holdings.likely_authorities(&inquiry.evidence)
         && inquiry.vault.admin_credentials(&likely).is_ok()
+        && let Some((view, true)) = inquiry.ask_log(&likely, vault::GLANCE)?
     {
-        inquiry.ask_log(&likely, vault::GLANCE)?;
+        let own = std::mem::replace(&mut inquiry.vault.authorities, likely);
+        vet_with_bank(operator, &mut inquiry.vault, &view)?.refuse_any()?;
+        inquiry.vault.authorities = own;
     }
     holdings.check_seeds(&inquiry.evidence).map_err(Error::from)?;
     inquiry.follow_removals();

@@ -6,7 +6,7 @@ use tallow_admin::{
     ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport,
 };
 use tallow_protocol::{Member, NodeId, Role, View};
-use tallow_setup::{PlannedNode, Vault, admin_settings};
+use tallow_setup::{Plan, PlannedNode, Vault, admin_settings};
 
 /// From the members that the bank has to those of its plan.
 pub struct Changes {
@@ -51,6 +51,7 @@ impl Changes {
 
     /// Refuses the new addresses that the nodes, as they run now, do not allow.
     pub fn refuse_unsafe_moves(&self, operator: &Operator, vault: &Vault, view: &View) -> Result<()> {
+        self.refuse_to_move_unplaced_nodes(operator, view)?;
         self.refuse_to_move_running_nodes(operator, vault, view)?;
         self.refuse_to_move_absent_sequencers(operator, vault, view)
     }
@@ -77,8 +78,7 @@ impl Changes {
     /// be copied to it, and the old machine's certificate would go on working.
     fn refuse_to_change_machines(&self, Operator { folder, plan, .. }: &Operator, view: &View) -> Result<()> {
         let bundles = if folder.path().join("machines").exists() { folder.bundle_paths()? } else { Vec::new() };
-        let moved = self.add.iter().filter(|member| view.member(member.id).is_some());
-        for node @ PlannedNode { name, machine, .. } in moved.filter_map(|member| plan.node(&member.name)) {
+        for node @ PlannedNode { name, machine, .. } in self.readdressed(plan, view) {
             ensure!(
                 bundles.iter().all(|path| !path.ends_with(name) || *path == folder.bundle_path(node)),
                 "{name} cannot move to another machine, {machine}, and nothing was changed. Give it a new `name` too, and it \
@@ -86,6 +86,23 @@ impl Changes {
             );
         }
         Ok(())
+    }
+
+    /// Only its bundle shows which machine has a node with a `name` of its own. Without that, a new address may be a new machine.
+    fn refuse_to_move_unplaced_nodes(&self, Operator { folder, plan, .. }: &Operator, view: &View) -> Result<()> {
+        for node @ PlannedNode { name, machine, role, .. } in self.readdressed(plan, view) {
+            ensure!(
+                *name == format!("{machine}-{}", role.name()) || folder.bundle_path(node).exists(),
+                "{name} has a new address, and machines/ does not show that it is on {machine} already, so nothing was changed. If \
+                 that machine is new, give the node a new `name` too. If not, first run `tallow bundles` with its old address."
+            );
+        }
+        Ok(())
+    }
+
+    /// The members that keep their ids at new addresses.
+    fn readdressed<'a>(&'a self, plan: &'a Plan, view: &'a View) -> impl Iterator<Item = &'a PlannedNode> {
+        self.add.iter().filter(|member| view.member(member.id).is_some()).filter_map(|member| plan.node(&member.name))
     }
 
     /// A node binds its port when it starts, so the bank would lose one that still runs at its old address.

@@ -3,6 +3,7 @@
 pub mod apply;
 pub mod archive;
 mod archive_change;
+mod drift;
 pub mod keys;
 mod members;
 pub mod mints;

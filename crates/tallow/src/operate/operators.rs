@@ -1,7 +1,7 @@
 //! `tallow operators` and `tallow changes`: who may run the bank, and what each has done.
 
 use super::Operator;
-use super::vault::Checked;
+use super::apply::open_vault;
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
@@ -47,7 +47,7 @@ fn find(operator: &Operator, name: &str) -> Result<Option<NamedOperator>> {
 
 /// The log has the name before any certificate exists, so there is none that cannot be revoked.
 fn add(operator: &Operator, name: &str) -> Result<()> {
-    let vault = Checked::with_bank(operator)?.0.settle(operator)?;
+    let vault = open_vault(operator)?.0.settle(operator)?;
     let id = NodeId(new_context::<NoJob>().random.u32(NamedOperator::IDS));
     operator.change(Change::AddOperator(NamedOperator { id, name: name.into() }))?;
     let listed = find(operator, name)?.with_context(|| format!("somebody has removed {name} meanwhile"))?;

@@ -1,7 +1,7 @@
 //! `tallow revoke`.
 
 use super::Operator;
-use super::vault::Checked;
+use super::apply::open_vault;
 use crate::terminal::print;
 use anyhow::{Context, Error, Result, ensure};
 use tallow_admin::Change;
@@ -11,7 +11,7 @@ use tallow_setup::BankFolder;
 /// A signer has every seed, so whoever stole one of them has all that came before the last rotation.
 pub fn run(folder: BankFolder) -> Result<()> {
     let operator = Operator::open(folder)?;
-    let (checked, view) = Checked::with_bank(&operator)?;
+    let (checked, view) = open_vault(&operator)?;
     let keep = view.active_epoch().seed;
     view.check_revocation(keep).map_err(Error::msg)?;
     let is_used = |seed: &_| view.epochs.iter().any(|epoch| epoch.seed == *seed);

@@ -1,6 +1,7 @@
 //! Changes to a running bank's terms, and pauses.
 
 use super::Operator;
+use super::drift::Setting;
 use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use std::path::Path;
@@ -76,12 +77,16 @@ fn settings(
     ]
 }
 
+/// The terms, as the bank and the plan have them.
+pub(super) fn compare(plan: &Plan, bank: &Terms) -> impl Iterator<Item = Setting> + use<> {
+    let pairs = settings(bank, &plan.unit).into_iter().zip(settings(&plan.terms, &plan.unit));
+    pairs.map(|((key, in_bank), (_, in_plan))| Setting { key, in_bank, in_plan })
+}
+
 /// Says what [`apply`] would change.
 pub fn describe(plan: &Plan, view: &View) -> Result<()> {
-    let pairs = settings(&view.terms, &plan.unit).into_iter().zip(settings(&plan.terms, &plan.unit));
-    pairs
-        .filter(|(old, new)| old != new)
-        .try_for_each(|((key, old), (_, new))| print(format_args!("change {key}: from {old} to {new}")))
+    let mut changed = compare(plan, &view.terms).filter(|it| it.in_bank != it.in_plan);
+    changed.try_for_each(|it| print(format_args!("change {}: from {} to {}", it.key, it.in_bank, it.in_plan)))
 }
 
 /// Gives the bank the plan's terms.

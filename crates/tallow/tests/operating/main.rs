@@ -45,6 +45,7 @@ mod restarts;
 mod rig;
 mod rollbacks;
 mod rotations;
+mod stale_folders;
 mod statements;
 mod status;
 mod store_backups;

@@ -84,3 +84,16 @@ fn a_real_bank_never_becomes_one_for_trials() {
     fail(born_real.path(), &["dev", "--dir=.", "--port=0"], CAUSE);
     fail(copy_of(&bank, &["auditor"]).path(), &["check"], CAUSE);
 }
+
+/// relic-6
+#[test]
+fn a_flood_asks_the_bank_whether_it_is_one_for_trials() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let for_trials = plan_of(&rig);
+    rig.edit_plan(|plan| plan.replace("dev = true", "archive = \"none\""));
+    rig.run(&["apply"]);
+    rig.reboot("gateway");
+    rig.await_health();
+    rig.edit_plan(|_| for_trials);
+    fail(rig.dir(), &["load", "flood", "melts", "--duration=1s", "--connections=1"], "not one for trials");
+}

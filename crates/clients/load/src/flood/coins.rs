@@ -29,6 +29,11 @@ impl Issuer {
         ensure!(is_dev, "a flood issues and melts money, so it needs a bank with `dev = true`");
         ensure!(!gateways.is_empty(), "the bank has no gateway");
         let client = Client::direct(&gateways[gateways.len() - 1..], authority.as_deref())?;
+        let info: serde_json::Value = client.call("/v1/info", None).into_result()?;
+        ensure!(
+            info["demo"] == true,
+            "bank.toml has `dev = true`, but the bank is not one for trials, so it gets no flood"
+        );
         Ok(Self {
             http1: Gateway::new(&gateways[0], authority.as_deref(), None)?,
             http2: Gateway::new(&gateways[0], authority.as_deref(), Some(1))?,
