@@ -69,7 +69,7 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
         "Created a bank in {}.\n\n\
          \x20 vault/      signing keys and the certificate authority: back it up now, and keep it off the nodes\n\
          \x20 treasury/   the key that issues money: for the treasury alone\n\
-         \x20 admin/      the certificate that can recover the bank: guard it, and give people their own by `tallow operators add`\n\
+         \x20 admin/      the certificate that can accept a loss: guard it, and give people their own by `tallow operators add`\n\
          \x20 auditor/    the certificate for status and audit, which can change nothing\n\
          \x20 machines/   a folder for each machine\n\n\
          Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER",

@@ -53,7 +53,7 @@ fn note<T>(answers: &mut Answers<T>, from: NodeId, round: u64, answer: T) {
 impl Survey {
     pub(crate) fn new(members: Vec<Member>) -> Self {
         Self {
-            role: Role::Admin,
+            role: Role::Vault,
             contacts: members.clone(),
             members,
             others: Vec::new(),

@@ -42,7 +42,7 @@ impl ArchiveAccess {
         })
     }
 
-    /// That of a bundle, or of `admin/`, if the bank has an archive.
+    /// That of a bundle, or of the vault, if the bank has an archive.
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
         let path = folder.join(FILE);
         path.try_exists().at(&path)?.then(|| files::read_secret_json(&path)).transpose()

@@ -132,7 +132,9 @@ impl BankFolder {
         }
         let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
         vault.certify(&admin, Identity::admin(bank))?;
-        ArchiveAccess::write(archive.as_ref(), &admin)?;
+        ArchiveAccess::write(archive.as_ref(), &self.path.join(VAULT))?;
+        // Release 0.5.0 kept it there, where its thief could forge a restore.
+        ArchiveAccess::write(None, &admin)?;
         bundle::write_genesis(&admin, &vault.genesis)?;
         vault.roster.write(&admin)?;
         crate::last_seen::copy(&self.path.join(VAULT), &admin)?;
@@ -218,9 +220,10 @@ impl BankFolder {
         self.path.join(TREASURY)
     }
 
-    /// The bank's archive, as `admin/` has it.
+    /// The bank's archive, as the vault has it, or else an `admin/` that release 0.5.0 wrote.
     pub fn archive(&self) -> Result<Option<ArchiveAccess>, Error> {
-        ArchiveAccess::read(&self.admin_path())
+        let own = if self.can_read_vault() { ArchiveAccess::read(&self.path.join(VAULT))? } else { None };
+        own.map_or_else(|| ArchiveAccess::read(&self.admin_path()), |own| Ok(Some(own)))
     }
 
     /// The bank's first view, as `admin/` has it.

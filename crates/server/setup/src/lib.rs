@@ -6,7 +6,7 @@
 //! |---|---|---|
 //! | `bank.toml` | the plan, and no secret | whoever runs a command |
 //! | `machines/MACHINE/NODE/` | a [`Bundle`]: one node's settings and its own secrets | that machine |
-//! | `admin/` | the certificate that runs and recovers the bank | whoever may recover it |
+//! | `admin/` | the certificate that runs the bank and, beside the vault, recovers it | whoever may recover it |
 //! | `operators/NAME/operator/` | one that only runs it | that operator |
 //! | `auditor/` | one that only looks | auditors, and the status page |
 //! | `feeds/` | a key that only reads the feeds | whoever reconciles them |

@@ -32,7 +32,9 @@ pub struct VerifyOptions {
 
 pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
     let access = bank.open()?.archive()?;
-    let archive = access.context("admin/ names no archive; if bank.toml has one, run `tallow bundles`")?.open()?;
+    let archive = access
+        .context("this takes a vault/ that names an archive; if bank.toml has one, run `tallow bundles` there")?
+        .open()?;
     let (url, mut shown_at) = (archive.url(), Instant::now());
     let progress = |objects| {
         if shown_at.elapsed() >= PROGRESS_EVERY {
@@ -127,7 +129,9 @@ pub fn donor(
         (None, None) => {
             Err(anyhow!("the bank has an archive that bank.toml lacks; name it there, and run `tallow bundles`"))
         }
-        (None, Some(_)) => Err(anyhow!("bank.toml names an archive that admin/ lacks; run `tallow bundles`")),
+        (None, Some(_)) => {
+            Err(anyhow!("bank.toml names an archive whose key is not here; run `tallow bundles` beside vault/"))
+        }
         (Some(access), _) => refuse_other_places(operator, &access, options).map(|()| open(access))?,
     };
     match opened {
@@ -161,7 +165,7 @@ pub fn donor(
 /// the live bank's if it is not the one in the plan.
 fn refuse_other_places(operator: &Operator, access: &ArchiveAccess, options: &RecoverOptions) -> Result<()> {
     let others = match &operator.plan.archive {
-        Some(planned) if !access.is_at(planned) => vec!["admin/".into()],
+        Some(planned) if !access.is_at(planned) => vec!["vault/".into()],
         _ if options.accepted_loss.is_some() => operator.quietly(CheckBundles(Some(access.open()?.fingerprint())))?,
         _ => Vec::new(),
     };

@@ -83,11 +83,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
     let folder = bank.open()?;
-    // A named operator can end a power cut, so that admin/, which can write a history, may stay in the safe.
+    // A named operator can end a power cut, so that admin/ and the vault may stay in the safe.
     let is_power_cut = disks_are_current && accept_loss.is_none() && store_backup.is_empty();
     let is_named = is_power_cut && !folder.holds(Role::Admin) && folder.holds(Role::Operator);
     let role = if is_named { Role::Operator } else { Role::Admin };
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(folder)?.acting_as(role)? };
+    let operator = if is_named { operator } else { with_vault(operator) };
     let accepted_loss = match accept_loss {
         Some(Amount::Value(value)) => Some(value.in_unit(&operator.plan.unit)?.into()),
         Some(Amount::Whole(amount)) => Some(amount),
@@ -98,10 +99,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
     nodes.into_iter().for_each(|name| recover.do_without(name));
     let trouble = Trouble::default();
-    // Only admin/ has the archive's key. The leader compares its log with the archive too, but not if the bucket is down.
+    // Only the vault has the archive's key. The leader compares its log with the archive too, but not if the bucket is down.
     ensure!(
         !is_named || operator.plan.archive.is_none() || !archives.is_empty(),
-        "only admin/ can check the disks against the archive; run this beside admin/, or add `--without archive`"
+        "only vault/ can check the disks against the archive; run this beside admin/ and vault/, or add `--without archive`"
     );
     if archives.is_empty() && !is_named {
         archive::donor(&operator, &options, skips_damage, &trouble)?.into_iter().for_each(|it| recover.add_donor(it));
@@ -109,7 +110,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let mut report = operator.run(recover).map_err(|error| trouble.explain(error))?;
     ensure!(
         !is_named || report.ending != Ending::Declined,
-        "more is wrong than a power cut, and nothing was changed; run `tallow recover` beside admin/"
+        "more is wrong than a power cut, and nothing was changed; run `tallow recover` beside admin/ and vault/"
     );
     if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
         report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
@@ -134,6 +135,16 @@ pub fn run(options: Options) -> Result<ExitCode> {
         bail!("{why}; see `tallow status`, and run `tallow recover` again with every backup");
     }
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Only the vault's certificate may write a history. Without it, the command still looks, and stops before its first change.
+fn with_vault(operator: Operator) -> Operator {
+    match operator.folder.holds(Role::Vault).then(|| operator.folder.settings_as(Role::Vault, &operator.plan)) {
+        Some(Ok(_)) => return Operator { role: Some(Role::Vault), ..operator },
+        Some(Err(error)) => eprintln!("warning: the vault cannot be used: {error}"),
+        None => {}
+    }
+    operator
 }
 
 /// Tells the procedure all that the folder knows beyond `admin/`, which may be older than `bank.toml`.

@@ -268,7 +268,7 @@ fn no_loss_is_accepted_from_a_folder_that_is_older_than_the_archive() {
     await_archived(&rig);
     rig.restore(&backup);
     rig.edit_plan(|plan| plan.replace(&format!("[archive]\nurl = {:?}", place.url()), ""));
-    _ = fs::remove_file(rig.dir().join("admin/archive.json"));
+    _ = fs::remove_file(rig.dir().join("vault/archive.json"));
     fail(rig.dir(), &["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
 }
 

@@ -180,3 +180,22 @@ fn a_named_operator_ends_a_power_cut_but_not_a_loss() {
     rig.run(&["recover", "--accept-loss=0"]);
     later.still_stands(&rig.gateways());
 }
+
+/// kb-1
+#[test]
+fn a_recovery_and_the_archive_take_the_vault() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let paid = Paid::new(&rig.client(), rig.issue(3));
+    rig.run(&["pause", "payouts"]);
+    let thief = copy_of(&rig, &["admin"]);
+    fail(thief.path(), &["verify-archive"], "takes a vault/");
+    rig.erase("a-sequencer b-sequencer");
+    rig.start("all");
+    until("the recovery to be refused", || {
+        let output = tallow(thief.path(), &["recover", "--accept-loss=1000", "--without=archive"]);
+        String::from_utf8_lossy(&output.stderr).contains("which takes vault/")
+    });
+    rig.run(&["recover", "--accept-loss=1000"]);
+    paid.still_stands(&rig.gateways());
+}

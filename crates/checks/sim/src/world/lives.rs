@@ -84,7 +84,7 @@ impl World {
             recover.add_donor(folder);
         }
         self.offer_archive(&mut recover, &mut inquiry);
-        let id = self.run_command(Role::Admin, Admin::new(recover, members.clone()), members);
+        let id = self.run_command(Role::Vault, Admin::new(recover, members.clone()), members);
         self.observer.excuses.inquiries.insert(id, inquiry);
         id
     }

@@ -17,7 +17,9 @@ impl Message {
             }
             Self::Inspect(Inspect { fence: None, wants_tail: false, .. }) => Role::Operator,
             Self::Order(order) => order.action.least_role(),
-            _ => Role::Admin,
+            Self::Inspect(Inspect { fence: None, .. }) | Self::Find(_) => Role::Admin,
+            // Nodes that have lost their disks take a recovery on trust, and it can hold any money and keys.
+            _ => Role::Vault,
         }
     }
 }
@@ -29,7 +31,7 @@ impl Action {
             Self::ReplaceVoter { .. } | Self::ConfirmTime(_) | Self::HandOver => Role::Operator,
             // It lets the logs go on as they are, and brings in nothing.
             Self::ConfirmDisks(_) => Role::Operator,
-            Self::Recover(_) => Role::Admin,
+            Self::Recover(_) => Role::Vault,
             // The leader checks the treasury's signature.
             Self::ProposeWithConsent { command: Command::TreasuryKeys(_) | Command::FeedKeys(_), .. } => Role::Operator,
             Self::Propose { command, .. } | Self::ProposeWithConsent { command, .. } => command.least_role(),
@@ -67,6 +69,7 @@ mod tests {
     use crate::message::view::ViewQuery;
     use tallow_cashu::Hex;
 
+    /// kb-1
     #[test]
     fn each_certificate_has_the_powers_of_those_below_it_and_no_more() {
         let order = |action| Message::from(Order { id: 0, action });
@@ -87,8 +90,8 @@ mod tests {
             (inspect(None, false), Role::Operator),
             (order(Action::ConfirmDisks(Default::default())), Role::Operator),
             (inspect(None, true), Role::Admin),
-            (inspect(Some(fence), false), Role::Admin),
-            (Delivery { id: 0, parcel: None }.into(), Role::Admin),
+            (inspect(Some(fence), false), Role::Vault),
+            (Delivery { id: 0, parcel: None }.into(), Role::Vault),
             (propose(Command::TreasuryKeys(Vec::new())), Role::Vault),
             (propose(Command::FeedKeys(Vec::new())), Role::Vault),
             (propose(Command::Reseed(Hex([0; 16]))), Role::Vault),
