@@ -26,3 +26,7 @@ So the command asks for fresh checks on the metrics port. That request also tell
 late, and hands over as for a restart. A node that is cut off for less than that, just after its check, can still wait 70 s while the other zones serve.
 
 **Not done.** The check opens no log or store with the new program, since the running node holds them. The fixtures of every release cover that.
+
+**Across a change of format.** Two banks of 0.5.0, each with an archive and a fee, were taken to 0.6.0 by 0.5.0's `upgrade` under load. One had `at_risk = 0`, and the other a zone down.
+No request failed, and the longest wait was 1.2 s. All 1,257 swaps then gave the same bytes and refused a rival: after the upgrade, after a restart with 0.5.0 still installed, and after a
+restore from the archive. This was a trial by hand, since the tests have no program of 0.5.0.

@@ -24,6 +24,8 @@ pub struct Controls {
     pub lost_seeds: Vec<crate::Fingerprint>,
     /// The lowest `key_number` that an archive may have.
     pub archive_key_min: u32,
+    /// The operators whose removal a recovery has kept, though the log had lost it.
+    pub removed_operators: BTreeSet<NodeId>,
 }
 
 impl Controls {

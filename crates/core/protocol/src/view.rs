@@ -306,6 +306,7 @@ impl View {
     pub(crate) fn set_controls(&mut self, controls: Controls) {
         let before = std::mem::replace(&mut self.controls, controls).operators.into_iter().map(|it| it.id);
         self.registry.access.revoked.extend(before.filter(|id| self.controls.operators.iter().all(|it| it.id != *id)));
+        self.registry.access.revoked.extend(&self.controls.removed_operators);
     }
 }
 

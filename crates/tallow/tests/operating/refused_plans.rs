@@ -95,5 +95,5 @@ fn a_flood_asks_the_bank_whether_it_is_one_for_trials() {
     rig.reboot("gateway");
     rig.await_health();
     rig.edit_plan(|_| for_trials);
-    fail(rig.dir(), &["load", "flood", "melts", "--duration=1s", "--connections=1"], "not one for trials");
+    fail(rig.dir(), &["load", "flood", "melts", "--dir=.", "--duration=1s", "--connections=1"], "not one for trials");
 }

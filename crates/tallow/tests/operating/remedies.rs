@@ -1,6 +1,6 @@
 //! The remedies for a theft, after an interruption or from a folder that knows less than the bank.
 
-use crate::bank::{Bank, copy_folder, fail, succeed};
+use crate::bank::{Bank, copy_folder, fail, succeed, tallow, until};
 use crate::keys::copy_of;
 use std::fs;
 use tallow_setup::BankFolder;
@@ -64,4 +64,40 @@ fn a_folder_from_before_the_archive_waits_for_it_too() {
     bank.apply();
     fs::rename(&archive, parent.path().join("unmounted")).unwrap();
     fail(desk.path(), &["rotate", "treasury"], "not archived yet");
+}
+
+/// lever-4
+#[test]
+fn a_recovery_revives_no_operator_who_came_and_went_after_the_backups() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let (backup, desk) = (rig.back_up("all"), copy_of(&rig, &[]));
+    rig.await_health();
+    rig.run(&["operators", "add", "ann"]);
+    copy_folder(&rig.dir().join("operators/ann"), desk.path());
+    rig.run(&["operators", "remove", "ann"]);
+    rig.restore(&backup);
+    until("the recovery", || tallow(rig.dir(), &["recover", "--accept-loss=0"]).status.success());
+    rig.await_health();
+    fail(desk.path(), &["freeze", "1"], "your certificate was refused");
+}
+
+/// lever-9
+#[test]
+fn a_freeze_of_every_epoch_covers_those_that_open_later() {
+    let bank = Bank::start(&["--epoch=5s"]);
+    let folder = BankFolder::new(bank.dir()).unwrap();
+    let newest = || {
+        bank.status();
+        *folder.known_view().unwrap().epochs.last_chunk::<2>().unwrap()
+    };
+    let mut frozen = newest();
+    until("the active epoch and the next to be frozen", || {
+        frozen.iter().for_each(|epoch| _ = bank.run(&["freeze", &epoch.number.to_string()]));
+        frozen = newest();
+        frozen.iter().all(|epoch| epoch.frozen)
+    });
+    until("a later epoch to be active", || newest()[0].number > frozen[1].number);
+    assert!(newest()[0].frozen);
+    bank.run(&["rotate", "seed"]);
+    assert!(newest().iter().all(|epoch| !epoch.frozen));
 }

@@ -99,6 +99,7 @@ fn controls(reader: &mut impl Read) -> io::Result<Controls> {
         switch: read::<Option<crate::ListedSwitch>>(reader)?.map(Into::into),
         lost_seeds: Vec::new(),
         archive_key_min: 0,
+        removed_operators: Default::default(),
     })
 }
 

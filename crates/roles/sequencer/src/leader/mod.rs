@@ -292,8 +292,16 @@ impl Leader {
 
     /// Moves log time on if that is due.
     pub fn tick(&mut self, group: &mut Group, cx: &Context) {
+        let known = self.ledger.view.epochs.len();
         for command in self.pace.tick(&self.ledger, group, cx) {
             self.command(command, None, group);
+        }
+        // Whoever freezes both the active epoch and the next distrusts their seed, which every later epoch has too.
+        let (before, opened) = self.ledger.view.epochs.split_at(known);
+        if before.iter().rev().take(2).all(|epoch| epoch.frozen) {
+            for epoch in Vec::from_iter(opened.iter().map(|epoch| epoch.number)) {
+                self.command(Command::Freeze { epoch, frozen: true }, None, group);
+            }
         }
     }
 
