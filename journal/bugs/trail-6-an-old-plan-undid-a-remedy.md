@@ -15,4 +15,4 @@ all of it.
 **Cost.** A new kind of entry. A folder of 0.5.0, or of a bank that has been recovered since, has no record until its next command. An old file that
 is put into the folder which applied the newer one passes for an edit, but for the key.
 
-**Test.** `crates/tallow/tests/operating/stale_folders.rs`
+**Test.** `crates/tallow/tests/operating/stale_folders.rs`. The finder's script was run again with the vault as the loot, since `admin/` no longer has the key.

@@ -152,10 +152,11 @@ impl Upgrade {
                 ),
                 Some((Duty::None, _)) | None => {}
             }
+            let has_failed = matches!(&duty, Some((Duty::Await, switch)) if programs.verdicts.contains_key(&switch.to));
             tokio::select! {
                 Ok(()) = self.summons.changed() => {}
                 Ok(()) = self.programs.changed() => {}
-                () = sleep(RETRY_EVERY), if matches!(duty, Some((Duty::Await, _))) => {
+                () = sleep(RETRY_EVERY), if has_failed => {
                     self.round.fetch_add(1, Relaxed);
                 }
             }
