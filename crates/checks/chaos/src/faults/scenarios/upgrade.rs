@@ -141,7 +141,7 @@ pub fn recovered(stage: &mut Stage) -> Result<()> {
         sequencers[1..].iter().try_for_each(|name| swap_disk(stage, name, false))?;
         stage.bank.lift_faults()?;
         operator::expect_advice(stage, "two empty logs")?;
-        operator::recover(stage)?;
+        operator::recover_without_logs(stage)?;
         stage.heal(Service::Some)?;
         spend_at_risk(stage)?;
     }
