@@ -1,6 +1,6 @@
 //! A spend as the log holds it. The log's ceiling is its network link, so the encoding is packed by hand.
 
-use crate::{EpochNumber, Key, Kind, PayoutStep, Record, RecordSum, Shelf};
+use crate::{EpochNumber, Key, Kind, PayoutStep, Record, RecordSum, Shelf, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::io;
@@ -15,6 +15,17 @@ pub struct Claim {
     pub writes: SmallVec<[Write; 2]>,
     /// What it does to the payout feed, if anything.
     pub payout: Option<Box<PayoutStep>>,
+    /// What else it rests on.
+    pub provisos: Provisos,
+}
+
+/// What a claim rests on that its writes do not show. The log holds it, so that a recovery can judge the claim again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Provisos {
+    /// The last second of log time in which it may be appended, if there is one.
+    pub deadline: Option<Timestamp>,
+    /// Whether an input has a lock that names no keyset, so that its secret must be unspent under every other too.
+    pub has_unbound_lock: bool,
 }
 
 /// A [`Record`] without the spend id, which its claim holds once.
@@ -33,6 +44,17 @@ pub struct Write {
 }
 
 impl Claim {
+    /// Whether its deadline has passed by this time.
+    #[inline]
+    pub fn is_late(&self, time: Timestamp) -> bool {
+        self.provisos.deadline.is_some_and(|deadline| time > deadline)
+    }
+
+    /// Whether a key of the treasury allowed it.
+    pub fn is_by_treasury(&self) -> bool {
+        self.writes.iter().any(|write| write.kind == Kind::Note || write.epoch == crate::CANCELLED)
+    }
+
     /// The records that it writes once committed.
     pub fn into_records(self) -> impl Iterator<Item = Record> {
         self.writes.into_iter().map(move |write| write.into_record(self.spend))
@@ -53,13 +75,20 @@ impl Write {
     }
 }
 
-/// The spend id, then twice the count of writes, plus one if a payout step follows them.
+/// The spend id, then twice the count of writes, plus one if a payout step follows them, and plus [`HAS_PROVISOS`] if
+/// those come before them.
 impl BorshSerialize for Claim {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let count = u16::try_from(self.writes.len()).map_err(io::Error::other)?;
         self.spend.serialize(writer)?;
-        write_number(u32::from(count) << 1 | u32::from(self.payout.is_some()), writer)?;
+        let head = u32::from(count) << 1 | u32::from(self.payout.is_some());
+        if self.provisos == Provisos::default() {
+            write_number(head, writer)?;
+        } else {
+            write_number(head | HAS_PROVISOS, writer)?;
+            self.provisos.serialize(writer)?;
+        }
         self.writes.iter().try_for_each(|write| write.serialize(writer))?;
         self.payout.iter().try_for_each(|step| step.serialize(writer))
     }
@@ -76,14 +105,15 @@ impl BorshDeserialize for Claim {
 impl Claim {
     /// Something to [read into](Claim::read_from).
     pub fn blank() -> Self {
-        Self { spend: NO_SPEND, writes: SmallVec::new(), payout: None }
+        Self { spend: NO_SPEND, writes: SmallVec::new(), payout: None, provisos: Provisos::default() }
     }
 
     /// Decodes in place. Moving a claim costs more than decoding it, so the leader reads each into one that it has used before.
     #[inline]
     pub fn read_from(&mut self, reader: &mut impl io::Read) -> io::Result<()> {
         reader.read_exact(&mut self.spend.0.0)?;
-        let (count, has_payout) = read_claim_head(reader)?;
+        let (count, has_payout, provisos) = read_claim_head(reader)?;
+        self.provisos = provisos;
         self.writes.truncate(count);
         for index in 0..count {
             if index == self.writes.len() {
@@ -96,11 +126,20 @@ impl Claim {
     }
 }
 
-/// How many writes a claim has, and whether a payout step follows them.
+/// The bit above the count of writes. No claim of format version 5 or earlier has it.
+const HAS_PROVISOS: u32 = 1 << 17;
+
+/// How many writes a claim has, whether a payout step follows them, and its provisos.
 #[inline(always)]
-fn read_claim_head(reader: &mut impl io::Read) -> io::Result<(usize, bool)> {
-    let head = read_number(reader)?;
-    Ok((u16::try_from(head >> 1).map_err(io::Error::other)?.into(), head & 1 == 1))
+fn read_claim_head(reader: &mut impl io::Read) -> io::Result<(usize, bool, Provisos)> {
+    let (head, mut provisos) = (read_number(reader)?, Provisos::default());
+    if head & HAS_PROVISOS != 0 {
+        provisos = Provisos::deserialize_reader(reader)?;
+        if provisos == Provisos::default() {
+            return Err(io::Error::other("a claim's provisos are empty"));
+        }
+    }
+    Ok((u16::try_from((head & !HAS_PROVISOS) >> 1).map_err(io::Error::other)?.into(), head & 1 == 1, provisos))
 }
 
 /// A [`Write`] that is left where it lies in an encoded claim.
@@ -123,7 +162,7 @@ pub(crate) fn scan<'a>(
     mut each: impl FnMut(EncodedWrite<'a>),
 ) -> io::Result<Option<Box<PayoutStep>>> {
     let spend = take_array(rest)?;
-    let (count, has_payout) = read_claim_head(rest)?;
+    let (count, has_payout, _) = read_claim_head(rest)?;
     for _ in 0..count {
         let start = *rest;
         let (&[head], key, epoch) = (take_array(rest)?, take_array(rest)?, read_number(rest)?);
@@ -336,7 +375,8 @@ mod tests {
         let claim =
             claim([write(Kind::Coin, 1, 2, 1), locked, write(Kind::Note, 1, 3, 2), write(Kind::Output, 2, 4, 4)]);
         for payout in [None, Some(Box::new(PayoutStep::Acknowledge { through: 3, settled: 1, sum: Some(2) }))] {
-            let claim = Claim { payout, ..claim.clone() };
+            let provisos = Provisos { deadline: payout.as_ref().map(|_| 7), has_unbound_lock: payout.is_some() };
+            let claim = Claim { payout, provisos, ..claim.clone() };
             assert_eq!(borsh::from_slice::<Claim>(&borsh::to_vec(&claim).unwrap()).unwrap(), claim);
         }
     }

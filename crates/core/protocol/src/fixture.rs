@@ -50,5 +50,5 @@ pub fn claim(writes: impl IntoIterator<Item = Write>) -> Claim {
     for (index, byte) in writes.iter().flat_map(|write| write.key.0).enumerate() {
         spend[index % 32] ^= byte;
     }
-    Claim { spend: SpendId(Hex(spend)), writes, payout: None }
+    Claim { spend: SpendId(Hex(spend)), writes, ..Claim::blank() }
 }

@@ -72,13 +72,23 @@ pub struct Bequest {
     pub payouts: Vec<Payouts>,
 }
 
-/// A loss, as far as records go: of all before this generation, only those up to this position are sure to be left.
-pub type Cut = (Generation, Position);
+/// A loss, as far as records go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    /// The generation that began with it.
+    pub began: Generation,
+    /// Of all records from before that, only those up to this position are sure to be left.
+    pub intact: Position,
+    /// As [`Loss::seconded`].
+    pub seconded: Option<Position>,
+}
 
 impl Loss {
     /// What it does to records.
     pub fn cut(&self) -> Cut {
-        (self.generation, self.intact)
+        // A loss has a bound only if the logs have proved that they held every commit.
+        let seconded = if self.bound.is_some() { Some(Position::MAX) } else { self.seconded };
+        Cut { began: self.generation, intact: self.intact, seconded }
     }
 }
 
@@ -110,8 +120,32 @@ impl<'a> Retention<'a> {
         head.generation() < sealed && self.history.start_of(sealed).is_some_and(|at| !self.is_cut_off(sealed, at))
     }
 
+    /// Whether all that it lacks of a log's tail is dead: two voters held `settled`, the last commit that the log knows of, and
+    /// went on without the rest. The tail ends at `end`, and this history is `committed` up to that position.
+    ///
+    /// The bank may since have refused those claims for good, so nothing may bring them back. The proof is a later term that
+    /// has committed, or the record of the recovery that ended the generation. A history that lacks `settled` too has run on
+    /// from old disks, and proves nothing.
+    pub fn has_replaced(&self, committed: Position, settled: &Mark, end: &Mark) -> bool {
+        let after =
+            |term| self.history.term_after(term).filter(|(at, _)| *at <= committed).map(|(_, it)| it.generation);
+        let was_seconded = |began| match self.cuts.iter().find(|cut| cut.began == began) {
+            Some(cut) => cut.seconded >= Some(settled.position),
+            None => true,
+        };
+        self.history.remembers(settled.position)
+            && self.history.covers(settled)
+            && settled.generation() == end.generation()
+            && after(end.term).is_some_and(|next| next == end.generation() || was_seconded(next))
+    }
+
+    /// Whether a later generation than this one began with a loss. Any other had proof that no tail but its own had committed.
+    pub fn has_loss_after(&self, generation: Generation) -> bool {
+        self.cuts.iter().any(|cut| cut.began > generation)
+    }
+
     fn is_cut_off(&self, generation: Generation, position: Position) -> bool {
-        self.cuts.iter().any(|&(began, intact)| began > generation && position > intact)
+        self.cuts.iter().any(|cut| cut.began > generation && position > cut.intact)
     }
 }
 
@@ -135,11 +169,12 @@ mod tests {
             history.head()
         });
         let fork = Mark { term: Term { nonce: 9, ..early.term }, ..early };
-        let once = Retention { history: &history, cuts: vec![(first, 1)] };
+        let cut = |began, intact| Cut { began, intact, seconded: None };
+        let once = Retention { history: &history, cuts: vec![cut(first, 1)] };
         assert_eq!([early, late, fork, begun].map(|it| once.has(&it)), [true, false, false, true]);
         assert!(once.has_read(&fork, first) && !once.has_read(&fork, Generation { number: 1, nonce: 7 }));
         for (intact, has_read) in [(3, true), (2, false)] {
-            let twice = Retention { history: &history, cuts: vec![(first, 1), (second, intact)] };
+            let twice = Retention { history: &history, cuts: vec![cut(first, 1), cut(second, intact)] };
             assert_eq!(twice.has_read(&fork, first), has_read);
         }
     }

@@ -157,6 +157,9 @@ pub struct Loss {
     pub bound: Option<u128>,
     /// Every range has all records up to this position. A store that got further may hold some that the rest lack.
     pub intact: Position,
+    /// How far the whole logs of two voters both held the history that went on, if two did. It
+    /// [ends the tails](crate::Retention::has_replaced) of the logs that were silent.
+    pub seconded: Option<Position>,
     /// The most by which the records can fall short of the books.
     pub unrecorded: BTreeMap<EpochNumber, Totals>,
     /// Present if the books were taken from another position than the records: the last epoch whose records can

@@ -15,9 +15,16 @@ pub fn voucher(epoch: EpochNumber, mut unique: Key) -> Write {
 }
 
 impl Epoch {
+    /// Whether its stage or a revocation refuses this write of a claim for good.
+    #[inline]
+    pub fn refuses(&self, write: &Write, claim: &Claim) -> bool {
+        let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
+        self.state > latest || self.bars(write, claim)
+    }
+
     /// Whether a revocation bars this write of a claim.
     #[inline]
-    pub(crate) fn bars(&self, write: &Write, claim: &Claim) -> bool {
+    fn bars(&self, write: &Write, claim: &Claim) -> bool {
         let is_voucher = |it: &Write| it.epoch == VOUCHERS && it.key.0.ends_with(&self.number.to_le_bytes());
         self.revoked
             && match write.kind {

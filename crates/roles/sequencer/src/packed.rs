@@ -66,7 +66,7 @@ mod tests {
     use crate::encode;
     use proptest::prelude::*;
     use tallow_protocol::fixture::{claim, write};
-    use tallow_protocol::{Claim, Kind, PayoutStep, Records, Write};
+    use tallow_protocol::{Claim, Kind, PayoutStep, Provisos, Records, Write};
 
     fn scan(bytes: &[u8]) -> Option<(Unpacked, Records)> {
         let mut records = Records::default();
@@ -93,7 +93,9 @@ mod tests {
         };
         let payout =
             size.is_multiple_of(3).then(|| Box::new(PayoutStep::Acknowledge { through: size, settled: 1, sum: None }));
-        Claim { payout, ..claim((0..size).map(varied)) }
+        let provisos =
+            Provisos { deadline: size.is_multiple_of(5).then_some(size), has_unbound_lock: size.is_multiple_of(7) };
+        Claim { payout, provisos, ..claim((0..size).map(varied)) }
     }
 
     proptest! {

@@ -77,7 +77,7 @@ impl Sequencer {
         cx: &mut Context,
     ) -> Result<Self, Error> {
         let recovered = log::recover(&config, disk, memory.into().as_deref(), cx.uptime.boot, &mut cx.random)?;
-        tracing::info!(last = recovered.log.last().position, marker = ?recovered.trust, "opened the log");
+        tracing::info!(last = recovered.log.last().position, committed = recovered.state.position(), marker = ?recovered.trust, "opened the log");
         let mut sequencer = Self {
             group: Group::new(&config, recovered, cx),
             backfillers: Vec::new(),

@@ -438,7 +438,7 @@ impl Signer {
             Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
-            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, running.task.deadline(), cx.now),
+            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
             Need::Feeds(position_min) => self.payouts.push(id, position_min, None),
             Need::Statements(position_min, days) => self.payouts.push(id, position_min, Some(days)),
             Need::Show(seen) => {

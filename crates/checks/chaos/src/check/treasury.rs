@@ -87,6 +87,13 @@ fn check_feed(history: &History, report: &mut Report) {
     let Some((end, _)) = history.payouts.iter().find(|(when, page)| is_closing(when) && is_read(page.last)) else {
         return report.gap("payout feeds were not read to their end");
     };
+    for payout in &history.doubtful {
+        let ticket = Ticket::Melt(payout.quote.clone());
+        let is_quoted = history.quotes.get(&ticket) == Some(&(payout.amount, payout.destination.clone()));
+        if !is_quoted || !may_be_used(history, &ticket, end.done) {
+            report.breach(Rule::Treasury, &[*end], "a doubtful payout has no melt");
+        }
+    }
     for ticket in history.quotes.keys().filter(|it| matches!(it, Ticket::Melt(_)) && !by_ticket.contains_key(it)) {
         if let Some(melted) = used(history, ticket).filter(|melted| !is_pooled(history, ticket, *melted)) {
             report.breach(Rule::Treasury, &[melted, *end], "a melt has no payout");

@@ -228,6 +228,24 @@ impl Tree {
         self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_note(bytes)))
     }
 
+    /// Whether any leader has moved log time past this second.
+    pub(super) fn has_passed(&self, second: u64) -> bool {
+        let is_past =
+            |bytes: &[u8]| matches!(borsh::from_slice(bytes), Ok(Entry::Command(Command::Time(it))) if it > second);
+        self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_past(bytes)))
+    }
+
+    /// Whether a recovery put the spend on record, though no history had committed it.
+    pub fn was_revived(&self, spend: &tallow_cashu::SpendId) -> bool {
+        self.log().pooled.contains(spend) && self.branches.iter().all(|branch| !branch.spends().contains_key(spend))
+    }
+
+    /// Whether the bank still has every entry that had committed by this time, and all of their records.
+    pub fn has_all_until(&self, at: Duration) -> bool {
+        let mut all = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        !self.log().has_unrecorded_spends() && all.all(|logged| logged.at > at || self.log().holds(logged.mark))
+    }
+
     /// The claims of the log that ends at this entry, back to a position.
     pub fn claims_through(&self, end: Mark, after: Position) -> impl Iterator<Item = (Mark, Claim)> {
         let chain = std::iter::successors(self.find(end), |sent| self.find(sent.parent));

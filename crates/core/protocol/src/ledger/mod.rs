@@ -184,8 +184,7 @@ impl Ledger {
                 self.is_next_payout(claim).then_some(()).ok_or(Objection::Misnumbered)?;
                 continue;
             }
-            let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
-            let allows = |epoch: &Epoch| epoch.state <= latest && !epoch.frozen && !epoch.bars(write, claim);
+            let allows = |epoch: &Epoch| !epoch.refuses(write, claim) && !epoch.frozen;
             let is_booked = write.epoch == BOOKS
                 || write.kind == Kind::Output && (matches!(write.epoch, CANCELLED | VOUCHERS) || is_sales(write.epoch));
             if !is_booked && !self.view.epoch(write.epoch).is_some_and(allows) {
@@ -337,6 +336,7 @@ impl Ledger {
                 accepted: by,
                 bound: Some(0),
                 intact: Position::MAX,
+                seconded: None,
                 unrecorded: BTreeMap::new(),
                 uncounted_through: None,
                 feed_gap: FeedGap::default(),
@@ -434,7 +434,16 @@ mod tests {
         let (mut ledger, generation) = (funded(), Default::default());
         let (unrecorded, uncounted_through) = (BTreeMap::new(), None);
         let feed_gap = FeedGap { after: Some(0), last: 7, last_deposit: 9, ..FeedGap::default() };
-        let loss = Loss { generation, accepted: 6, bound: None, intact: 0, unrecorded, uncounted_through, feed_gap };
+        let loss = Loss {
+            generation,
+            accepted: 6,
+            bound: None,
+            intact: 0,
+            seconded: None,
+            unrecorded,
+            uncounted_through,
+            feed_gap,
+        };
         let recovery = Recovery { loss: Some(loss), ..Recovery::new(Default::default(), Vec::new()) };
         ledger.apply_recovery(2, &recovery);
         let over = claim([write(Coin, 1, 3, 8), write(Coin, 1, 4, 4)]);

@@ -26,7 +26,6 @@ pub struct Claims {
 pub struct ClaimList {
     count: u32,
     bytes: Vec<u8>,
-    deadlines: Vec<(u32, Timestamp)>,
     chain: ClaimChain,
 }
 
@@ -69,19 +68,6 @@ impl ClaimList {
         self.chain.after = ClaimChain::of(self.chain.after, &self.bytes[start..]).after;
     }
 
-    /// Like [`ClaimList::push`], for a claim that must not be appended once log time is past `deadline`.
-    pub fn push_until(&mut self, read_at: Position, claim: &Claim, deadline: Option<Timestamp>) {
-        self.deadlines.extend(deadline.map(|deadline| (self.count, deadline)));
-        self.push(read_at, claim);
-    }
-
-    /// The last second of log time in which the claim with this index may be appended, if there is one.
-    #[inline]
-    pub fn deadline(&self, index: u64) -> Option<Timestamp> {
-        let found = self.deadlines.binary_search_by_key(&index, |&(index, _)| index.into());
-        found.ok().map(|at| self.deadlines[at].1)
-    }
-
     /// How many claims it holds.
     pub fn count(&self) -> u32 {
         self.count
@@ -95,11 +81,11 @@ impl ClaimList {
 
 impl BorshDeserialize for ClaimList {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (count, bytes, deadlines, chain) = <(u32, Vec<u8>, _, _)>::deserialize_reader(reader)?;
+        let (count, bytes, chain) = <(u32, Vec<u8>, _)>::deserialize_reader(reader)?;
         if count as usize > bytes.len() / size_of::<(Position, SpendId)>() {
             return Err(io::Error::other("a list has too few bytes for its claims"));
         }
-        Ok(Self { count, bytes, deadlines, chain })
+        Ok(Self { count, bytes, chain })
     }
 }
 

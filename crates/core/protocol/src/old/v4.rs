@@ -88,7 +88,16 @@ impl BorshDeserialize for Loss {
         let (generation, accepted, bound, intact): (Generation, u128, Option<u128>, Position) = read(reader)?;
         let (unrecorded, uncounted_through): (BTreeMap<EpochNumber, Totals>, Option<EpochNumber>) = read(reader)?;
         let feed_gap = read_feed_gap(reader)?;
-        Ok(Self(crate::Loss { generation, accepted, bound, intact, unrecorded, uncounted_through, feed_gap }))
+        Ok(Self(crate::Loss {
+            generation,
+            accepted,
+            bound,
+            intact,
+            seconded: None,
+            unrecorded,
+            uncounted_through,
+            feed_gap,
+        }))
     }
 }
 

@@ -137,6 +137,7 @@ fn loss(reader: &mut impl Read) -> io::Result<Loss> {
         accepted: read(reader)?,
         bound: read(reader)?,
         intact: read(reader)?,
+        seconded: None,
         unrecorded: read(reader)?,
         uncounted_through: read(reader)?,
         feed_gap: feed_gap(reader)?,

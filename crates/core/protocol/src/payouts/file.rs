@@ -11,8 +11,8 @@ use crate::message::read::{Lookup, Scope};
 use crate::{Claim, History, Key, Kind, Ledger, PAYOUT_FEED, Position, Record, Shelf, Table, Term, Timestamp, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
+use tallow_cashu::Denomination;
 use tallow_cashu::treasury::{MeltQuote, Payout};
-use tallow_cashu::{Denomination, Hex, SpendId};
 
 /// The slots of the two copies.
 pub const SLOTS: [u16; 2] = [0, u16::MAX];
@@ -91,7 +91,7 @@ impl Ledger {
             (None, Some((number, quote))) => self.payout_writes(*number, quote, None, None),
             (None, None) => return None,
         };
-        Some(Claim { spend: SpendId(Hex([0; 32])), writes: writes.into(), payout: Some(Box::new(PayoutStep::File)) })
+        Some(Claim { writes: writes.into(), payout: Some(Box::new(PayoutStep::File)), ..Claim::blank() })
     }
 
     fn payout_writes(

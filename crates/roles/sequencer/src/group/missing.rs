@@ -47,6 +47,9 @@ impl Group {
             return false;
         }
         let is_met = self.has_overruled(mark) || self.holds(mark);
+        if is_met && !self.has_overruled(mark) {
+            self.generations.rivals.marked = self.generations.rivals.marked.max(mark.position);
+        }
         if !is_met {
             self.missing.add(*mark);
         } else if self.is_only_on_disk(mark) {

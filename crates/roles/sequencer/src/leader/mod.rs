@@ -170,11 +170,11 @@ impl Leader {
                     let (bytes, claim) = completed.as_ref().map_or((bytes, claim), |(bytes, claim)| (bytes, claim));
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
-                    let deadline = claims.deadline(tag.wrapping_sub(first_tag)).unwrap_or(Timestamp::MAX);
-                    let is_late = self.view().time > deadline;
+                    let is_late = claim.is_late(self.view().time);
+                    let had_expired = claim.is_late(self.furthest_time()) && !claim.is_by_treasury();
                     let verdict = match verdict {
                         _ if is_late && verdict != Verdict::NotLeader => Verdict::ReadAgain(last),
-                        Verdict::Committed if self.furthest_time() > deadline => Verdict::Alarm(Objection::HadExpired),
+                        Verdict::Committed if had_expired => Verdict::Alarm(Objection::HadExpired),
                         _ => verdict,
                     };
                     let chain = if verdict == Verdict::Committed { chain } else { ClaimChain::default() };

@@ -59,7 +59,9 @@ fn a_claim_past_its_deadline_is_sent_back_and_its_neighbours_are_not() {
     let (read_at, now) = (status.committed, status.ledger.view.time);
     let mut claims = tallow_protocol::message::claim::ClaimList::default();
     for (n, deadline) in [None, Some(now - 1), Some(now + 60), None].into_iter().enumerate() {
-        claims.push_until(read_at, &deposit(1, n as u64), deadline);
+        let mut claim = deposit(1, n as u64);
+        claim.provisos.deadline = deadline;
+        claims.push(read_at, &claim);
     }
     let first = rig.send_claims(leader, claims);
     let is_committed = |n| rig.verdict(first + n, ms(100)).unwrap() == Verdict::Committed;

@@ -537,6 +537,7 @@ impl Rig {
             accepted: 0,
             bound: None,
             intact: logs[&origin].report.last.position,
+            seconded: logs.values().map(|log| log.report.history.shared_with(&logs[&origin].report.history)).min(),
             unrecorded: BTreeMap::new(),
             uncounted_through: None,
             feed_gap: Default::default(),

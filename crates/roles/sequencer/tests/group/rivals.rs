@@ -162,32 +162,40 @@ fn a_sequencer_tells_a_recovery_how_far_a_rival_reaches() {
     assert_eq!(rivals.unwrap(), [(NodeId(6), LastSeen { mark, lineage: lineage(2, &[]) })]);
 }
 
-/// unsent-1
+/// unsent-1, kb-15
 #[test]
-fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_the_recovery_had_no_proof() {
-    for (has_claim, has_proof) in [(true, false), (true, true), (false, false)] {
+fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_a_voter_may_have_gone_back() {
+    for (has_claim, has_proof, is_behind) in
+        [(true, false, false), (true, false, true), (true, true, true), (false, false, true)]
+    {
         let mut rig = Rig::new(1);
         rig.commit(0..1);
         rig.settle();
         let [old, one, two] = rig.roles();
-        [one, two].into_iter().for_each(|id| rig.kill(id));
+        rig.kill(two);
+        if is_behind {
+            rig.commit(5..6);
+        }
+        rig.kill(one);
         if has_claim {
             let read_at = rig.status(old).committed;
             rig.send_claim(old, read_at, deposit(1, 1));
         }
         rig.run(ms(50));
         rig.cut_power(old);
+        rig.cuts.extend([(one, two), (two, one)]);
         [one, two].into_iter().for_each(|id| rig.start(id));
-        let leader = rig.leader();
+        rig.run(ms(100));
         // The rig accepts an unknown loss whenever it overrules a generation.
-        rig.recover_into(&lineage(2, if has_proof { &[] } else { &[1] }), leader, [one, two]);
+        rig.recover_into(&lineage(2, if has_proof { &[] } else { &[1] }), one, [one, two]);
+        rig.cuts.clear();
         rig.commit(2..3);
         rig.start(old);
         rig.run(ms(10_000));
         let stays_out = rig.status(old).stoppage.is_some_and(|it| it.contains("keeps spends"));
-        assert_eq!(stays_out, has_claim && !has_proof);
+        assert_eq!(stays_out, has_claim && !has_proof && is_behind);
         if !stays_out {
-            assert_eq!(rig.status(old).ledger.totals, rig.status(leader).ledger.totals);
+            assert_eq!(rig.status(old).ledger.totals, rig.status(one).ledger.totals);
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::claim::{self, Verdict, Verdicts};
-use tallow_protocol::{Claim, Hop, NodeId, Position, Timestamp};
+use tallow_protocol::{Claim, Hop, NodeId, Position};
 
 /// With the longest witnesses, this keeps a message to a few megabytes.
 const MESSAGE_WRITES_MAX: usize = 2048;
@@ -50,7 +50,6 @@ struct Unsent {
     since: Duration,
     absent_at: Position,
     claim: Claim,
-    deadline: Option<Timestamp>,
 }
 
 impl Claims {
@@ -66,15 +65,8 @@ impl Claims {
         }
     }
 
-    pub fn push(
-        &mut self,
-        task: TaskId,
-        absent_at: Position,
-        claim: Claim,
-        deadline: Option<Timestamp>,
-        now: Duration,
-    ) {
-        self.unsent.push_back(Unsent { task, since: now, absent_at, claim, deadline });
+    pub fn push(&mut self, task: TaskId, absent_at: Position, claim: Claim, now: Duration) {
+        self.unsent.push_back(Unsent { task, since: now, absent_at, claim });
     }
 
     pub fn waiting_since(&self) -> Option<Duration> {
@@ -176,7 +168,7 @@ impl Claims {
             while let Some(unsent) = self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX) {
                 if is_alive(unsent.task) {
                     writes += unsent.claim.writes.len();
-                    claims.push_until(unsent.absent_at, &unsent.claim, unsent.deadline);
+                    claims.push(unsent.absent_at, &unsent.claim);
                     self.hash = claims.chain().after;
                     let (barrier, task) = (barriers.next_id(), Some(unsent.task));
                     self.sent.push_back(Sent { at: cx.now, barrier, hash: self.hash, task });

@@ -205,7 +205,7 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
         cx.now,
     );
     for task in 0..100 {
-        claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), None, cx.now);
+        claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), cx.now);
         claims.flush(&follower, &barriers, None, |_| true, &mut cx);
     }
     assert_eq!(std::mem::take(&mut cx.messages).len(), 100);
@@ -242,13 +242,7 @@ fn a_copy_of_a_signer_takes_no_verdict_on_its_twins_claim() {
         let reply = ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() };
         follower.handle(NodeId(1), None, reply, cx.now);
         for coin in [coin, 3] {
-            claims.push(
-                coin,
-                0,
-                fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, coin, 1)]),
-                None,
-                cx.now,
-            );
+            claims.push(coin, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, coin, 1)]), cx.now);
         }
         claims.flush(&follower, &barriers, None, |_| true, &mut cx);
         let [(_, Message::Claims(sent))] = &cx.messages[..] else { panic!("no claims were sent") };

@@ -13,7 +13,7 @@ use smallvec::smallvec;
 use tallow_cashu::treasury::{Answer, Attested, Cancellation};
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::Doubt;
-use tallow_protocol::{Claim, Kind, Position};
+use tallow_protocol::{Claim, Kind, Position, Provisos};
 
 pub(super) struct Cancel {
     survey: Survey,
@@ -48,7 +48,8 @@ impl Cancel {
                 let coins = booking(request, Kind::Coin);
                 let lost = money(request, known).filter(|_| !traces.is_paid);
                 let writes = lost.chain(coins.writes(known)).chain(coins.cancelled(known)).collect();
-                let claim = Claim { spend: Cancellation::spend_id(request), writes, payout: None };
+                let provisos = Provisos { deadline: order.expiry.checked_sub(1), ..Provisos::default() };
+                let claim = Claim { spend: Cancellation::spend_id(request), writes, payout: None, provisos };
                 // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
                 Ok(Need::Claim(self.survey.absent_at.min(self.checked_at), claim))
             }

@@ -154,7 +154,7 @@ impl Deposit {
             secrets.request_key(&request.digest()),
         );
         let writes = listing.into_iter().filter(|_| !found.has_v2_item).collect();
-        let mut claim = Claim { spend: self.spend, writes, payout: None };
+        let mut claim = Claim { spend: self.spend, writes, ..Claim::blank() };
         if !found.request.is_paid {
             claim.writes.extend(money(request, known));
         }

@@ -226,13 +226,6 @@ impl Task {
         }
     }
 
-    /// The last second of log time in which its claim may be appended, if there is one.
-    pub fn deadline(&self) -> Option<Timestamp> {
-        let State::Spend(spend) = &self.state else { return None };
-        let sale = Deal::expect(&self.operation).sale();
-        sale.and_then(|sale| sale.first.expiry).into_iter().chain(spend.deadline).min()
-    }
-
     /// Takes the answer to the last need, and gives the next.
     pub fn advance(&mut self, progress: Progress, known: &Known) -> Need {
         let setting = Setting { operation: &self.operation, known, refreshed: self.refreshed };

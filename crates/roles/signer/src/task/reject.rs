@@ -16,7 +16,7 @@ use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::payout_file::FiledPayout;
-use tallow_protocol::{Claim, PayoutStep, Position, deposits};
+use tallow_protocol::{Claim, PayoutStep, Position, Provisos, deposits};
 
 pub(super) struct Reject {
     refund: DepositRequest,
@@ -132,7 +132,10 @@ impl Reject {
     fn tell_books(&self, order: &Rejection) -> Need {
         let step = PayoutStep::RejectedElsewhere { number: order.number, amount: order.quote.amount };
         let spend = Rejection::spend_id(&order.quote);
-        Need::Claim(self.confirmed, Claim { spend, writes: Default::default(), payout: Some(step.into()) })
+        Need::Claim(
+            self.confirmed,
+            Claim { spend, writes: Default::default(), payout: Some(step.into()), ..Claim::blank() },
+        )
     }
 
     fn claim(&self, order: &Rejection, known: &Known) -> Result<Need, Stop> {
@@ -149,7 +152,8 @@ impl Reject {
         let payout = (!is_counted).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));
         // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
         let read_at = self.survey.absent_at.min(self.checked_at);
-        Ok(Need::Claim(read_at, Claim { spend: Rejection::spend_id(&order.quote), writes, payout }))
+        let provisos = Provisos { deadline: order.expiry.checked_sub(1), ..Provisos::default() };
+        Ok(Need::Claim(read_at, Claim { spend: Rejection::spend_id(&order.quote), writes, payout, provisos }))
     }
 }
 

@@ -14,10 +14,10 @@ use crate::work::{Check, Checked, Decoded, Raw};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::limits::WITNESS_BYTES_MAX;
-use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, SpendId, bound_note_digest, lock, note_digest};
+use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Table, Timestamp, View, Write};
+use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -47,8 +47,6 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
-    /// The last second in which its outputs' keyset is active, if it must be.
-    pub deadline: Option<Timestamp>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
     barred: Option<(Position, Outcome)>,
 }
@@ -70,12 +68,13 @@ impl Spend {
         let mut names = terms::key_names(deal, change, setting.known)?;
         names.extend(allotment.iter().flat_map(|it| &it.paid).map(|(_, name)| *name));
         let outputs = if change > 0 { deal.blanks() } else { deal.outputs() };
+        let provisos = Provisos { deadline: None, has_unbound_lock: locks.unbound().next().is_some() };
         let spend = Self {
             recoup: Recoup::of(deal, &names),
             names,
             allotment,
             points: Few::new(),
-            claim: Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout: deal.payout() },
+            claim: Claim { payout: deal.payout(), provisos, ..Claim::blank() },
             absent_at: 0,
             verified: Verified::Nothing,
             unbound: locks.unbound().collect(),
@@ -86,7 +85,6 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
-            deadline: None,
             barred: None,
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
@@ -341,7 +339,9 @@ impl Spend {
             self.verified = Verified::Nothing;
         }
         // Once another keyset is active, a copy may have been refused.
-        self.deadline = deal.signs_outputs(&self.locks).then(|| view.active_epoch().ends_at - 1);
+        let active_until = deal.signs_outputs(&self.locks).then(|| view.active_epoch().ends_at - 1);
+        self.claim.provisos.deadline =
+            deal.sale().and_then(|sale| sale.first.expiry).into_iter().chain(active_until).min();
         if self.relies_on_time {
             self.verified = Verified::Nothing;
         }

@@ -112,7 +112,7 @@ impl Treasury {
                     let payout = Some(Box::new(PayoutStep::Acknowledge { through: order.through, settled: 0, sum }));
                     Need::Claim(
                         self.confirmed,
-                        Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout },
+                        Claim { spend: SpendId(Hex([0; 32])), writes: Default::default(), payout, ..Claim::blank() },
                     )
                 }))
             }

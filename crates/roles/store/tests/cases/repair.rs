@@ -235,6 +235,7 @@ fn files_that_were_set_aside_outlast_the_rebuild_if_a_recovery_left_any_shortfal
         rig.stop(10);
         rig.run(100);
         rig.log.record_loss(Loss {
+            seconded: None,
             generation: Default::default(),
             accepted: 0,
             bound: None,

@@ -40,8 +40,8 @@ pub fn with_unsent_claims(stage: &mut Stage) -> Result<()> {
     recover_without(stage, &leader)
 }
 
-/// The zone must rejoin with no help, unless its log has entries that the bank lacks. Nothing but a second recovery can tell
-/// whether those were committed, on a disk that has since gone back.
+/// The zone must rejoin with no help, unless a voter lacked a commit that it knows of. That voter's disk then equals a backup,
+/// and may have held the rest of the zone's log, so only a second recovery can settle those claims.
 fn recover_without(stage: &mut Stage, sequencer: &str) -> Result<()> {
     let silent = zone_of(stage, sequencer);
     stage.bank.start_all(&stage.bank.names(|node| !silent.contains(&node.name)))?;
@@ -60,35 +60,36 @@ fn recover_without(stage: &mut Stage, sequencer: &str) -> Result<()> {
     });
     if stays_out.with_context(|| said.clone())? {
         let is_alone = said.lines().filter(|line| line.contains(UNPOOLED)).all(|line| line.contains(sequencer));
-        ensure!(is_alone && has_own_entries(stage, sequencer)?, "a node stays out with nothing of its own:\n{said}");
+        ensure!(
+            is_alone && has_living_tail(stage, sequencer)?,
+            "a node stays out with nothing that can have committed:\n{said}"
+        );
         operator::recover_in_doubt(stage)?;
         stage.recorder.read_doubtful_payouts()?;
     }
     stage.heal(Service::Some)
 }
 
-/// Whether a sequencer has returned with entries that the bank lacks, by what the three have logged. It has if its log
-/// reaches the position at which the others began their next term, or the recovery.
-fn has_own_entries(stage: &Stage, sequencer: &str) -> Result<bool> {
+/// Whether a sequencer has returned with entries that the others lack and may have helped to commit, by what the three have
+/// logged: no other has led since, its log goes further than theirs did, and one of them lacked its last commit.
+fn has_living_tail(stage: &Stage, sequencer: &str) -> Result<bool> {
     let events = |name: &str| -> Result<Vec<Value>> {
         let log = std::fs::read_to_string(stage.bank.folder.join(format!("logs/{name}.log")))?;
         Ok(log.lines().filter_map(|line| serde_json::from_str(line).ok()).collect())
     };
-    let own = events(sequencer)?;
-    let last = own.iter().rfind(|event| event["message"] == "opened the log").and_then(|it| it["last"].as_u64());
+    let opened = |name: &str, field: &str| {
+        let events = events(name)?;
+        let start = events.iter().rfind(|event| event["message"] == "opened the log");
+        start.and_then(|it| it[field].as_u64()).context("it has logged no start")
+    };
     let node = stage.bank.nodes.iter().find(|node| node.name == sequencer).expect("it is a node");
     let term = wait_for("its term", || Ok(stage.bank.metric(node, "tallow_sequencer_term")))?;
-    let is_later = |event: &&Value| {
-        event["message"] == "entered a generation"
-            || event["message"] == "leading" && event["term"].as_f64() > Some(term)
-    };
-    let mut openings = Vec::new();
+    let (last, committed) = (opened(sequencer, "last")?, opened(sequencer, "committed")?);
+    let (mut ends, mut has_led) = (Vec::new(), false);
     for name in stage.bank.names(|node| node.role == "sequencer" && node.name != sequencer) {
-        openings
-            .extend(events(&name)?.iter().filter(is_later).map(|it| (it["term"].as_u64(), it["position"].as_u64())));
+        let mut before = events(&name)?.into_iter().take_while(|event| event["message"] != "entered a generation");
+        has_led |= before.any(|event| event["message"] == "leading" && event["term"].as_f64() > Some(term));
+        ends.push(opened(&name, "last")?);
     }
-    // A follower that is behind enters the generation at an earlier position.
-    let recovery = openings.iter().filter(|(term, _)| term.is_none()).filter_map(|(_, position)| *position).max();
-    let terms = openings.iter().filter(|(term, _)| term.is_some()).filter_map(|(_, position)| *position);
-    Ok(last.context("it has logged no start")? >= terms.chain(recovery).min().context("no recovery was logged")?)
+    Ok(!has_led && ends.iter().all(|end| *end < last) && ends.iter().any(|end| *end < committed))
 }

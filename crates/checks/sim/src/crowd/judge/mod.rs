@@ -202,8 +202,16 @@ impl Judge<'_> {
 
     /// Checks an answer by itself.
     fn hear(&mut self, exchange: &Exchange) -> Result<Testimony, Violation> {
-        let (mut shown, mut denied) = (Vec::new(), Vec::new());
+        let (mut shown, mut denied, tree) = (Vec::new(), Vec::new(), &self.world.observer.tree);
         match (&exchange.question, &exchange.answer) {
+            // No loss excuses this, while the bank has all that the refusal rested on.
+            (Question::Spend { spend, spoiled: false, .. }, Answer::Refused(refused))
+                if tree.was_revived(&self.spend(*spend).id) && tree.has_all_until(exchange.answered_at) =>
+            {
+                return Err(
+                    Breach::Contradicted.because(format!("a recovery cleared spend {spend}, which got {refused:?}"))
+                );
+            }
             (Question::Spend { spend, .. } | Question::Quote(spend), _) if self.lost.touches(self.spend(*spend)) => {}
             (Question::Spend { spend, outputs, .. }, Answer::Cleared(signatures)) => {
                 if let Standing::Refund(locktime) = self.spend(*spend).standing {

@@ -37,6 +37,8 @@ pub(super) struct Choice {
     pub written_twice: BTreeSet<Term>,
     pub silent: Vec<Silent>,
     pub proof: Proof,
+    /// As in [`Loss`].
+    pub seconded: Option<Position>,
     /// Why the loss cannot be bounded, if it cannot.
     pub doubts: Vec<Doubt>,
     /// The parent's losses that have taken effect.
@@ -116,6 +118,8 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let shared = lacked.iter().chain(&foreign).map(|mark| histories::last_shared_payout(lead, mark));
     let shared_payout = shared.fold(parent.ledger.payouts.last(), u64::min);
     let unsure_deposits = histories::unsure_deposits(inventory, lead, &lacked);
+    // Otherwise some voter has gone back, and a silent log may have the rest.
+    let has_every_commit = lacked.is_empty();
     let (mut forks, unheld) = histories::forks(inventory, lacked);
     histories::add_given_up(inventory, (lead, &finished, &lineage), &rivals, &mut forks);
 
@@ -148,6 +152,7 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let met = rivals.keys().map(|generation| inventory.lineage(*generation)).chain([lineage.clone()]);
     Some(Choice {
         origin: lead.node,
+        seconded: proof::seconded(inventory, lead, &lineage).filter(|_| has_every_commit),
         has_every_mark: all_marks.iter().all(|mark| lead.history.covers(mark)),
         followers: histories::followers(inventory, lead).map(|copy| copy.node).collect(),
         overruled: met.flat_map(|lineage| Vec::from_iter(lineage.generations())).collect(),

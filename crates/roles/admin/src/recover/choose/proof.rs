@@ -6,7 +6,7 @@
 
 use crate::recover::survey::{Holder, Inventory};
 use tallow_protocol::message::recover::LogHoldings;
-use tallow_protocol::{Lineage, Mark};
+use tallow_protocol::{Lineage, Mark, Position};
 
 /// What shows that no commit is missing.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -43,4 +43,15 @@ pub(in crate::recover) fn proof<'a>(
     } else {
         Proof::None
     }
+}
+
+/// How far the lead's history is held by whole logs that meet every quorum, if there are so many.
+pub(in crate::recover) fn seconded(inventory: &Inventory, lead: Holder, chosen: &Lineage) -> Option<Position> {
+    let voters = inventory.old_voters(chosen);
+    let whole = inventory.logs().filter(|(node, log)| {
+        voters.contains(node) && chosen.includes(log.report.lineage.generation) && log.report.lost.is_none()
+    });
+    let mut reaches = Vec::from_iter(whole.map(|(_, log)| log.report.history.shared_with(lead.history)));
+    reaches.sort_unstable();
+    reaches.into_iter().nth_back(voters.len().checked_sub(2)?)
 }

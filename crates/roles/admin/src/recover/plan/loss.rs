@@ -122,6 +122,7 @@ impl Plan {
             accepted: accepted?.saturating_sub(granted),
             bound,
             intact: self.intact,
+            seconded: self.choice.seconded,
             unrecorded: self.unrecorded.clone(),
             uncounted_through: self.are_books_short.then_some(self.last_epoch),
             feed_gap: self.feed_gap(numbering),

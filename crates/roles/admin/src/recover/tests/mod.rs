@@ -47,6 +47,7 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
         accepted: 24,
         bound,
         intact,
+        seconded: None,
         unrecorded,
         uncounted_through: None,
         feed_gap: Default::default(),

@@ -7,7 +7,7 @@ use tallow_cashu::Hex;
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::Scope;
 use tallow_protocol::message::recover::Tail;
-use tallow_protocol::{Claim, Entry, Key, Lot, Record};
+use tallow_protocol::{BOOKS, CANCELLED, CHANGE, Claim, Entry, Key, Lot, Record, deposits, sale_epoch};
 
 /// A spend of these coins of epoch 1 into one output.
 fn spend(coins: &[u64], output: u64) -> Claim {
@@ -30,7 +30,7 @@ fn claims(claims: &[&Claim]) -> Vec<Entry> {
 /// Judges these tails, of sequencers 1 and up, while the sources hold these records.
 fn verdict(bank: &Bank, tails: Vec<Tail>, stored: &[Record]) -> Verdict {
     let (tails, known): (BTreeMap<_, _>, _) = ((1..).map(NodeId).zip(tails).collect(), bank.known(&[]));
-    let asked = lookups(tails.values());
+    let asked = lookups(tails.values(), &fixture::view(2));
     let is_asked = |it: &&Record| {
         asked.iter().any(|ask| ask.key == it.key && [Scope::AllSerials, Scope::Shelf(it.shelf())].contains(&ask.scope))
     };
@@ -89,20 +89,24 @@ fn a_claim_that_may_have_been_refused_for_good_is_kept_only_if_a_commit_covers_i
     );
 }
 
+/// trace-5, trace-10, trail-5
 #[test]
 fn a_twin_or_a_replaced_treasury_key_drops_a_claim() {
     let (mut bank, mut locked) = (Bank::new(20, 10), spend(&[101], 103));
     let twin = [Record { epoch: 2, ..records(&spend(&[101], 104))[0].clone() }];
     assert!(keeps(&bank, &locked, &twin));
-    locked.writes[0].witness = Some(b"witness".as_slice().into());
+    locked.writes[0].witness = Some(b"a mark".as_slice().into());
+    assert!(keeps(&bank, &locked, &twin), "a mark is no lock");
+    (locked.writes[0].witness, locked.provisos.has_unbound_lock) = (None, true);
     assert!(!keeps(&bank, &locked, &twin));
 
     let (note, mut rotated) =
         (claim([write(Kind::Note, 1, 101, 8), write(Kind::Output, 1, 103, 8)]), summary(1, 20, 10));
-    assert!(keeps(&bank, &note, &[]));
+    let cancellation = claim([write(Kind::Coin, BOOKS, 101, 8), write(Kind::Output, CANCELLED, 103, 8)]);
+    assert!(keeps(&bank, &note, &[]) && keeps(&bank, &cancellation, &[]));
     rotated.ledger.view.apply(10, &Command::TreasuryKeys(vec![Hex([2; 33])]));
     (10..=15).for_each(|id| bank.store_on(id, rotated.clone()));
-    assert!(!keeps(&bank, &note, &[]));
+    assert!(!keeps(&bank, &note, &[]) && !keeps(&bank, &cancellation, &[]));
 }
 
 #[test]
@@ -134,4 +138,121 @@ fn a_melt_that_is_dropped_from_an_older_releases_tail_is_not_owed() {
         kept.payouts.iter().map(|payouts| payouts.owed_count()).sum::<u64>()
     };
     assert_eq!([owed(&[]), owed(&records(&spend(&[101], 104)))], [1, 0]);
+}
+
+/// trace-2, trace-8
+#[test]
+fn a_claim_is_dropped_once_any_history_has_passed_its_deadline() {
+    let (mut bank, mut own) = (Bank::new(20, 10), spend(&[101], 103));
+    own.provisos.deadline = Some(fixture::START);
+    assert!(keeps(&bank, &own, &[]));
+    bank.store_of(12).summary.ledger.view.time += 1;
+    assert!(!keeps(&bank, &own, &[]));
+}
+
+/// trace-1, trace-3
+#[test]
+fn a_claim_is_dropped_if_another_has_used_its_payment_or_the_name_of_its_sale() {
+    let report = |n: u64| {
+        let request = tallow_cashu::treasury::DepositRequest { amount: 8, quote: Hex([n as u8; 32]) };
+        let listing = deposits::listing(&request, "payment", fixture::key(100), fixture::key(n));
+        let money = [write(Kind::Note, BOOKS, n, 8), write(Kind::Output, BOOKS, n, 8)];
+        Claim { writes: listing.into_iter().chain(money).collect(), ..spend(&[], n) }
+    };
+    let sale = |n: u64, expiry| {
+        let mut swap = spend(&[n], n + 10);
+        swap.writes.push(write(Kind::Output, sale_epoch(expiry, fixture::START), 100, 1));
+        swap
+    };
+    for [own, other] in [[report(101), report(102)], [sale(101, None), sale(102, Some(fixture::START))]] {
+        assert_eq!([&[], &records(&other)[..]].map(|stored| keeps(&Bank::new(20, 10), &own, stored)), [true, false]);
+    }
+}
+
+/// trace-4
+#[test]
+fn a_melt_whose_retry_has_cleared_gets_no_second_change() {
+    let melt = |blank| {
+        let change = [write(Kind::Output, 1, blank, 4), write(Kind::Coin, CHANGE, 109, 1)];
+        let writes = [write(Kind::Coin, 1, 101, 8), write(Kind::Output, BOOKS, 102, 4)].into_iter().chain(change);
+        Claim { writes: writes.collect(), ..spend(&[], 1) }
+    };
+    let verdict = verdict(&Bank::new(20, 10), vec![tail(2, claims(&[&melt(103)]))], &records(&melt(104)));
+    assert_eq!(keys(&verdict, TAIL_OUTPUTS), []);
+}
+
+/// trail-4
+#[test]
+fn a_coin_of_a_revoked_keyset_is_dropped() {
+    let (mut bank, melt) =
+        (Bank::new(20, 10), claim([write(Kind::Coin, 1, 101, 8), write(Kind::Output, BOOKS, 102, 8)]));
+    assert!(keeps(&bank, &melt, &[]));
+    bank.store_of(12).summary.ledger.view.epochs[0].revoke();
+    assert!(!keeps(&bank, &melt, &[]));
+}
+
+/// Sequencer 3 led, and alone wrote a claim and a change of the treasury's keys after position 10. Returns the claim's entry.
+fn strand(bank: &mut Bank) -> Mark {
+    let keys = Entry::Command(Command::TreasuryKeys(vec![Hex([2; 33])]));
+    let mut tail = tail(1, [claims(&[&spend(&[101], 103)]), vec![keys]].concat());
+    tail.entries.remove(0);
+    let (mut end, claim) = (tail.settled.clone(), tail.settled.history.head().next(None, tail.entries[0].hash));
+    tail.entries.iter().for_each(|entry| crate::recover::survey::apply(&mut end, entry));
+    let log = bank.log(3, 10, 12);
+    (log.report.history, log.ledger, log.tail) = (end.history, end.ledger, Some(tail.into()));
+    claim
+}
+
+/// Has the other nodes commit two more terms after position 10, of which `begin` opens the first.
+fn go_on(bank: &mut Bank, begin: impl Fn(&mut LogHoldings)) {
+    for id in 1..=2 {
+        let log = bank.log(id, 10, 10);
+        begin(log);
+        log.settled = open_term(log);
+        log.report.committed = Some(log.settled);
+        let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
+        (10..=15).for_each(|id| bank.store_on(id, summary.clone()));
+    }
+}
+
+/// The end of sequencer 3's log, as the command's plans see it.
+fn end_in_sight(bank: &mut Bank) -> Position {
+    let mut command = recover(RecoverOptions::default());
+    for (node, answer) in bank.answers.iter().chain(&bank.answers) {
+        crate::Procedure::handle(&mut command, *node, &answer.clone().into());
+    }
+    let (_, log) = command.inventory(Duration::ZERO).logs().last().unwrap();
+    assert_eq!(log.ledger.view.treasury_keys == [Hex([2; 33])], log.report.last.position == 12);
+    assert_eq!(log.has_unsettled_claims, log.report.last.position > 10);
+    log.report.last.position
+}
+
+/// trace-1 to trace-9, trace-11, trace-12, trail-4, trail-5, trail-28, trail-29
+#[test]
+fn a_tail_that_a_later_term_replaced_is_hidden_but_for_what_a_mark_covers() {
+    let mut bank = Bank::new(20, 10);
+    let claim = strand(&mut bank);
+    assert_eq!(end_in_sight(&mut bank), 12);
+    go_on(&mut bank, |log| _ = open_term(log));
+    assert_eq!(end_in_sight(&mut bank), 10);
+    bank.answer(4, vec![claim], Holdings::Nothing);
+    assert_eq!(end_in_sight(&mut bank), 11);
+}
+
+/// trace-1, kb-15
+#[test]
+fn a_recovery_ends_a_silent_tail_only_if_two_logs_held_the_commit_before_it() {
+    for (seconded, end) in [(Some(10), 10), (Some(9), 12), (None, 12)] {
+        let mut bank = Bank::new(20, 9);
+        bank.log(1, 10, 10);
+        bank.log(2, 9, seconded.unwrap_or(10)).report.lost = seconded.is_none().then_some(LogId::MAX);
+        bank.silence(&[3]);
+        assert_eq!(bank.plan().unwrap().choice.seconded, seconded);
+        strand(&mut bank);
+        go_on(&mut bank, |log| {
+            install(log, Some(None));
+            log.ledger.losses[0].seconded = seconded;
+        });
+        assert_eq!(end_in_sight(&mut bank), end);
+    }
 }

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::{Generation, LastSeen, Mark, NodeId};
+use tallow_protocol::{Generation, LastSeen, Mark, NodeId, Position};
 
 /// How long a rival is remembered after it was last heard. Every node speaks to each sequencer several times as often.
 const MEMORY: Duration = Duration::from_secs(3);
@@ -19,6 +19,8 @@ pub(in crate::group) struct Rivals {
     nodes: BTreeMap<NodeId, (Option<LastSeen>, Duration)>,
     /// The last generation whose recovery has told this process that it has read our log.
     pub sealed: Generation,
+    /// The furthest entry of our log that another node has shown to be committed.
+    pub marked: Position,
     /// Whether it has declined to follow into a later generation, for the sake of its records.
     pub keeps_log: bool,
 }

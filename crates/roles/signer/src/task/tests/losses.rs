@@ -130,7 +130,7 @@ fn record_in_version_2(rig: &mut Rig, n: u64, payment: &str) {
     .map(|(kind, key, witness)| Write { epoch: DEPOSIT_FEED, key, kind, denomination: one, witness });
     let money = [Kind::Note, Kind::Output].into_iter().flat_map(|kind| booking(&request, kind).writes(&known));
     let spend = SpendId::new(&request.digest(), &Deposit::digest(&rig.view.charter.receipt_key, &request, payment));
-    let claim = Claim { spend, writes: [item].into_iter().chain(money).chain([id]).collect(), payout: None };
+    let claim = Claim { spend, writes: [item].into_iter().chain(money).chain([id]).collect(), ..Claim::blank() };
     rig.deposits.apply_claim(&claim);
     rig.records.extend(claim.into_records());
 }

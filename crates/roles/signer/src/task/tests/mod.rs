@@ -183,6 +183,11 @@ impl Rig {
                 Need::Reply(outcome) => return outcome,
                 Need::Refresh => Progress::Refreshed(NOW),
                 Need::Claim(_, claim) => {
+                    let expiry = Deal::of(&task.operation).and_then(|deal| deal.sale()?.first.expiry);
+                    assert!(
+                        expiry.is_none_or(|it| claim.provisos.deadline.is_some_and(|own| own <= it)),
+                        "a claim outlasts its sale"
+                    );
                     let claim = self.deposits.number_deposit(&claim).unwrap_or(claim);
                     let is_deposit =
                         |it: &Write| it.epoch == DEPOSIT_FEED || (it.epoch, it.kind) == (BOOKS, Kind::Note);

@@ -21,7 +21,7 @@ impl Rig {
     /// Writes what a rejection does.
     fn pay_refund(&mut self, quote: &MeltQuote) {
         let writes = traces::money(&refund::request(quote, &self.known()), &self.known()).collect();
-        let claim = Claim { spend: api::Rejection::spend_id(quote), writes, payout: None };
+        let claim = Claim { spend: api::Rejection::spend_id(quote), writes, ..Claim::blank() };
         self.records.extend(claim.into_records());
     }
 
@@ -163,7 +163,7 @@ fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
     rig.melt_quote(melt(&quote, coin.clone()));
     rig.records.retain(|record| record.epoch != tallow_protocol::CHANGE);
     let writes = traces::money(&refund.request(), &rig.known()).collect();
-    rig.records.extend(Claim { spend: api::Rejection::spend_id(&quote), writes, payout: None }.into_records());
+    rig.records.extend(Claim { spend: api::Rejection::spend_id(&quote), writes, ..Claim::blank() }.into_records());
 
     assert_eq!(rig.melt_quote(melt(&quote, coin)).refund, Some(refund));
     assert!(rig.melt_quote(Call::MeltQuote(quote)).rejected);

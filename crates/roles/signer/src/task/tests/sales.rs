@@ -86,7 +86,6 @@ fn a_swap_that_cleared_in_time_is_not_refused_on_the_word_of_a_lagging_store() {
     let first = rig.run(swap.clone());
     rig.pass(1, 1);
     let (mut task, mut need) = rig.start(swap);
-    assert_eq!(task.deadline(), Some(fixture::START));
     // Even a refresh can be from before the second in which the name expired.
     for _ in 0..3 {
         let progress = match &need {

@@ -25,7 +25,7 @@ fn paid_quote(rig: &mut Rig) -> MintQuote {
     let pubkey = Some(Hex(rig.treasury.public()));
     let quote = MintQuote { version: QuoteVersion::V2, amount: 8, nonce: Hex([1; 16]), pubkey };
     let writes = traces::money(&quote.request(), &rig.known()).collect();
-    rig.records.extend(Claim { spend: SpendId(Hex([1; 32])), writes, payout: None }.into_records());
+    rig.records.extend(Claim { spend: SpendId(Hex([1; 32])), writes, ..Claim::blank() }.into_records());
     quote
 }
 
