@@ -195,7 +195,7 @@ paths:
     post:
       operationId: pay
       summary: Pay an order, as a wallet does (NUT-18)
-      description: This is the order's `checkout_url`, where a browser gets its page. The statuses mean what those of `payOrder` do.
+      description: This is the order's `checkout_url`, where a browser gets its page. The statuses mean what those of `payOrder` do, but it gives 503 in place of 202.
       security: []
       requestBody:
         required: true
@@ -203,11 +203,14 @@ paths:
           application/json:
             schema:
               anyOf:
-                - { type: object, required: [token], properties: { token: { $ref: "#/components/schemas/Token" } } }
+                - type: object
+                  required: [token]
+                  properties:
+                    token: { $ref: "#/components/schemas/Token" }
+                    exact: { type: boolean, description: "Refuse, as `overpaid`, a token that is worth more than the order's request asks." }
                 - { type: object, required: [mint, unit, proofs], description: NUT-18's payload. }
       responses:
         "200": { $ref: "#/components/responses/Checkout" }
-        "202": { $ref: "#/components/responses/Checkout" }
         default: { $ref: "#/components/responses/Problem" }
 
   /pay/{shop}/{link}/state:
@@ -342,7 +345,7 @@ components:
       description: A file for `tallow wallet verify`.
       content: { application/json: { schema: { $ref: "#/components/schemas/Evidence" } } }
     Problem:
-      description: It was not done.
+      description: "A 408, 429 or 503 leaves the outcome open. After any other, it was not done."
       content: { application/json: { schema: { $ref: "#/components/schemas/Problem" } } }
 
   schemas:
@@ -400,7 +403,7 @@ components:
       properties:
         shop: { type: string }
         state: { $ref: "#/components/schemas/State" }
-        pending: { type: boolean, description: A token for it is with the bank. }
+        pending: { type: boolean, description: "The bank has yet to answer about it, so it may be paid already." }
         amount: { $ref: "#/components/schemas/Amount" }
         price: { type: string, examples: [12.50 eur] }
         memo: { type: [string, "null"] }
@@ -445,8 +448,9 @@ components:
       properties:
         state: { enum: [waiting, ready, cancelled] }
         price: { type: string }
-        reference: { type: string, description: "What the transfer must cite, while it is `waiting`." }
+        reference: { type: string, description: "What the transfer must cite, while it is `waiting`. A refund has none." }
         token: { type: string, description: Once it is `ready`. }
+        collected: { const: true, description: It is there once the token is spent. }
         qr: { type: [string, "null"], description: "The token as an SVG picture, if it fits one." }
 
     Payout:
@@ -492,7 +496,7 @@ components:
       properties:
         code:
           oneOf:
-            - { description: "400", enum: [invalid_request, invalid_token, unknown_keyset, wrong_amount, wrong_order] }
+            - { description: "400", enum: [invalid_request, invalid_token, unknown_keyset, wrong_amount, overpaid, wrong_order] }
             - { description: "401", const: unauthorized }
             - { description: "404", const: not_found }
             - { description: "405", const: method_not_allowed }

@@ -3,6 +3,8 @@ import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./pa
 const CONFIRMING = "Confirming the payment with the bank. Do not pay again.";
 let order;
 let isPaying = false;
+// The token that its payer has agreed to give, though it is worth more than the price.
+let { overpaying } = stored("sessionStorage");
 
 function display(news) {
   // An answer that was overtaken must not open the order again.
@@ -29,21 +31,28 @@ element("qr").addEventListener("error", () => element("qr").removeAttribute("src
 // The token is kept until its outcome is known, so that a reload asks again.
 async function pay(token) {
   isPaying = true;
-  stored("sessionStorage", { token });
+  stored("sessionStorage", { token, overpaying });
+  element("overpay").hidden = true;
   write({ status: CONFIRMING });
-  return ask("", { token }).finally(() => {
+  return ask("", { token, exact: token !== overpaying }).finally(() => {
     isPaying = false;
-    stored("sessionStorage", { token: undefined });
+    stored("sessionStorage", { token: undefined, overpaying: undefined });
   });
 }
 
 onSubmit("paste", async () => {
+  const token = element("token").value;
   try {
-    display(await pay(element("token").value));
+    display(await pay(token));
   } catch (refusal) {
     // If somebody else has just paid, the form is about to be hidden, and "Paid" alone would mislead.
     display(await ask("/state"));
     if (order.state !== "open") write({ unused: `Your token was not taken: ${refusal.message}.` });
+    element("overpay").hidden = refusal.cause !== "overpaid";
+    element("overpay").onclick = () => {
+      overpaying = token;
+      element("paste").requestSubmit();
+    };
     throw refusal;
   }
 });
@@ -54,9 +63,13 @@ if (unanswered) {
   element("paste").requestSubmit();
 }
 
+function onDoubt(reason) {
+  write({ status: `${isPaying ? CONFIRMING : "Reconnecting…"}${reason ? ` Last answer: ${reason}.` : ""}` });
+}
+
 try {
   do {
-    display(await ask("/state", null, () => write({ status: isPaying ? CONFIRMING : "Reconnecting…" })));
+    display(await ask("/state", null, onDoubt));
     await sleep(1);
   } while (order.state === "open");
   write({ status: "" });

@@ -21,7 +21,7 @@ export async function ask(path, body, onDoubt = () => {}) {
     const reply = await fetch(location.pathname + path, { ...post, signal: AbortSignal.timeout(40000) }).catch(() => null);
     const answer = await reply?.json().catch(() => null);
     if (answer && reply.status === 200) return answer;
-    if (answer?.detail && reply.status < 500 && ![408, 429].includes(reply.status)) throw new Error(answer.detail);
+    if (answer?.detail && reply.status < 500 && ![408, 429].includes(reply.status)) throw new Error(answer.detail, { cause: answer.code });
     onDoubt(answer?.detail);
     await sleep(2);
   }

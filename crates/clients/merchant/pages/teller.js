@@ -4,7 +4,10 @@
 import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
 let link = location.hash;
-const terms = await ask("/terms");
+const terms = await ask("/terms").catch((refusal) => {
+  write({ problem: `${refusal.message}.` });
+  throw refusal;
+});
 write({ shop: terms.shop, unit: terms.unit, instructions: terms.instructions });
 
 // Counts the unit's smallest part. A sign before three digits may part thousands, so it is taken only where it must not.
@@ -47,7 +50,7 @@ async function follow(claim, label) {
     write({ status: "", price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
-    show(claim.refund && news.state === "waiting" ? "sent" : news.state);
+    show(news.collected ? "collected" : claim.refund && news.state === "waiting" ? "sent" : news.state);
     if (news.state !== "waiting") return;
     await sleep(pause);
   }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
-use tallow_wallet::{Error, Turn};
+use tallow_wallet::{Error, Key, Turn};
 
 /// How often it asks for the bank's time and keysets. By those, orders expire and coins are renewed.
 const NEWS_EVERY: Duration = Duration::from_secs(1);
@@ -20,11 +20,20 @@ pub struct Chores {
     unvisited: Vec<String>,
     /// By shop.
     rounds_left: HashMap<String, usize>,
+    /// By shop, the old withdrawal that it last asked about. The bank may reject one at any time, so each visit takes the next.
+    paid_out: HashMap<String, Option<Key>>,
 }
 
 impl Chores {
     pub fn new(now: Instant) -> Self {
-        Self { news_at: now, visit_at: now, between_visits: ROUND, unvisited: Vec::new(), rounds_left: HashMap::new() }
+        Self {
+            news_at: now,
+            visit_at: now,
+            between_visits: ROUND,
+            unvisited: Vec::new(),
+            rounds_left: HashMap::new(),
+            paid_out: HashMap::new(),
+        }
     }
 
     pub fn next(&self) -> Instant {
@@ -51,6 +60,11 @@ impl Chores {
         }
         let name = self.unvisited.pop().expect("a partition is made with a shop");
         let mut shop = turn.shop(&name)?;
+        let paid_out = self.paid_out.entry(name.clone()).or_default();
+        // While the bank is away, these would pile up until the shop had no room for its orders.
+        if paid_out.is_none_or(|last| !shop.working().any(|(key, _)| key == last)) {
+            *paid_out = shop.check_paid_out(*paid_out)?;
+        }
         let rounds = self.rounds_left.entry(name).or_insert_with(|| {
             // The folder may be a snapshot, which no stamp shows, and its lost self may have been paid.
             shop.check_sales();

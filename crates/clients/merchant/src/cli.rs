@@ -78,20 +78,30 @@ pub fn run(args: Args) -> Result<()> {
             return served;
         }
         Action::AddShop { name, line, words } => {
-            let (command, secrets) = new_shop(name, line.absolute()?, words.as_deref())?;
-            carry_out(command)?;
+            let (command, secrets) = new_shop(name.clone(), line.absolute()?, words.as_deref())?;
+            let is_taken = carry_out(Command::Shops)?.as_array().into_iter().flatten().any(|it| it["name"] == name);
+            // New words can never be shown again, so their shop is added only once they are out.
+            if words.is_none() && !is_taken {
+                print(&secrets).and_then(|()| carry_out(command))?;
+            } else {
+                carry_out(command).and_then(|_| print(&secrets))?;
+            }
             eprintln!("Keep both, since they are shown only once. Whoever has the key or the words has the money.");
-            secrets
+            return Ok(());
         }
         Action::Configure { name, changes } => carry_out(Command::Configure { name, changes })?,
         Action::Shops => carry_out(Command::Shops)?,
         Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,
         Action::Backup { folder } => carry_out(Command::Backup { target: absolute(folder)? })?,
     };
+    print(&result)
+}
+
+fn print(result: &Value) -> Result<()> {
     Ok(writeln!(std::io::stdout(), "{result}")?)
 }
 
-/// The command that adds a shop, and what to print once it is done.
+/// The command that adds a shop, and its secrets.
 fn new_shop(name: String, line: Line, words_file: Option<&Path>) -> Result<(Command, Value)> {
     let (phrase, words) = match words_file {
         None => (generate_words(random()[..16].try_into()?), Words::Unused),
@@ -105,7 +115,7 @@ fn new_shop(name: String, line: Line, words_file: Option<&Path>) -> Result<(Comm
     let settings = Box::new(Settings {
         mint: client.gateways()[0].clone(),
         unit: client.active_keyset().into_result().context("cannot reach the bank")?.info.unit,
-        receipt_key: client.receipt_key().into_result().context("cannot read the bank's key")?,
+        receipt_key: bank_key(&line)?,
         seed: Seed(Hex(phrase.to_seed(""))),
     });
     let key = new_key();

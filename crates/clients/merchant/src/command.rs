@@ -95,7 +95,7 @@ async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<
 
     let saved = profile.clone();
     shop.write(move |shop| {
-        secret.is_none().then(|| webhooks::skip_the_past(shop)).transpose()?;
+        webhooks::place_cursor(shop, secret.is_some())?;
         saved.save(shop)
     })
     .await?;

@@ -18,6 +18,8 @@ use tallow_wallet::{Error, Settings, Shop, Turn};
 
 /// The folder that has one for each partition.
 const WALLETS: &str = "wallets";
+/// An empty file with this extension lies beside each partition's folder.
+const MADE: &str = "made";
 /// How many partitions the shops of one bank are spread over. A shop never moves.
 const PARTITIONS_PER_BANK: usize = 4;
 
@@ -32,6 +34,12 @@ pub struct Merchant {
 fn open_partition(path: &Path) -> Result<Option<(u32, Store)>> {
     let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok()) else { return Ok(None) };
     Ok(Store::open(path).with_context(|| format!("cannot open {}", path.display()))?.map(|store| (number, store)))
+}
+
+/// Records that a partition is whole, so that its loss is not taken for a creation that was cut short.
+fn mark_made(folder: &Path, number: u32) -> Result<()> {
+    std::fs::File::create(folder.join(WALLETS).join(format!("{number}.{MADE}")))?;
+    Ok(std::fs::File::open(folder.join(WALLETS))?.sync_all()?)
 }
 
 impl Merchant {
@@ -50,6 +58,15 @@ impl Merchant {
         let (partitions, shops, is_online) = Default::default();
         let merchant = Self { path: path.into(), partitions, shops, is_online, _lock: disk };
         let paths = path.join(WALLETS).read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
+        for mark in paths.iter().filter(|path| path.extension().is_some_and(|it| it == MADE)) {
+            let database = mark.with_extension("").join(tallow_wallet::FILE);
+            ensure!(
+                database.try_exists()?,
+                "{} is missing, and shops with it. Serve a backup, or delete {} and add those shops from their words",
+                database.display(),
+                mark.display()
+            );
+        }
         std::thread::scope(|scope| {
             let openings: Vec<_> = paths.iter().map(|path| scope.spawn(|| open_partition(path))).collect();
             openings.into_iter().try_for_each(|opening| {
@@ -61,6 +78,7 @@ impl Merchant {
     }
 
     fn adopt(&self, number: u32, mut store: Store) -> Result<()> {
+        mark_made(&self.path, number)?;
         let shops = store.shops()?;
         let (_, settings, profile) = shops.first().context("a wallet has no shop")?;
         let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line)?.into())?;
@@ -150,6 +168,7 @@ impl Merchant {
             let disk = OsDisk::new(draft.path().join(WALLETS).join(partition.number.to_string()))?;
             let snapshot = partition.errand(Store::snapshot).await?;
             tokio::task::spawn_blocking(move || snapshot.write_to(&disk)).await??;
+            mark_made(draft.path(), partition.number)?;
         }
         std::fs::rename(draft.path(), target).with_context(|| format!("cannot create {}", target.display()))?;
         Ok(std::fs::File::open(parent)?.sync_all()?)

@@ -19,6 +19,8 @@ use tallow_wallet::{Error, Shop, unix_now};
 
 /// The row with the cursor of the last event that was delivered.
 const DELIVERED: &str = "merchant webhook cursor";
+/// The row which says that the shop has had a webhook.
+const WAS_SET: &str = "merchant webhook was set";
 const EVENTS_MAX: usize = 250;
 const ATTEMPT_LIMIT: Duration = Duration::from_secs(15);
 const PAUSE_MIN: Duration = Duration::from_millis(250);
@@ -35,8 +37,11 @@ fn client() -> reqwest::ClientBuilder {
     client.user_agent(concat!("tallow/", env!("CARGO_PKG_VERSION")))
 }
 
-/// Has a new webhook begin with the next event.
-pub fn skip_the_past(shop: &mut Shop) -> Result<(), Error> {
+/// Has a shop's first webhook begin with the next event. Any later one goes on where the last stopped.
+pub fn place_cursor(shop: &mut Shop, has_webhook: bool) -> Result<(), Error> {
+    if has_webhook || shop.remark(WAS_SET)? == Some(true) {
+        return shop.set_remark(WAS_SET, &true);
+    }
     let last = shop.last_cursor()?;
     shop.set_remark(DELIVERED, &last)
 }
@@ -51,13 +56,14 @@ pub fn restart(shop: &Arc<ShopHandle>) {
 /// It ends only when the server stops.
 async fn deliver(shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
     let mut after = shop.read(|shop| Ok(Place(shop.remark(DELIVERED)?.flatten()))).await?;
+    let (mut limit, mut pause) = (EVENTS_MAX, PAUSE_MIN);
     loop {
-        let (page, mut pause) = (feed::page(&shop, after, EVENTS_MAX, FEED_WAIT).await?, PAUSE_MIN);
-        after = page.cursor;
+        let page = feed::page(&shop, after, limit, FEED_WAIT).await?;
         if page.events.is_empty() {
+            after = page.cursor;
             continue;
         }
-        while let Err(error) = post(&webhook, &page).await {
+        if let Err(error) = post(&webhook, &page).await {
             METRICS.webhooks_failed.add(1);
             tracing::warn!(
                 shop = &*shop.name,
@@ -65,8 +71,11 @@ async fn deliver(shop: Arc<ShopHandle>, webhook: Webhook) -> Reply<()> {
                 "a webhook failed, and will be sent again"
             );
             tokio::time::sleep(pause).await;
-            pause = PAUSE_MAX.min(pause * 2);
+            // The page may be more than its receiver can take at once.
+            (limit, pause) = (page.events.len().div_ceil(2), PAUSE_MAX.min(pause * 2));
+            continue;
         }
+        (after, limit, pause) = (page.cursor, EVENTS_MAX.min(limit + limit.div_ceil(4)), PAUSE_MIN);
         METRICS.webhooks_delivered.add(1);
         shop.write(move |shop| shop.set_remark(DELIVERED, &after.0)).await?;
     }

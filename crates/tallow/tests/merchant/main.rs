@@ -7,13 +7,13 @@ mod browser;
 mod calls;
 mod described;
 #[path = "../payments/link.rs"]
-#[expect(dead_code, reason = "the wallet's tests use the rest")]
 mod link;
 mod money_out;
 mod operating;
 mod orders;
 mod pages;
 mod public;
+mod restored;
 mod rig;
 mod teller;
 mod trial;

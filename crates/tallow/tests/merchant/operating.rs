@@ -3,7 +3,7 @@
 use crate::calls::with;
 use crate::link::proxy_with;
 use crate::orders::summary;
-use crate::rig::{Market, Till, in_parallel, link, text, until};
+use crate::rig::{Market, PROGRAM, Till, in_parallel, link, text, until};
 use serde_json::{Value, json};
 use std::process::Command;
 
@@ -158,4 +158,57 @@ fn a_restored_server_that_cannot_ask_the_bank_does_not_call_a_paid_order_unpaid(
     assert_eq!(till.order("1", 5)["pending"], true);
     market.merchant(&["gateways", "--url", market.url()]);
     until("the sale", || summary(&till) == ["paid 1"]);
+}
+
+/// kiosk-12
+#[test]
+fn a_shop_is_not_added_with_gateways_of_two_banks() {
+    let (market, elsewhere) = (Market::start(&[]), Market::start(&[]));
+    let output = market.tallow(&["merchant", "add-shop", "cafe", "--url", &[market.url(), elsewhere.url()].join(",")]);
+    assert!(!output.status.success() && String::from_utf8(output.stderr).unwrap().contains("several banks"));
+}
+
+/// trail-34
+#[test]
+fn a_shop_whose_words_could_not_be_printed_is_not_added() {
+    let market = Market::start(&[]);
+    let mut add = Command::new(PROGRAM);
+    add.args(["merchant", "add-shop", "cafe", "--url", market.url()]).current_dir(market.path(""));
+    assert!(!add.stdout(std::fs::File::create("/dev/full").unwrap()).status().unwrap().success());
+    market.add_shop("cafe", market.url(), &[]);
+}
+
+/// kiosk-25
+#[test]
+fn a_folder_or_a_backup_that_has_lost_a_database_is_not_opened() {
+    let market = Market::start(&[]);
+    _ = ["cafe", "bakery"].map(|name| market.add_shop(name, market.url(), &[]));
+    market.merchant(&["backup", "backup"]);
+    std::fs::remove_file(market.path("merchant/wallets/1/wallet.redb")).unwrap();
+    std::fs::remove_dir_all(market.path("backup/wallets/1")).unwrap();
+    for folder in ["merchant", "backup"] {
+        let output = market.tallow(&["merchant", "shops", "--dir", folder]);
+        let remarks = String::from_utf8(output.stderr).unwrap();
+        assert!(!output.status.success() && remarks.contains("wallets/1/wallet.redb is missing"), "{remarks}");
+    }
+    std::fs::remove_file(market.path("merchant/wallets/1.made")).unwrap();
+    market.add_shop("bakery", market.url(), &[]);
+}
+
+/// basket-2
+#[test]
+fn a_log_that_has_lost_its_end_loses_no_sale() {
+    for sectors in [0, 1] {
+        let (market, till) = Market::with_shop(&[]);
+        (0..3).for_each(|id| _ = till.sell(&id.to_string(), 100, &market.issue(100)));
+        market.kill();
+        for name in ["merchant/wallets/0/wallet.log.0", "merchant/wallets/0/wallet.log.1"] {
+            let log = std::fs::File::options().write(true).open(market.path(name)).unwrap();
+            log.set_len(sectors * 4096).unwrap();
+        }
+        market.serve();
+        assert_eq!(till.balance(), 300);
+        (0..3).for_each(|id| until("the sale", || till.order(&id.to_string(), 100)["state"] == "paid"));
+        assert_eq!(summary(&till).iter().filter(|event| event.starts_with("paid")).count(), 3);
+    }
 }

@@ -139,6 +139,7 @@ fn a_request_that_can_be_paid_many_times_is_paid_once_for_each_order() {
     assert!(market.run(&["wallet", "-wa", "settle", &request, "--order=1", "--json"]).contains(r#""order":"1""#));
 }
 
+/// spec-3
 #[test]
 fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let market = Market::start(&[]);
@@ -146,7 +147,11 @@ fn a_token_that_the_bank_has_not_answered_is_no_failure_and_clears_by_itself() {
     let paths = ["orders/0/token".to_owned(), link(&till.order("1", 5)).into()];
     till.order("0", 5);
     let post_twice = |path, token| [(); 2].map(|()| till.call("POST", path, with(&token)));
-    for reply in in_parallel(2, 2, |_, n| post_twice(&paths[n], market.issue(5))).concat() {
+    let replies = in_parallel(2, 2, |_, n| post_twice(&paths[n], market.issue(5)));
+    // Stock wallets take any 2xx for a payment.
+    assert!(replies[1].iter().all(|it| it.body["code"] == "bank_unavailable"), "{replies:?}");
+    assert_eq!(till.get(&format!("{}/state", paths[1]))["pending"], true);
+    for reply in &replies[0] {
         assert_eq!((reply.status, &reply.body["state"], &reply.body["pending"]), (202, &json!("open"), &json!(true)));
     }
     market.serve();
@@ -338,7 +343,7 @@ fn a_key_opens_one_shop_and_mistakes_are_named() {
     ] {
         till.refused("GET", path, Value::Null, "invalid_request");
     }
-    till.refused("POST", "orders/2/token", with(&token), "not_found");
+    assert_eq!(till.call("POST", "orders/2/token", with(&token)).body["code"], "order_lost");
     till.refused("POST", "orders/1/token", with(&&token[..100]), "invalid_token");
     till.refused("POST", "orders/1/token", with(&Market::start(&[]).issue(5)), "unknown_keyset");
     till.ok("POST", "orders/1/token", with(&token));

@@ -267,3 +267,74 @@ fn a_pasted_token_is_followed_to_its_outcome_across_a_reload() {
     signal_stores(&market, Signal::CONT);
     screen.browser.shows("spent");
 }
+
+/// screen-2, screen-9, screen-12
+#[test]
+#[ignore = "needs Chromium"]
+fn the_checkout_names_what_a_token_lacks_and_asks_before_it_overpays() {
+    let (market, till) = Market::with_shop(&["--fee-ppk=100"]);
+    let mut screen = Screen::open(text(&till.order("1", 21)["checkout_url"]), SCREENS[0]);
+    screen.reaches("checkout-small", "Scan it");
+    screen.submit("paste", &[("token", &market.issue(21).to_string())]);
+    screen.browser.shows("takes a token of 22 sat");
+    screen.submit("paste", &[("token", &Market::start(&[]).issue(22).to_string())]);
+    screen.browser.shows("may be another bank's");
+    screen.submit("paste", &[("token", &market.issue(500).to_string())]);
+    screen.reaches("checkout-overpaid", "479 sat more than the price");
+    assert_eq!((till.get("orders/1")["state"].take(), till.balance()), (json!("open"), 0));
+
+    signal_stores(&market, Signal::STOP);
+    screen.click("#overpay");
+    screen.browser.shows("Do not pay again");
+    screen.reload();
+    screen.browser.shows("Do not pay again");
+    signal_stores(&market, Signal::CONT);
+    screen.browser.shows("Paid");
+    assert_eq!((screen.read("status"), till.balance()), (json!(""), 499));
+}
+
+/// screen-14
+#[test]
+#[ignore = "needs Chromium"]
+fn a_wrong_or_lost_link_gets_a_page_that_says_so() {
+    let (market, till) = Market::with_shop(&[]);
+    let kept = till.order("1", 21);
+    market.merchant(&["backup", "backup"]);
+    let lost = till.order("2", 21);
+    market.restore("backup");
+    for (path, wanted) in [
+        (&*format!("{}/", link(&kept)), "Scan it"),
+        (link(&lost), "a restore has lost this order"),
+        ("/pay/bakery/x", "no such shop"),
+        ("/teller/cafe/", "no such teller"),
+    ] {
+        let mut screen = Screen::open(&(till.address("public") + path), SCREENS[1]);
+        screen.browser.shows(wanted);
+        assert_eq!(screen.browser.evaluate("document.contentType"), "text/html");
+    }
+}
+
+/// screen-8
+#[test]
+#[ignore = "known bug: screen-8"]
+#[should_panic(expected = "the payout was made before its amount was shown")]
+fn the_teller_shows_a_payouts_amount_before_it_pays() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64);
+    cash_out(&teller, &token.to_string()).browser.shows("64 sat");
+    assert!(market.take_back(&token), "the payout was made before its amount was shown");
+}
+
+/// screen-11
+#[test]
+#[ignore = "needs Chromium"]
+fn a_top_up_whose_token_has_been_received_says_so() {
+    let (market, teller) = with_teller();
+    let mut screen = Screen::open(&format!("{teller}#amount=21&ticket={}", "07".repeat(32)), SCREENS[1]);
+    screen.browser.shows("With this reference");
+    market.run(&["treasury", "--dir=bank", "deposit", text(&screen.read("reference")), "1"]);
+    screen.browser.shows("Your token is ready");
+    assert!(market.take_back(&read_token(&market, &screen.read("minted"))));
+    screen.reload();
+    screen.reaches("teller-collected", "Collected");
+}

@@ -132,6 +132,19 @@ fn second_tries_do_not_wait_for_each_others_outcomes() {
     in_parallel(12, 12, |_, number| {
         let order = till.order(&number.to_string(), 5);
         till.refused("POST", link(&order), with(&market.issue(4)), "wrong_amount");
-        assert_eq!(till.call("POST", link(&order), with(&market.issue(5))).status, 202);
+        assert_eq!(till.call("POST", link(&order), with(&market.issue(5))).body["code"], "bank_unavailable");
+        assert_eq!(till.get(&format!("{}/state", link(&order)))["pending"], true);
     });
+}
+
+/// spec-10
+#[test]
+fn a_request_names_every_gateway_of_its_shop() {
+    let market = Market::start(&[]);
+    let gateways = Vec::from_iter(market.client.gateways().iter().rev().cloned());
+    let till = market.add_shop("cafe", &gateways.join(","), &[]);
+    market.serve();
+    let request: tallow_cashu::request::PaymentRequest =
+        till.order("1", 5)["request"].as_str().unwrap().parse().unwrap();
+    assert_eq!(request.mints, gateways);
 }

@@ -1,13 +1,13 @@
 //! Webhooks, at a receiver that the test answers by hand.
 
 use crate::described;
-use crate::rig::{Market, text, until};
+use crate::rig::{Market, PROGRAM, text, until};
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use serde_json::Value;
 use std::collections::HashMap;
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 
 struct Receiver {
     listener: TcpListener,
@@ -21,11 +21,15 @@ impl Receiver {
         Self { url: format!("http://{}/hook/{}", listener.local_addr().unwrap(), "aZ3-xQ9_".repeat(20)), listener }
     }
 
-    /// Checks the next delivery, answers it with this status and any headers, and returns the orders of its events.
-    fn take(&self, secret: &str, answer: &str) -> Vec<String> {
+    fn accept(&self) -> TcpStream {
         let mut socket = None;
         until("a webhook", || self.listener.accept().map(|(accepted, _)| socket = Some(accepted)).is_ok());
-        let mut reader = BufReader::new(socket.unwrap());
+        socket.unwrap()
+    }
+
+    /// Checks the next delivery, answers it with this status and any headers, and returns the orders of its events.
+    fn take(&self, secret: &str, answer: &str) -> Vec<String> {
+        let mut reader = BufReader::new(self.accept());
         let lines = reader.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty());
         let head: HashMap<String, String> =
             lines.filter_map(|line| line.split_once(": ").map(|(a, b)| (a.into(), b.into()))).collect();
@@ -43,6 +47,7 @@ impl Receiver {
     }
 }
 
+/// spec-6
 #[test]
 fn events_are_delivered_in_order_until_they_are_taken_and_only_where_the_configuration_says() {
     let (market, till) = Market::with_shop(&[]);
@@ -66,9 +71,35 @@ fn events_are_delivered_in_order_until_they_are_taken_and_only_where_the_configu
     assert_eq!(second.take(secret, "200 OK"), ["2", "3"]);
 
     market.merchant(&["configure", "cafe", "--no-webhook"]);
-    sell("unheard");
+    sell("meanwhile");
     let settings = market.merchant(&["configure", "cafe", "--webhook", &second.url]);
     assert_ne!(settings["webhook_secret"], secret);
-    sell("4");
-    assert_eq!(second.take(text(&settings["webhook_secret"]), "200 OK"), ["4"]);
+    assert_eq!(second.take(text(&settings["webhook_secret"]), "200 OK"), ["meanwhile"]);
+}
+
+/// field-3
+#[test]
+fn a_receiver_that_cannot_take_a_page_is_sent_smaller_ones() {
+    let ((market, till), stopped, receiver) = (Market::with_shop(&[]), Receiver::new(), Receiver::new());
+    market.merchant(&["configure", "cafe", "--webhook", &stopped.url]);
+    _ = ["1", "2", "3", "4"].map(|id| till.sell(id, 5, &market.issue(5)));
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
+    let answers = ["413 Large", "413 Large", "200 OK", "413 Large", "200 OK", "200 OK"];
+    let pages = answers.map(|answer| receiver.take(text(&settings["webhook_secret"]), answer).concat());
+    assert_eq!(pages, ["1234", "12", "1", "23", "2", "34"]);
+}
+
+/// spec-11
+#[test]
+fn a_webhook_goes_to_the_socks_proxy_that_the_environment_names() {
+    let ((market, till), proxy) = (Market::with_shop(&[]), Receiver::new());
+    market.merchant(&["configure", "cafe", "--webhook", &proxy.url.replace("127.0.0.1", "localhost")]);
+    let mut server = std::process::Command::new(PROGRAM);
+    server.env_clear().env("no_proxy", "127.0.0.1");
+    server.env("all_proxy", format!("socks5h://{}", proxy.listener.local_addr().unwrap()));
+    market.serve_by(server);
+    till.sell("1", 5, &market.issue(5));
+    let mut version = [0];
+    proxy.accept().read_exact(&mut version).unwrap();
+    assert_eq!(version, [5]);
 }

@@ -17,6 +17,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use axum::routing::{get, post};
 use axum::{Json, Router};
+pub use orders::CHECK_PATIENCE;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;

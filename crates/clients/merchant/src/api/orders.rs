@@ -6,7 +6,7 @@ use crate::extract::{Input, Path, Query};
 use crate::feed::WITHDRAWAL_PREFIX;
 use crate::merchant::Server;
 use crate::problem::{Code, Problem, Reply};
-use crate::sales::{Naming, OrderRef, Snapshot, State, check_size, order_lost, respond, return_url_row};
+use crate::sales::{Naming, OrderRef, Snapshot, State, check_size, respond, return_url_row};
 use crate::shop::{PATIENCE, Seen};
 use axum::Json;
 use axum::extract::FromRequestParts;
@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_wallet::{Error, Fate, Key, OrderId, Shop, Standing, Terms, find_token};
+use tallow_wallet::{Error, Key, OrderId, Shop, Standing, Terms, find_token};
 
 /// How long a call waits to hear from the bank whether an order that looks open was paid before a restore.
 pub const CHECK_PATIENCE: Duration = Duration::from_secs(1);
@@ -182,7 +182,10 @@ async fn checked(
 pub async fn token(Named(order, _): Named, Input(Payment { token }): Input<Payment>) -> Reply<Response> {
     let token = check_size(find_token(&token).map_err(|error| Code::InvalidToken.because(error))?)?;
     let offer = match order.offer(token, PATIENCE).await {
-        Err(problem) if problem.code == Code::NotFound && order.trace(None).await? == Fate::Paid => Err(order_lost()),
+        // Not even the bank can refuse this token, since a lost server's swap of it may still be on its way.
+        Err(problem) if problem.code == Code::NotFound => {
+            Err(Code::OrderLost.because(format!("{problem}, so PUT the order, and send the same token again")))
+        }
         offer => offer,
     }?;
     Ok(respond(offer.has_paid, view(&order, offer.order)))

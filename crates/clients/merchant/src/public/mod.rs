@@ -7,6 +7,7 @@ mod teller;
 
 use crate::listen::with_fallbacks;
 use crate::merchant::Server;
+use crate::problem::{Code, Problem};
 use admission::Admission;
 use axum::Router;
 use axum::http::{HeaderName, HeaderValue, StatusCode, header};
@@ -32,11 +33,19 @@ struct Public {
     admission: Admission,
 }
 
+/// A token may have paid at a shop or a teller that a restore has lost, so their absence refuses none.
+fn perhaps_lost(what: &str) -> Problem {
+    Code::OrderLost
+        .because(format!("this server has no such {what} now, so check the link, or ask its operator to restore it"))
+}
+
 pub fn routes(server: Arc<Server>) -> Router {
     let routes = Router::new()
         .route("/pay/{shop}/{link}", get(checkout::page).post(checkout::pay).options(StatusCode::NO_CONTENT))
         .route("/pay/{shop}/{link}/state", get(checkout::state))
         .route("/pay/{shop}/{link}/qr.svg", get(checkout::qr))
+        .route("/pay/{shop}/{link}/", get(pages::without_slash))
+        .route("/teller/{shop}/", get(pages::without_slash))
         .route("/teller/{shop}", get(teller::page))
         .route("/teller/{shop}/terms", get(teller::terms))
         .route("/teller/{shop}/top-up", post(teller::top_up))

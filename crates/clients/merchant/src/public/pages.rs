@@ -2,8 +2,9 @@
 
 use crate::extract::Path;
 use crate::problem::{Code, Reply};
+use axum::http::Uri;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Redirect};
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
 
@@ -20,6 +21,11 @@ pub async fn asset(Path(name): Path<String>) -> Reply<impl IntoResponse> {
         _ => return Err(Code::NotFound.because("there is nothing at this path")),
     };
     Ok(([(CONTENT_TYPE, media_type)], text))
+}
+
+/// The address is relative, since a proxy may serve the port under a prefix.
+pub async fn without_slash(uri: Uri) -> Redirect {
+    Redirect::permanent(&format!("../{}", uri.path().rsplit('/').nth(1).unwrap_or_default()))
 }
 
 /// The text's QR code in SVG, unless it is too long for one. A screen has no stains, so it has the least error correction.

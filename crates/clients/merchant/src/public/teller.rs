@@ -14,6 +14,7 @@ use crate::problem::{Code, Problem, Reply};
 use crate::sales::check_size;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
+use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Html;
 use hmac::Mac;
@@ -23,8 +24,8 @@ use std::sync::Arc;
 use tallow_cashu::amount::{decimals, show};
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteState, QuoteVersion};
-use tallow_cashu::{Hex, KeysetId, RestoreRequest, fee};
-use tallow_wallet::{Answer, Call, Client, Error, Failure, Output, Swap, find_token};
+use tallow_cashu::{Hex, KeysetId, RestoreRequest, StatusRequest, fee};
+use tallow_wallet::{Answer, Call, Client, Error, Failure, Output, Swap, check_sizes, find_token};
 
 /// A shop's teller, if its operator has opened one.
 pub struct Teller {
@@ -43,7 +44,7 @@ impl FromRequestParts<Arc<Public>> for Teller {
             let (instructions, client) = (lock(&shop.profile).teller.clone()?, shop.partition.bank.client());
             Some(Self { name: shop.name.clone(), unit: shop.unit.clone(), instructions, client })
         });
-        teller.ok_or_else(|| Code::NotFound.because("there is no such teller"))
+        teller.ok_or_else(|| super::perhaps_lost("teller"))
     }
 }
 
@@ -59,8 +60,18 @@ pub struct TopUp {
 #[derive(Serialize)]
 #[serde(tag = "state", rename_all = "snake_case")]
 enum Progress {
-    Waiting { reference: String },
-    Ready { token: String, qr: Option<String> },
+    Waiting {
+        /// No transfer pays a refund, so that has none.
+        #[serde(skip_serializing_if = "Option::is_none")]
+        reference: Option<String>,
+    },
+    Ready {
+        token: String,
+        qr: Option<String>,
+        /// All of its coins are spent.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        collected: bool,
+    },
     Cancelled,
 }
 
@@ -85,12 +96,14 @@ pub struct PayoutView {
     refund: MintQuote,
 }
 
-pub async fn page(_: Teller) -> Html<&'static str> {
-    Html(pages::TELLER)
+/// The page itself tells a person that a link is wrong.
+pub async fn page(teller: Reply<Teller>) -> (StatusCode, Html<&'static str>) {
+    (teller.map_or(StatusCode::NOT_FOUND, |_| StatusCode::OK), Html(pages::TELLER))
 }
 
-pub async fn terms(Teller { name, unit, instructions, .. }: Teller) -> Json<Value> {
-    Json(json!({ "shop": *name, "unit": unit, "decimals": decimals(&unit), "instructions": instructions }))
+pub async fn terms(teller: Reply<Teller>) -> Reply<Json<Value>> {
+    let Teller { name, unit, instructions, .. } = teller.map_err(|problem| Code::NotFound.because(problem))?;
+    Ok(Json(json!({ "shop": *name, "unit": unit, "decimals": decimals(&unit), "instructions": instructions })))
 }
 
 pub async fn top_up(
@@ -114,7 +127,11 @@ pub async fn top_up(
         _ => return Err(Code::InvalidRequest.because("give either `amount` or `refund`")),
     };
     let price = show(quote.amount, &teller.unit);
-    let progress = public.admission.teller.run(rest_after(0), move || teller.top_up(ticket, quote)).await?;
+    let progress = public
+        .admission
+        .teller
+        .run(rest_after(0), move || teller.top_up(ticket, quote, order.refund.is_some()))
+        .await?;
     Ok(Json(TopUpView { price, progress }))
 }
 
@@ -124,6 +141,7 @@ pub async fn payout(
     Input(order): Input<Payout>,
 ) -> Reply<Json<PayoutView>> {
     let token = check_size(find_token(&order.token).map_err(|error| Code::InvalidToken.because(error))?)?;
+    check_sizes(token.coins.iter().map(|coin| (&coin.secret, &coin.witness)))?;
     if !MeltQuote::is_destination(&order.destination) {
         return Err(Error::Destination.into());
     }
@@ -152,7 +170,7 @@ fn mint_of(ticket: Hex<32>, quote: MintQuote, keyset: KeysetId) -> Swap {
 }
 
 impl Teller {
-    fn top_up(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Progress> {
+    fn top_up(&self, ticket: Hex<32>, quote: MintQuote, is_refund: bool) -> Reply<Progress> {
         let Answer::MintQuote(known) = heard(self.client.perform(&Call::MintQuote(quote)))? else {
             return Err(not_known_yet());
         };
@@ -160,15 +178,17 @@ impl Teller {
             _ if known.cancelled => return Ok(Progress::Cancelled),
             QuoteState::Paid => self.mint(ticket, quote)?,
             QuoteState::Issued => self.restore(ticket, quote)?,
+            _ if is_refund => return Ok(Progress::Waiting { reference: None }),
             _ if let Some(why) = self.client.restriction_on_deposit(quote.amount, &self.unit) => {
                 return Err(Code::BankUnavailable.because(format!("pay nothing yet, since the bank says {why}")));
             }
-            _ => return Ok(Progress::Waiting { reference: quote.request().to_string() }),
+            _ => return Ok(Progress::Waiting { reference: Some(quote.request().to_string()) }),
         };
+        let collected = !self.are_spent(&coins)?.contains(&false);
         let token =
             Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins }.to_string();
         // The picture keeps the proofs too: without their blinding factors, the coins would not survive a revocation.
-        Ok(Progress::Ready { qr: pages::qr(&token), token })
+        Ok(Progress::Ready { qr: pages::qr(&token), token, collected })
     }
 
     /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
@@ -180,9 +200,9 @@ impl Teller {
         mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())
     }
 
-    /// Finds the coins of an earlier call, in whichever keyset was active then.
+    /// Finds the coins of an earlier call, in whichever keyset was active then, unless that has expired.
     fn restore(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Vec<Coin>> {
-        for info in self.keysets()? {
+        for info in self.keysets()?.into_iter().filter(|info| !info.expired) {
             let mint = mint_of(ticket, quote, info.id);
             let call = Call::Restore(RestoreRequest { outputs: mint.request().outputs });
             if let Answer::Restore(reply) = heard(self.client.perform(&call))?
@@ -192,6 +212,12 @@ impl Teller {
             }
         }
         Err(Code::TokenSpent.because("this money was collected with another ticket, or has expired"))
+    }
+
+    fn are_spent(&self, coins: &[Coin]) -> Reply<Vec<bool>> {
+        let ys = tallow_wallet::serials(coins.iter().map(|coin| &coin.secret));
+        let spends = heard(self.client.status(&StatusRequest { ys, keyset: None, receipts: false }))?;
+        Ok(spends.iter().map(Option::is_some).collect())
     }
 
     /// A list that is known to lack none.
@@ -204,7 +230,14 @@ impl Teller {
 
     fn pay_out(&self, mut token: Token, destination: String) -> Reply<PayoutView> {
         let keysets = self.keysets()?;
-        token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()).map_err(Error::Token)?;
+        if let Err(error) = token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()) {
+            // The list lacks archived keysets, and this very payout may have spent coins of one.
+            return Err(if self.are_spent(&token.coins)?.contains(&true) {
+                Code::Untraced.because("the token is spent, and the bank no longer knows whether this payout did that")
+            } else {
+                Error::Token(error).into()
+            });
+        }
         token.coins.sort_by(|a, b| a.secret.cmp(&b.secret));
         let keyset_of = |coin: &Coin| keysets.iter().find(|info| info.id == coin.id);
         let fee = fee(token.coins.iter().filter_map(keyset_of).map(|info| info.input_fee_ppk));

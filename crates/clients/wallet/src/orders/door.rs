@@ -18,8 +18,10 @@ const SMALL_COINS_MAX: usize = BODY_BYTES_MAX / (8 * SECRET_BYTES_MAX);
 /// By how much two gateways' readings of the bank's time may differ.
 const TIME_SLACK_SECONDS: u64 = 5;
 
-/// Takes the secret and the witness of each coin.
-fn check_sizes<'a>(mut coins: impl ExactSizeIterator<Item = (&'a String, &'a Option<String>)>) -> Result<(), Error> {
+/// Refuses coins that are too large or too many for the bank. Takes the secret and the witness of each.
+pub fn check_sizes<'a>(
+    mut coins: impl ExactSizeIterator<Item = (&'a String, &'a Option<String>)>,
+) -> Result<(), Error> {
     let is_long = |(secret, witness): (&String, &Option<String>)| {
         secret.len() > SECRET_BYTES_MAX || witness.as_ref().is_some_and(|it| it.len() > WITNESS_BYTES_MAX)
     };

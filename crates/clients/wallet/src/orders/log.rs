@@ -3,6 +3,7 @@
 //! Its two files are used in turn, each for one *generation* of entries, and are overwritten from the start. An entry begins
 //! at a sector, and has a checksum, its generation and its length. Once it is synced, an empty entry is written after it, which
 //! the next one replaces. So a bad entry with a good one behind it is damage, and any other is a write that was cut short.
+//! A log that does not end in an empty entry may also have lost commits with the end of its file.
 
 use super::Error;
 use std::io::ErrorKind;
@@ -39,7 +40,8 @@ impl Log {
     pub fn create(disk: &dyn Disk, generation: u64) -> Result<Self, Error> {
         let files = [disk.create(FILES[0])?, disk.create(FILES[1])?];
         disk.sync_names()?;
-        Ok(Self { files, generation, bytes: 0 })
+        let log = Self { files, generation, bytes: 0 };
+        log.mark_end().map(|()| log)
     }
 
     fn file(&self) -> &dyn File {
@@ -52,6 +54,10 @@ impl Log {
         self.file().write_at(&bytes, self.bytes)?;
         self.file().sync()?;
         self.bytes += bytes.len().next_multiple_of(SECTOR_BYTES) as u64;
+        self.mark_end()
+    }
+
+    fn mark_end(&self) -> Result<(), Error> {
         Ok(self.file().write_at(&encode(self.generation, &[])?, self.bytes)?)
     }
 
@@ -59,12 +65,16 @@ impl Log {
     pub fn turn_over(&mut self) -> Result<(), Error> {
         self.file().sync()?;
         (self.generation, self.bytes) = (self.generation + 1, 0);
-        Ok(())
+        self.mark_end()
     }
 
-    /// Hands over the entries of the `first` generation and the next, oldest first.
-    pub fn replay(disk: &dyn Disk, first: u64, mut take: impl FnMut(&[u8]) -> Result<(), Error>) -> Result<(), Error> {
-        let mut may_go_on = true;
+    /// Hands over the entries of the `first` generation and the next, oldest first. Returns whether the log has its end.
+    pub fn replay(
+        disk: &dyn Disk,
+        first: u64,
+        mut take: impl FnMut(&[u8]) -> Result<(), Error>,
+    ) -> Result<bool, Error> {
+        let (mut may_go_on, mut has_end) = (true, false);
         for generation in [first, first + 1] {
             let name = FILES[generation as usize % 2];
             let bytes = match disk.open(name) {
@@ -82,10 +92,11 @@ impl Log {
                     Some([]) => is_whole = true,
                     Some(entry) => take(entry)?,
                 }
+                has_end = entry.map_or(has_end, <[_]>::is_empty);
                 offset += (HEAD_BYTES + entry.map_or(0, <[_]>::len)).next_multiple_of(SECTOR_BYTES);
             }
             may_go_on = is_whole;
         }
-        Ok(())
+        Ok(has_end)
     }
 }

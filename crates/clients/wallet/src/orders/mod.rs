@@ -54,6 +54,7 @@ mod wallet;
 pub use batch::Batch;
 pub use counters::{GAP, HIGH_START, REACH};
 pub use database::{FILE, Logging, Snapshot};
+pub use door::check_sizes;
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
 pub use import::{Import, ImportedKeyset};

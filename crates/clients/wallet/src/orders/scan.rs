@@ -90,6 +90,12 @@ impl Shop<'_> {
         self.rows.list(Table::PaidOut, &[], usize::MAX)?.into_iter().try_for_each(|key: Key| self.check(key))
     }
 
+    /// Asks whether the next of its [old](super::Ending::PaidOut) withdrawals has been rejected, and returns its key.
+    pub fn check_paid_out(&mut self, after: Option<Key>) -> Result<Option<Key>, Error> {
+        let next = self.rows.list(Table::PaidOut, &after.map(super::shop::bytes).unwrap_or_default(), 1)?.pop();
+        next.map_or(Ok(()), |key| self.check(key)).map(|()| next)
+    }
+
     /// Tells it that the wallet has been copied since it was last used, so that the original may have gone on.
     pub fn suspect_copy(&mut self) -> Result<(), Error> {
         for (key, job) in self.memory.jobs.iter_mut().filter(|(_, job)| job.order.swap.is_some()) {

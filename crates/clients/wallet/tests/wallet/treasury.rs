@@ -147,6 +147,23 @@ fn a_rescan_takes_back_a_payout_that_is_rejected_very_late() {
     );
 }
 
+/// basket-6
+#[test]
+fn a_server_comes_to_each_old_payout_in_turn() {
+    let (mut bank, mut user, _) = world(0);
+    user.order(&mut bank, withdraw(1000, "here")).unwrap();
+    bank.now += 31 * 24 * 3600;
+    bank.rotate();
+    check_all(&mut user, &mut bank).unwrap();
+    bank.reject(0);
+    let next = |shop: &mut Shop| {
+        let key = shop.check_paid_out(None)?;
+        assert_eq!(shop.check_paid_out(key)?, None);
+        Ok(key.unwrap())
+    };
+    assert_eq!((closed(user.order(&mut bank, next).unwrap()), user.available()), (Ending::Back { amount: 1000 }, 1000));
+}
+
 #[test]
 fn a_power_cut_at_any_write_of_a_deposit_or_a_withdrawal_loses_nothing() {
     for writes in 0.. {

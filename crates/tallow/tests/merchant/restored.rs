@@ -1,0 +1,183 @@
+//! What a server on an old backup says before its shop has made anything again.
+
+use crate::calls::with;
+use crate::link::{proxy_with, proxy_without};
+use crate::orders::{shop_with_outage, summary};
+use crate::rig::{Market, Till, link, until};
+use serde_json::{Value, json};
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+fn withdrawal(amount: u64) -> Value {
+    json!({ "amount": amount, "destination": "account 7" })
+}
+
+/// A shop whose order 1 has brought 100.
+fn with_money() -> (Market, Till) {
+    let (market, till) = Market::with_shop(&[]);
+    till.sell("1", 100, &market.issue(100));
+    (market, till)
+}
+
+/// Serves the backup, with a bank that gives no answer at this path.
+fn restore_without(market: &Market, path: &'static str) {
+    market.merchant(&["gateways", "--dir=backup", "--url", &proxy_without(market.url(), path)]);
+    market.restore("backup");
+}
+
+#[track_caller]
+fn is_lost(till: &Till, method: &str, path: &str, body: Value) {
+    until("order_lost", || {
+        let reply = till.call(method, path, body.clone());
+        assert_eq!(reply.status, 503, "{method} {path}: {}", reply.body);
+        reply.body["code"] == "order_lost"
+    });
+}
+
+/// kiosk-2
+#[test]
+fn nothing_that_happened_after_the_backup_is_refused() {
+    let (market, till) = Market::with_shop(&[]);
+    till.refused("PUT", "withdrawals/early", withdrawal(10), "insufficient_funds");
+    market.merchant(&["backup", "backup"]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let (token, payout) = (market.issue(21), json!({ "token": market.issue(50).to_string(), "destination": "7" }));
+    let order = market.add_shop("newer", market.url(), &[]).sell("1", 21, &token);
+    till.ok("POST", "/teller/cafe/payout", payout.clone());
+    till.sell("1", 100, &market.issue(100));
+    till.ok("PUT", "withdrawals/early", withdrawal(10));
+
+    market.restore("backup");
+    is_lost(&till, "POST", link(&order), with(&token));
+    is_lost(&till, "POST", "/teller/cafe/payout", payout);
+    is_lost(&till, "GET", "withdrawals/early", Value::Null);
+    is_lost(&till, "GET", "orders/1", Value::Null);
+}
+
+/// trail-13
+#[test]
+fn a_token_whose_swap_may_be_on_its_way_is_not_refused() {
+    let market = Market::start(&[]);
+    let ((till, _outage), token) = (shop_with_outage(&market), market.issue(21));
+    market.merchant(&["backup", "backup"]);
+    till.order("1", 21);
+    until("the token to be saved", || till.call("POST", "orders/1/token", with(&token)).status == 202);
+    market.restore("backup");
+    is_lost(&till, "POST", "orders/1/token", with(&token));
+}
+
+/// kiosk-4
+#[test]
+fn a_rejected_withdrawal_is_not_called_sent() {
+    let (market, till) = with_money();
+    market.merchant(&["backup", "backup"]);
+    till.ok("PUT", "withdrawals/a", withdrawal(30));
+    market.restore("backup");
+    assert_eq!(till.balance(), 70);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    is_lost(&till, "GET", "withdrawals/a", Value::Null);
+    until("its return", || till.ok("PUT", "withdrawals/a", withdrawal(30))["state"] == "returned");
+    assert_eq!(till.balance(), 100);
+}
+
+/// kiosk-5
+#[test]
+fn a_refund_is_not_refused_because_its_order_looks_open() {
+    let (market, till) = Market::with_shop(&[]);
+    till.order("1", 100);
+    market.merchant(&["backup", "backup"]);
+    till.sell("1", 100, &market.issue(100));
+    let refund = till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
+    restore_without(&market, "/v1/sales");
+    let reply = till.call("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
+    assert!(!reply.is_final(), "{reply:?}");
+    market.merchant(&["gateways", "--url", market.url()]);
+    assert_eq!(till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }))["token"], refund["token"]);
+}
+
+/// kiosk-17
+#[test]
+fn a_pause_does_not_hide_a_withdrawal_that_was_made() {
+    let (market, till) = with_money();
+    market.merchant(&["backup", "backup"]);
+    till.ok("PUT", "withdrawals/a", withdrawal(80));
+    market.run(&["pause", "--dir=bank", "payouts"]);
+    until("the pause", || market.client.restriction_on_payout(80, "sat").is_some());
+    restore_without(&market, "/v1/restore");
+    let reply = till.call("PUT", "withdrawals/a", withdrawal(80));
+    assert!(!reply.body.to_string().contains("nothing was started, since"), "{reply:?}");
+    market.merchant(&["gateways", "--url", market.url()]);
+    assert_eq!(till.ok("PUT", "withdrawals/a", withdrawal(80))["state"], "sent");
+}
+
+/// kiosk-22
+#[test]
+fn a_frozen_token_that_a_backup_may_hold_is_not_refused() {
+    let (market, till) = Market::with_shop(&[]);
+    let (order, token) = (till.order("1", 21), market.issue(21));
+    market.run(&["freeze", "--dir=bank", "1"]);
+    until("the freeze", || market.client.keysets().into_result().unwrap().iter().any(|it| it.frozen));
+    market.serve();
+    until("a word of the freeze", || {
+        let reply = till.call("POST", link(&order), with(&token));
+        assert!(!reply.is_final(), "{reply:?}");
+        reply.body["detail"].to_string().contains("frozen")
+    });
+}
+
+/// kiosk-23
+#[test]
+fn an_old_row_is_pending_until_the_bank_has_answered() {
+    let (market, is_away) = (Market::start(&[]), Arc::new(AtomicBool::new(false)));
+    let shared = is_away.clone();
+    let url = proxy_with(market.url(), move |_| shared.load(Relaxed).then(|| (503, Vec::new())));
+    let till = market.add_shop("cafe", &url, &[]);
+    market.serve();
+    till.sell("1", 100, &market.issue(100));
+    till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
+    let state = format!("{}/state", link(&till.order("2", 5)));
+    market.merchant(&["backup", "backup"]);
+    till.sell("2", 5, &market.issue(5));
+    till.ok("DELETE", "orders/1/refunds/r", Value::Null);
+
+    is_away.store(true, Relaxed);
+    market.restore("backup");
+    assert_eq!(till.get(&state)["pending"], true);
+    let reply = till.call("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
+    assert!(!reply.is_final(), "{reply:?}");
+    is_away.store(false, Relaxed);
+    until("the sale", || till.get(&state)["state"] == "paid");
+}
+
+/// kiosk-18
+#[test]
+#[ignore = "known bug: kiosk-18"]
+#[should_panic(expected = "a replaced key withdrew the shop's money")]
+fn a_restore_does_not_bring_back_a_replaced_key() {
+    let (market, till) = Market::with_shop(&[]);
+    market.merchant(&["backup", "backup"]);
+    let mut owner = till.clone();
+    owner.key = crate::rig::text(&market.merchant(&["configure", "cafe", "--new-key"])["key"]).into();
+    owner.sell("1", 100, &market.issue(100));
+    market.restore("backup");
+    let reply = till.insist("PUT", "withdrawals/a", withdrawal(100));
+    assert!(reply.status != 200, "a replaced key withdrew the shop's money");
+}
+
+/// kiosk-24
+#[test]
+#[ignore = "known bug: kiosk-24"]
+#[should_panic(expected = "an old event was reported as new")]
+fn an_event_that_the_lost_server_reported_is_marked_as_recovered() {
+    let (market, till) = with_money();
+    let refund = till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
+    market.merchant(&["backup", "backup"]);
+    assert!(market.take_back(&crate::money_out::read_token(&market, &refund["token"])));
+    let is_collected = || summary(&till).contains(&"refund_collected 1".into());
+    until("its collection", is_collected);
+    market.restore("backup");
+    until("its collection", is_collected);
+    let event = till.events().into_iter().find(|it| it["kind"] == "refund_collected").unwrap();
+    assert!(event["recovered"] == true, "an old event was reported as new");
+}

@@ -1,0 +1,22 @@
+# kiosk-25, basket-2: a server opened a damaged folder in silence
+
+Found by two testers of the clients (models).
+
+**How it showed.** Without one `wallet.redb`, the server started without those shops. With a log that had lost its end, it lacked
+confirmed sales, and could show a balance of 0.
+
+**Cause.** Each loss looked like a write that a crash had cut short.
+
+**Fix.** An empty file, `wallets/N.made`, records that a partition was whole, and the folder does not open if that partition's database
+is missing. It lies beside the partition's folder, so it also shows the loss of all of that. Looking for leftover logs would miss a
+backup, which has none. Folders of earlier releases get their marks at the first opening, and a loss before that is not seen.
+
+A log now has an end marker from its creation and from each turn-over. If a replay finds none, the folder's stamps are removed before
+the log is, so the folder counts as an old copy even after another crash. The server says so, and its shops scan. It cannot call the
+folder damaged, since a power cut loses the marker too.
+
+**Cost.** A scan after some power cuts. The lost orders must be `PUT` again, as after a restore, and the feed lacks them until
+then: only the lost bytes had their ids. So basket-2's script, which only counts events, still reports it. One loss is still not seen: that of the
+whole newer file, while the checkpoint of the older is under way.
+
+**Tests.** `a_folder_or_a_backup_that_has_lost_a_database_is_not_opened` and `a_log_that_has_lost_its_end_loses_no_sale`.
