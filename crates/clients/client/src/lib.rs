@@ -30,5 +30,5 @@ pub use route::{proxy_variable, public_url};
 pub use status::States;
 pub use swap::{BadReply, Output, Source, Swap, note, serial, serials};
 pub use system::{random, seeded, unix_now};
-pub use text::{quoted, read_text};
+pub use text::{quoted, read_text, steers_terminal};
 pub use verify::{latest_key, read_statements};

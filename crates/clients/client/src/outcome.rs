@@ -68,8 +68,12 @@ impl<T: DeserializeOwned> Outcome<T> {
     /// Reads an HTTP reply. Only a 400 that carries one of Cashu's codes is final: a proxy can produce anything else.
     pub fn from_http(status: u16, body: &[u8]) -> Self {
         if status == 200 {
-            return serde_json::from_slice(body)
-                .map_or_else(|error| Self::Unknown(format!("the reply is unreadable: {error}")), Self::Cleared);
+            return serde_json::from_slice(body).map_or_else(
+                |error| {
+                    Self::Unknown(format!("the reply is unreadable: {:.200}", crate::text::escaped(&error.to_string())))
+                },
+                Self::Cleared,
+            );
         }
         match serde_json::from_slice::<Refused>(body) {
             Ok(refused) if status == 400 && is_final(refused.code) => Self::Refused(refused),
@@ -135,6 +139,13 @@ mod tests {
         for (status, body) in [(503, spent), (400, "<html>"), (200, "{"), (400, &pending), (400, &proxys)] {
             assert!(matches!(read(status, body), Outcome::Unknown(_)), "{status} {body}");
         }
+    }
+
+    /// pocket-27
+    #[test]
+    fn a_huge_reply_is_not_repeated() {
+        let read = Outcome::<u8>::from_http(200, format!("\"{}\"", "x".repeat(100_000)).as_bytes());
+        assert!(matches!(read, Outcome::Unknown(doubt) if doubt.len() < 300));
     }
 
     /// line-2

@@ -1,5 +1,6 @@
 //! How one gateway is reached: its URL, any password in that, and the proxy that the environment names.
 
+use crate::text::escaped;
 use crate::{ClientError, tls};
 use std::time::Duration;
 use ureq::http::Uri;
@@ -50,6 +51,8 @@ pub struct Route {
     url: String,
     /// The variable that named its proxy.
     proxy: Option<String>,
+    /// Whether its user can name a private authority for it.
+    pub takes_authority: bool,
 }
 
 impl std::fmt::Debug for Route {
@@ -80,20 +83,25 @@ impl Route {
             .proxy(proxy.transpose()?)
             .tls_config(tls);
         let url = url.trim_end_matches('/').to_owned();
-        Ok(Self { agent: config.build().into(), url, proxy: setting.map(|(name, _)| name) })
+        Ok(Self { agent: config.build().into(), url, proxy: setting.map(|(name, _)| name), takes_authority: true })
     }
 
     /// Makes one request, a POST if there is a body.
     pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
         self.send(path, body, timeout).map_err(|error| {
             let way = self.proxy.as_ref().map(|name| format!(", through the proxy in {name}")).unwrap_or_default();
-            format!("{self:?}{path}{way}: {}", tls::certificate_fault(&error).unwrap_or_else(|| error.to_string()))
+            // A payee chooses its own path.
+            format!(
+                "{self:?}{}{way}: {}",
+                escaped(path),
+                tls::certificate_fault(&error, self.takes_authority).unwrap_or_else(|| error.to_string())
+            )
         })
     }
 
     /// What is wrong with the gateway's certificate, if it shows one in time and that is refused.
     pub fn certificate_fault(&self, timeout: Duration) -> Option<String> {
-        let fault = tls::certificate_fault(&self.send("/v1/info", None, timeout).err()?)?;
+        let fault = tls::certificate_fault(&self.send("/v1/info", None, timeout).err()?, self.takes_authority)?;
         Some(format!("{self:?}: {fault}"))
     }
 

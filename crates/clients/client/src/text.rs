@@ -24,19 +24,24 @@ pub fn read_text(path: &Path) -> io::Result<String> {
 /// A stranger's text in quotes. Every script stays readable, and whatever could move the cursor, turn the line round,
 /// hide text or end the quotation is escaped.
 pub fn quoted(text: &str) -> String {
-    use GeneralCategory::{Control, Format, LineSeparator, ParagraphSeparator};
-    let mut shown = String::from('"');
+    format!("\"{}\"", escaped(&text.replace('\\', "\\\\").replace('"', "\\\"")))
+}
+
+/// A stranger's text, with whatever [steers](steers_terminal) a terminal escaped.
+pub(crate) fn escaped(text: &str) -> String {
+    let mut shown = String::new();
     for letter in text.chars() {
-        match (letter, letter.general_category()) {
-            // These join or part the letters of Persian, Indic and Southeast Asian words, and of emoji.
-            ('\u{180e}' | '\u{200b}'..='\u{200d}', _) => shown.push(letter),
-            ('"' | '\\', _) | (_, Control | Format | LineSeparator | ParagraphSeparator) => {
-                shown.extend(letter.escape_default());
-            }
-            _ => shown.push(letter),
-        }
+        if steers_terminal(letter) { shown.extend(letter.escape_default()) } else { shown.push(letter) }
     }
-    shown + "\""
+    shown
+}
+
+/// Whether a letter could move the cursor, turn the line round or hide text.
+pub fn steers_terminal(letter: char) -> bool {
+    use GeneralCategory::{Control, Format, LineSeparator, ParagraphSeparator};
+    // These join or part the letters of Persian, Indic and Southeast Asian words, and of emoji.
+    !matches!(letter, '\u{180e}' | '\u{200b}'..='\u{200d}')
+        && matches!(letter.general_category(), Control | Format | LineSeparator | ParagraphSeparator)
 }
 
 #[cfg(test)]

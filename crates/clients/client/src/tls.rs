@@ -26,7 +26,7 @@ pub fn read_authority(path: &Path) -> Result<Vec<CertificateDer<'static>>, Clien
 }
 
 /// If a request failed because the server's certificate was refused: why, and the remedy.
-pub(crate) fn certificate_fault(error: &ureq::Error) -> Option<String> {
+pub(crate) fn certificate_fault(error: &ureq::Error, takes_authority: bool) -> Option<String> {
     let error = match error {
         ureq::Error::Rustls(error) => error,
         ureq::Error::Io(error) => error.get_ref()?.downcast_ref()?,
@@ -39,6 +39,9 @@ pub(crate) fn certificate_fault(error: &ureq::Error) -> Option<String> {
             "it is an authority's, not a server's. Make it again, with `-addext basicConstraints=critical,CA:FALSE` \
              if by `openssl req -x509`"
         }
+        CertificateError::UnknownIssuer if !takes_authority => {
+            "a payee must serve the whole chain of a certificate from the public web"
+        }
         CertificateError::UnknownIssuer => {
             "serve its whole chain, or name a private authority: by `--ca`, and by `authority` in bank.toml"
         }
@@ -49,4 +52,19 @@ pub(crate) fn certificate_fault(error: &ureq::Error) -> Option<String> {
         _ => "check it, and this machine's clock",
     };
     Some(format!("its certificate is refused ({fault}): {remedy}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// spec-20
+    #[test]
+    fn only_a_gateways_user_is_told_to_name_an_authority() {
+        let error = ureq::Error::Rustls(CertificateError::UnknownIssuer.into());
+        assert_eq!(
+            [true, false].map(|takes| certificate_fault(&error, takes).unwrap().contains("--ca")),
+            [true, false]
+        );
+    }
 }

@@ -76,7 +76,8 @@ fn history_keeps_a_strangers_memo_as_text() {
     assert_eq!(kinds, [(json!("received"), json!(100)), (json!("paid"), json!(21))]);
     assert_eq!((&history[1]["memo"], &history[1]["order"]), (&json!(MEMO), &json!("@1")));
     let csv = shop.ok(&["history", "--csv"]);
-    assert!(csv.contains(r#","'@1","#) && csv.ends_with(&format!(",\"'{}\"", MEMO.replace('"', "\"\""))), "{csv}");
+    let cell = MEMO.replace('"', "\"\"").replace('\u{1b}', r"\u{1b}");
+    assert!(csv.contains(r#","'@1","#) && csv.ends_with(&format!(",\"'{cell}\"")), "{csv}");
     let shown = payer.ok(&["history"]);
     assert!(shown.lines().count() == 2 && shown.contains("=cmd") && !shown.contains('\u{1b}'), "{shown}");
 }

@@ -8,6 +8,8 @@ mod commands;
 mod files;
 mod link;
 mod orders;
+mod repeats;
+mod requests;
 mod routes;
 mod statuses;
 mod town;

@@ -13,13 +13,13 @@ type Reply = Option<(u16, Vec<u8>)>;
 type Rule = Box<dyn FnMut(&str) -> Reply + Send>;
 
 /// A wallet whose requests pass a rule, which may answer in the bank's place.
-struct Customer {
-    user: User,
+pub struct Customer {
+    pub user: User,
     rule: Arc<Mutex<Rule>>,
 }
 
 impl Customer {
-    fn new(town: &Town, name: &str) -> Self {
+    pub fn new(town: &Town, name: &str) -> Self {
         let rule: Arc<Mutex<Rule>> = Arc::new(Mutex::new(Box::new(|_| None)));
         let (shared, user) = (Arc::clone(&rule), User::new(town.path(name)));
         let url = link::proxy_with(&town.url, move |path| shared.lock().unwrap()(path));
@@ -27,17 +27,17 @@ impl Customer {
         Self { user, rule }
     }
 
-    fn set(&self, rule: impl FnMut(&str) -> Reply + Send + 'static) {
+    pub fn set(&self, rule: impl FnMut(&str) -> Reply + Send + 'static) {
         *self.rule.lock().unwrap() = Box::new(rule);
     }
 
     /// Loses the requests for a path whose numbers, from 0, are in a range.
-    fn lose(&self, lost: &'static str, numbers: std::ops::Range<usize>) {
+    pub fn lose(&self, lost: &'static str, numbers: std::ops::Range<usize>) {
         let mut count = 0..;
         self.set(move |path| (path == lost && numbers.contains(&count.next()?)).then(|| (503, Vec::new())));
     }
 
-    fn status(&self, arguments: &[&str]) -> i32 {
+    pub fn status(&self, arguments: &[&str]) -> i32 {
         self.user.once(&[arguments, &["--patience=1s"]].concat()).status
     }
 
@@ -384,4 +384,25 @@ fn a_strangers_text_is_never_a_call_for_help() {
         }
     }
     assert!(shop.ok(&["help", "receive"]).contains("--invoice"));
+}
+
+/// pocket-32
+#[test]
+fn no_wallet_is_made_for_the_gateways_of_two_banks() {
+    let (town, other) = (Town::start(&[]), Town::start(&[]));
+    town.user("ann");
+    let (words, urls) = (town.path("ann.words"), format!("{},{}", town.url, other.url));
+    for command in [&["init"][..], &["restore", words.to_str().unwrap()]] {
+        let reply = User::new(town.path("new")).once(&[command, &["--url", &urls]].concat());
+        assert!(reply.status == 1 && reply.remarks.contains("different banks"), "{reply:?}");
+    }
+}
+
+/// pocket-40
+#[test]
+fn json_and_csv_exclude_each_other_in_either_order() {
+    let folder = tempfile::tempdir().unwrap();
+    for command in [["--json", "history", "--csv"], ["history", "--csv", "--json"]] {
+        assert_eq!(User::new(folder.path().into()).once(&command).status, 2);
+    }
 }

@@ -1,5 +1,6 @@
 //! Files of evidence, and `tallow wallet verify`.
 
+use super::output::note;
 use super::report::Format;
 use super::{describe, output, versioned};
 use crate::Evidence;
@@ -42,7 +43,7 @@ pub fn verify(path: &Path, bank_key: &Point, format: Format) -> Result<()> {
         lines.push("the invoice is not signed, so anybody could have written it".into());
     }
     if unit.is_empty() {
-        eprintln!("The amounts count the bank's smallest unit, such as cents.");
+        note!("The amounts count the bank's smallest unit, such as cents.");
     }
     lines.push(describe::finding(finding, unit));
     format.print(lines.join("\n"), &Verdict { finding, invoice, receipts })

@@ -1,6 +1,7 @@
 //! A wallet's folder on a real disk: taking turns with it, and making, opening, importing and copying its wallet.
 
 use super::args::Line;
+use super::output::note;
 use super::stamp::{self, Stamp};
 use super::unreported;
 use crate::import::{self, History, Old};
@@ -13,13 +14,15 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
-use tallow_cashu::Hex;
+use tallow_cashu::{Hex, Point};
 use tallow_client::{Client, Failure, backoff, random, seeded};
 use tallow_disk::{Disk, OsDisk};
 
 /// The keys of the commands' own rows.
 const LINE: &str = "gateways";
 const RESTORED: &str = "restored";
+/// For so long a new wallet repeats its question to a gateway that fails, once another has answered.
+const SPARE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// A folder that no other command is using.
 pub struct Folder {
@@ -148,7 +151,7 @@ impl Folder {
 
     /// Opens the folder's wallet, if it has one.
     fn wallet(&self) -> Result<Option<Wallet>> {
-        let warn = |error| eprintln!("warning: {error:#}; the wallet goes on without that file");
+        let warn = |error| note!("warning: {error:#}; the wallet goes on without that file");
         let mut wallet = match (import::read(&self.disk, &self.path, warn)?, Wallet::exists(&self.disk)?) {
             (Some(old), exists) => self.import(old, exists)?,
             (None, true) => Wallet::open(&self.disk, random())?,
@@ -158,7 +161,7 @@ impl Folder {
             if Stamp::of(shop)?.is_some_and(|stamp| stamp.fits(&self.path)) {
                 return Ok(());
             }
-            eprintln!("This folder may be an old copy, so its coins will be checked against the bank.");
+            note!("This folder may be an old copy, so its coins will be checked against the bank.");
             shop.suspect_copy()?;
             unreported::drop_ended(shop)
         })?;
@@ -204,6 +207,7 @@ impl Folder {
         );
         let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
         let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
+        ensure_one_bank(line, receipt_key)?;
         Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
     }
 
@@ -220,6 +224,28 @@ impl Folder {
             self.stamp_in(shop, begin).map(drop)
         })?)
     }
+}
+
+/// Any one gateway may have given the `key`, so it asks them all. One that is down must not keep a wallet from being made.
+fn ensure_one_bank(line: &Line, key: Point) -> Result<()> {
+    let check = |url: &String| {
+        let client = Client::new(std::slice::from_ref(url), line.ca.as_deref())?.with_patience(SPARE_PATIENCE);
+        let url = &client.gateways()[0];
+        match client.receipt_key().into_result() {
+            Ok(own) => {
+                ensure!(own == key, "these are gateways of different banks: {url} has the key {own}, and another {key}")
+            }
+            Err(_) => note!("warning: {url} did not answer, so the wallet takes its bank from the other gateways"),
+        }
+        Ok(())
+    };
+    if line.urls.len() == 1 {
+        return Ok(());
+    }
+    std::thread::scope(|scope| {
+        let checks: Vec<_> = line.urls.iter().map(|url| scope.spawn(move || check(url))).collect();
+        checks.into_iter().try_for_each(|thread| thread.join().expect("a check does not panic"))
+    })
 }
 
 fn no_wallet(path: &Path) -> String {

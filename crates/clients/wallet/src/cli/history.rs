@@ -1,13 +1,13 @@
 //! `tallow wallet history`.
 
 use super::describe;
-use super::output::say;
+use super::output::{json_text, say};
 use crate::Id;
 use crate::orders::{Event, EventKind, MAIN, OrderId, Wallet};
 use anyhow::Result;
 use serde::Serialize;
 use tallow_cashu::amount::{figure, show};
-use tallow_client::quoted;
+use tallow_client::{quoted, steers_terminal};
 
 /// So many events are in memory at a time.
 const PAGE: usize = 10_000;
@@ -54,7 +54,7 @@ pub fn print(wallet: &mut Wallet, layout: Layout) -> Result<()> {
             Layout::Json => {
                 let commas = std::iter::once(if after.is_none() { " " } else { "," }).chain(std::iter::repeat(","));
                 rows.zip(commas)
-                    .map(|(row, comma)| Ok(format!("{comma}{}", serde_json::to_string(&row)?)))
+                    .map(|(row, comma)| Ok(format!("{comma}{}", json_text(&row)?)))
                     .collect::<Result<_>>()?
             }
         };
@@ -107,21 +107,58 @@ impl<'a> Row<'a> {
     }
 }
 
-/// A quoted cell (RFC 4180). Quotes do not stop a spreadsheet from running a formula, and an apostrophe does. Text that begins
-/// with one gets a second, so a program can undo this.
+/// A quoted cell (RFC 4180). Quotes do not stop a spreadsheet from running a formula, and an apostrophe does. An apostrophe
+/// in such a place gets a second, so a program can undo this.
 fn text_cell(text: &str) -> String {
-    let is_risky =
-        text.starts_with(|first: char| first.is_whitespace() || first.is_control() || "=+-@'＝＋－＠".contains(first));
-    format!("\"{}{}\"", if is_risky { "'" } else { "" }, text.replace('"', "\"\""))
+    let mut cell = String::from('"');
+    if text.starts_with(|first: char| first.is_whitespace() || first.is_control()) {
+        cell.push('\'');
+    }
+    // Some spreadsheets also split at semicolons or tabs, and then the quotes begin no cell.
+    let mut may_begin_cell = cell.len() == 1;
+    for (at, letter) in text.char_indices() {
+        match letter {
+            '=' | '+' | '-' | '@' | '\'' | '＝' | '＋' | '－' | '＠' if may_begin_cell => {
+                cell.extend(['\'', letter])
+            }
+            '"' => cell.push_str("\"\""),
+            '\t' | '\n' => cell.push(letter),
+            _ if steers_terminal(letter) && !text[at..].starts_with("\r\n") => cell.extend(letter.escape_default()),
+            _ => cell.push(letter),
+        }
+        may_begin_cell = ";\t\n".contains(letter) || may_begin_cell && (letter.is_whitespace() || letter == '"');
+    }
+    cell + "\""
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
+    /// spec-7
+    #[test]
+    fn no_formula_follows_another_separator() {
+        for (text, cell) in [
+            ("\t=1", "'\t'=1"),
+            ("\r=1", "'\\r=1"),
+            ("tea;=6*7;", "tea;'=6*7;"),
+            ("a\t+1\n @b", "a\t'+1\n '@b"),
+            ("a;\"=1;'", "a;\"\"'=1;''"),
+        ] {
+            assert_eq!(text_cell(text), format!("\"{cell}\""));
+        }
+    }
+
+    /// pocket-28
+    #[test]
+    fn a_cell_cannot_steer_a_terminal() {
+        assert_eq!(json_text(&"é\u{9b}\u{e0041}").unwrap(), r#""é\u009b\udb40\udc41""#);
+        assert_eq!(text_cell("a\u{1b}[2J\u{9b}\u{202e}\r"), r#""a\u{1b}[2J\u{9b}\u{202e}\r""#);
+    }
+
     #[test]
     fn no_cell_begins_as_a_formula() {
-        for text in ["=1+1", "+1", "-1", "@A1", "\t=1", " =1", "\r=1", "'x"] {
+        for text in ["=1+1", "+1", "-1", "@A1", " =1", "'x"] {
             assert_eq!(text_cell(text), format!("\"'{text}\""));
         }
         assert_eq!(text_cell("2 teas; \"दूध\", =1"), "\"2 teas; \"\"दूध\"\", =1\"");

@@ -6,6 +6,15 @@ use std::io::{self, Write};
 use std::os::fd::AsFd;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
+use tallow_client::steers_terminal;
+
+/// Prints a remark on standard error. `eprintln!` panics if that fails, which would change the status of a finished payment.
+macro_rules! note {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($text)*) + "\n").as_bytes());
+    }};
+}
+pub(super) use note;
 
 /// Prints a line of results. Words, tokens and invoices are often redirected to the only file that will hold them.
 pub fn say(text: impl std::fmt::Display) -> Result<()> {
@@ -15,6 +24,19 @@ pub fn say(text: impl std::fmt::Display) -> Result<()> {
         output.sync_all()?;
     }
     Ok(())
+}
+
+/// The value as JSON, in which no stranger's text can steer a terminal.
+pub fn json_text(value: &impl serde::Serialize) -> Result<String> {
+    let mut text = String::new();
+    for letter in serde_json::to_string(value)?.chars() {
+        if steers_terminal(letter) {
+            text.extend(letter.encode_utf16(&mut [0; 2]).iter().map(|unit| format!("\\u{unit:04x}")));
+        } else {
+            text.push(letter);
+        }
+    }
+    Ok(text)
 }
 
 /// Replaces a file so that a power cut leaves all of the old text or all of the new, and after the return the new.

@@ -1,37 +1,57 @@
 //! Reading seed words as people write them down. No message repeats a word.
 
-use anyhow::{Context, Result, anyhow, ensure};
+use crate::Origin;
+use anyhow::{Context, Result, bail, ensure};
 use bip39::{Language, Mnemonic};
 
 /// The first so many letters tell every word of the list from the others, and backups on metal keep no more.
 const LETTERS_ENOUGH: usize = 4;
 
-/// Takes any case and punctuation. Words that are all numbered go by their numbers, so a list may be in columns.
+/// Takes any case and punctuation. Words that are all numbered go by their numbers, and others along the lines or down the columns.
 pub fn read(text: &str) -> Result<Mnemonic> {
     let letters: Vec<_> = text.to_lowercase().chars().collect();
     let kind = |letter: &char| (letter.is_alphabetic(), letter.is_ascii_digit());
-    let (mut written, mut number) = (Vec::new(), None);
+    let (mut written, mut number, mut column) = (Vec::new(), None, 0);
     for run in letters.chunk_by(|a, b| kind(a) == kind(b)).map(String::from_iter) {
         match run.parse::<usize>() {
             Ok(parsed) => number = Some(parsed),
-            Err(_) if run.starts_with(char::is_alphabetic) => written.push((number.take(), run)),
+            Err(_) if run.starts_with(char::is_alphabetic) => {
+                written.push((number.take(), column, run));
+                column += 1;
+            }
+            Err(_) if run.contains(['\n', '\r']) => column = 0,
             Err(_) => {}
         }
     }
-    let mut numbers: Vec<_> = written.iter().map(|(number, _)| *number).collect();
+    let mut numbers: Vec<_> = written.iter().map(|(number, ..)| *number).collect();
     numbers.sort_unstable();
-    if numbers.into_iter().eq((1..=written.len()).map(Some)) {
+    let is_numbered = numbers.into_iter().eq((1..=written.len()).map(Some));
+    if is_numbered {
         written.sort();
     }
     let count = written.len();
     ensure!([12, 15, 18, 21, 24].contains(&count), "there are {count} words, and a wallet has 12, 15, 18, 21 or 24");
-    let listed = |((_, word), place): (&(_, String), usize)| {
+    let listed = |((.., word), place): (&(_, _, String), usize)| {
         let mut starting = Language::English.words_by_prefix_iter(word);
         let found = starting.find(|listed| listed == word || word.len() == LETTERS_ENOUGH);
         found.with_context(|| format!("word {place} is not one of the seed words; check its spelling"))
     };
     let words: Vec<_> = written.iter().zip(1..).map(listed).collect::<Result<_>>()?;
-    Mnemonic::parse(words.join(" ")).map_err(|_| anyhow!("a word is wrong or out of order, by the words' checksum"))
+    let mut by_column: Vec<_> = words.iter().zip(&written).collect();
+    by_column.sort_by_key(|(_, (_, column, _))| *column);
+    let down = Vec::from_iter(by_column.into_iter().map(|(word, _)| *word));
+    let [across, down] = [words, down].map(|words| Mnemonic::parse(words.join(" ")).ok());
+    choose(across, down.filter(|_| !is_numbered))
+}
+
+/// One wrong order in sixteen passes the checksum, so only this wallet's own mark shows that words run down the columns.
+fn choose(across: Option<Mnemonic>, down: Option<Mnemonic>) -> Result<Mnemonic> {
+    match (across, down) {
+        (Some(words), _) | (_, Some(words)) if Origin::of(&words) == Origin::Current => Ok(words),
+        (Some(across), down) if down.as_ref().is_none_or(|down| *down == across) => Ok(across),
+        (_, Some(_)) => bail!("the words may run down the columns; number them, or write them on one line"),
+        _ => bail!("a word is wrong or out of order, by the words' checksum"),
+    }
 }
 
 #[cfg(test)]
@@ -56,6 +76,22 @@ mod tests {
         ] {
             assert_eq!(read(&text).unwrap().to_string(), words.join(" "), "{text}");
         }
+    }
+
+    fn in_two_columns(phrase: &Mnemonic) -> String {
+        let words: Vec<_> = phrase.words().collect();
+        (0..6).map(|n| [words[n], "  ", words[n + 6], "\n"].concat()).collect()
+    }
+
+    /// spec-2
+    #[test]
+    fn columns_without_numbers_never_give_another_wallet() {
+        let mut foreign = (0..=255).map(|byte| Mnemonic::from_entropy(&[byte; 16]).unwrap());
+        let is_ambiguous = |it: &Mnemonic| Mnemonic::parse(in_two_columns(it)).is_ok_and(|across| across != *it);
+        let ambiguous = in_two_columns(&foreign.find(is_ambiguous).unwrap());
+        assert!(read(&ambiguous).unwrap_err().to_string().contains("number them"));
+        let own = crate::words::generate([7; 16]);
+        assert_eq!(read(&in_two_columns(&own)).unwrap(), own);
     }
 
     #[test]

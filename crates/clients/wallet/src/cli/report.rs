@@ -1,6 +1,6 @@
 //! A command's result, as a line for people or as JSON.
 
-use super::output::say;
+use super::output::{json_text, note, say};
 use super::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED};
 use crate::orders::OrderId;
 use crate::{Finding, Id};
@@ -16,18 +16,20 @@ pub struct Format {
 
 impl Format {
     pub fn print(self, text: impl std::fmt::Display, json: &impl Serialize) -> Result<()> {
-        if self.is_json { say(serde_json::to_string(json)?) } else { say(text) }
+        if self.is_json { say(json_text(json)?) } else { say(text) }
     }
 
     /// For a result of which people get only a remark.
     pub fn remark(self, text: &str, json: &impl Serialize) -> Result<()> {
-        eprintln!("{text}");
-        if self.is_json { say(serde_json::to_string(json)?) } else { Ok(()) }
+        note!("{text}");
+        if self.is_json { say(json_text(json)?) } else { Ok(()) }
     }
 
     pub fn not_known_yet(self, reason: &str) -> Result<ExitCode> {
         let json = Outcome { reason: Some(reason.into()), ..Outcome::new(State::Unknown) };
-        self.remark(&format!("not known yet: {reason}"), &json).map(|()| EXIT_NOT_KNOWN_YET.into())
+        // A failed output may be the very reason, and status 1 would say that no money has moved.
+        _ = self.remark(&format!("not known yet: {reason}"), &json);
+        Ok(EXIT_NOT_KNOWN_YET.into())
     }
 
     /// Refuses an order that the wallet has not taken.

@@ -1,6 +1,7 @@
-//! The tokens that `receive` has begun and not reported as cleared. Without `--order`, only these can give status 0.
+//! The orders that a command has begun, and whose result none has reported. Without `--order`, only such a token is new
+//! money, and only such a payment is resumed.
 
-use crate::orders::{Error, Key, Shop, Standing};
+use crate::orders::{Error, Key, Shop, Standing, Task};
 use std::collections::BTreeSet;
 
 const REMARK: &str = "unreported";
@@ -18,6 +19,37 @@ pub fn add(shop: &mut Shop, keys: impl IntoIterator<Item = Key>) -> Result<(), E
 pub fn remove(shop: &mut Shop, key: Key) -> Result<(), Error> {
     let mut all = all(shop)?;
     if all.remove(&key) { shop.set_remark(REMARK, &all) } else { Ok(()) }
+}
+
+/// The payment on these terms, if there is one. It is a withdrawal if it has a destination.
+pub fn payment(shop: &mut Shop, amount: u64, destination: Option<&str>) -> Result<Option<Key>, Error> {
+    for key in payments(shop)? {
+        match shop.order(key)?.map(|order| order.task) {
+            Some(Task::Pay(it))
+                if it.amount == amount && it.payout.as_ref().map(|it| &*it.quote.destination) == destination =>
+            {
+                return Ok(Some(key));
+            }
+            Some(_) => {}
+            // It was never started.
+            None => remove(shop, key)?,
+        }
+    }
+    Ok(None)
+}
+
+/// For `balance`, which has shown what became of these. A later payment on the same terms is then meant as another.
+pub fn drop_finished_payments(shop: &mut Shop) -> Result<(), Error> {
+    for key in payments(shop)? {
+        if shop.standing(key)? != Some(Standing::Working) {
+            remove(shop, key)?;
+        }
+    }
+    Ok(())
+}
+
+fn payments(shop: &mut Shop) -> Result<Vec<Key>, Error> {
+    Ok(all(shop)?.into_iter().filter(|key| matches!(key, Key::Out(_))).collect())
 }
 
 /// For a copy of a folder, whose original may have gone on to report any that had cleared.

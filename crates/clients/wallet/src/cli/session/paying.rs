@@ -1,10 +1,11 @@
 //! `pay`, `send` and `settle`.
 
-use super::Session;
 use super::selling::Given;
+use super::{Session, check_memo};
 use crate::Invoice;
+use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
-use crate::cli::{EXIT_REFUSED, describe};
+use crate::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, Key, OrderId, Shop, Standing, Task};
 use anyhow::{Result, bail, ensure};
 use std::path::Path;
@@ -18,15 +19,50 @@ impl Session {
         self.order(|shop| shop.pay_as(order, invoice), Self::hand_over)
     }
 
-    pub(super) fn announce(&self, invoice: &Invoice, at_most: Option<Typed>) -> Result<()> {
+    pub(super) fn announce(&mut self, invoice: &Invoice, at_most: Option<Typed>) -> Result<()> {
         let at_most = at_most.map_or(Ok(u64::MAX), |most| self.amount(most))?;
         ensure!(invoice.amount <= at_most, "the invoice is for {}", self.show(invoice.amount));
-        eprintln!("{}", describe::invoice(invoice, &self.unit));
+        // An earlier release may have paid it, and its retry needs the token.
+        if !self.online.shop(|shop| shop.is_saved(Key::Out(invoice.id())))? {
+            check_memo(invoice.memo.as_deref())?;
+        }
+        note!("{}", describe::invoice(invoice, &self.unit));
         Ok(())
     }
 
     pub fn send(&mut self, order: Option<&OrderId>, amount: u64) -> Result<ExitCode> {
-        self.order(|shop| shop.send(order, amount), Self::hand_over)
+        self.pay_out(order, amount, None, Self::hand_over)
+    }
+
+    /// Sends, or withdraws to a destination. A run without an id may be a retry, so it resumes an unreported payment on its terms.
+    pub(super) fn pay_out(
+        &mut self,
+        order: Option<&OrderId>,
+        amount: u64,
+        destination: Option<&str>,
+        report: impl FnOnce(&mut Self, Key) -> Result<ExitCode>,
+    ) -> Result<ExitCode> {
+        let start = |shop: &mut Shop| match destination {
+            Some(destination) => shop.withdraw(order, amount, destination),
+            None => shop.send(order, amount),
+        };
+        if order.is_some() {
+            return self.order(start, report);
+        }
+        let resume_or_start = |shop: &mut Shop| match unreported::payment(shop, amount, destination)? {
+            Some(key) => {
+                note!("This resumes payment {}, which an earlier run began. For another, give an --order.", key.id());
+                Ok(key)
+            }
+            None => start(shop).and_then(|key| unreported::add(shop, [key]).map(|()| key)),
+        };
+        self.order(resume_or_start, |session, key| {
+            let status = report(session, key)?;
+            if status != EXIT_NOT_KNOWN_YET.into() {
+                session.mark_reported(key)?;
+            }
+            Ok(status)
+        })
     }
 
     pub(super) fn hand_over(&mut self, key: Key) -> Result<ExitCode> {
@@ -38,18 +74,15 @@ impl Session {
         let Some((name, Task::Pay(payment))) = order.map(|it| (it.name, it.task)) else { bail!("it is no payment") };
         let token = match (standing, token) {
             (Standing::Handed(token), _) => {
-                eprintln!(
-                    "Hand this token over. `tallow wallet settle {}` tells who got it, or takes it back.",
-                    key.id()
-                );
-                payment.deadline.and_then(describe::deadline).inspect(|deadline| eprintln!("{deadline}"));
+                note!("Hand this token over. `tallow wallet settle {}` tells who got it, or takes it back.", key.id());
+                payment.deadline.and_then(describe::deadline).inspect(|deadline| note!("{deadline}"));
                 token
             }
             // That the wallet has seen it collected must not change what a repeated command gives.
             (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token))
                 if name.is_some() || payment.order.is_some() || payment.settling.is_none() =>
             {
-                eprintln!("This token has been collected.");
+                note!("This token has been collected.");
                 token
             }
             (Standing::Ended(ending), _) => {
@@ -79,7 +112,10 @@ impl Session {
         self.order(
             |shop| shop.settle(key),
             |session, ()| match session.online.finish(key)? {
-                Standing::Ended(ending) => session.report(key, &ending, evidence),
+                Standing::Ended(ending) => {
+                    let status = session.report(key, &ending, evidence)?;
+                    session.mark_reported(key).map(|()| status)
+                }
                 _ => session.still_open(key),
             },
         )

@@ -2,7 +2,9 @@
 
 use super::{Given, Session};
 use crate::cli::EXIT_ALREADY_RECEIVED;
+use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
+use crate::forwarded::find_requests;
 use crate::orders::{Ending, Key, OrderId, Standing, is_reusable, payment_id};
 use crate::{Delivery, Invoice, InvoiceError, Payee, find_invoice, quoted};
 use anyhow::{Result, ensure};
@@ -25,13 +27,22 @@ pub enum BillError {
     Invoice(#[from] InvoiceError),
     #[error(transparent)]
     Request(#[from] RequestError),
+    #[error("this holds {0} payment requests; give one at a time")]
+    Several(usize),
 }
 
 impl Bill {
     pub fn find(text: &str) -> Result<Self, BillError> {
-        match text.parse() {
-            Err(RequestError::NotARequest) => Ok(Self::Invoice(find_invoice(text)?)),
-            request => Ok(Self::Request(request?)),
+        let no_invoice = match find_invoice(text) {
+            Ok(invoice) => return Ok(Self::Invoice(invoice)),
+            Err(flaw) => flaw,
+        };
+        match find_requests(text) {
+            Ok(_) if no_invoice != InvoiceError::NotAnInvoice => Err(no_invoice.into()),
+            Ok(mut requests) if requests.len() == 1 => Ok(Self::Request(requests.remove(0))),
+            Ok(requests) => Err(BillError::Several(requests.len())),
+            Err(RequestError::NotARequest) => Err(no_invoice.into()),
+            Err(flaw) => Err(flaw.into()),
         }
     }
 }
@@ -77,17 +88,12 @@ impl Session {
         let payee = request.post().map(|post| Payee::new(&post.target)).transpose()?;
         ensure!(payee.is_some() || request.transports.is_empty(), "this wallet can deliver a payment only over HTTP");
         let urls = self.online.gateways().to_vec();
-        // Its payer may mean to pay again, and must not be told that it has.
-        let is_told_once = is_reusable(request) && order.is_none();
         self.order(
             |shop| shop.invoice_for(request, order, &urls),
             |session, invoice| {
-                if is_told_once && session.online.shop(|shop| shop.remark(&delivered_row(&invoice)))? == Some(()) {
-                    return session.paid_before(&invoice);
-                }
                 // The invoice's signature is nobody's.
                 session.announce(&Invoice { lock: None, ..invoice.clone() }, at_most)?;
-                invoice.lock.iter().for_each(|lock| eprintln!("Its coins are locked for {} s.", lock.seconds));
+                invoice.lock.iter().for_each(|lock| note!("Its coins are locked for {} s.", lock.seconds));
                 session.order(
                     |shop| {
                         let key = shop.pay_as(order, &invoice)?;
@@ -96,26 +102,39 @@ impl Session {
                         }
                         Ok(key)
                     },
-                    |session, key| match (&payee, session.finish(key)?) {
-                        (_, Err(status)) => Ok(status),
-                        (Some(payee), Ok(Standing::Handed(_) | Standing::Ended(Ending::Taken { back: 0, .. }))) => {
-                            let token = session.online.shop(|shop| shop.token(key))?.expect("it has been made");
-                            // The memo would name the payer's own id for the payment, which the payee does not know.
-                            let payload =
-                                PaymentPayload { id: request.id.clone(), token: Token { memo: None, ..token } };
-                            session.report_delivery(
-                                key,
-                                &invoice,
-                                is_told_once,
-                                is_reusable(request) && key.id() == payment_id(request, None),
-                                payee.deliver(payload.to_json().as_bytes(), patience),
-                            )
+                    |session, key| {
+                        let is_collected = match session.finish(key)? {
+                            Err(status) => return Ok(status),
+                            Ok(Standing::Handed(_)) => false,
+                            Ok(Standing::Ended(Ending::Taken { back: 0, .. })) => true,
+                            Ok(_) => return session.hand_over(key),
+                        };
+                        // To post it again would let a refusal take back coins that the payee counts on.
+                        let is_accepted =
+                            session.online.shop(|shop| shop.remark(&delivered_row(&invoice)))? == Some(());
+                        // Its payer may mean to pay again, and must not be told that it has.
+                        if is_reusable(request) && order.is_none() && (is_accepted || is_collected && payee.is_none()) {
+                            return session.paid_before(&invoice);
                         }
-                        _ => session.hand_over(key),
+                        let Some(payee) = &payee else { return session.hand_over(key) };
+                        let delivery = if is_accepted {
+                            Delivery::Accepted
+                        } else {
+                            session.post(key, request, payee, patience)?
+                        };
+                        let may_be_earlier_bill = is_reusable(request) && key.id() == payment_id(request, None);
+                        session.report_delivery(key, &invoice, may_be_earlier_bill, delivery)
                     },
                 )
             },
         )
+    }
+
+    fn post(&mut self, key: Key, request: &PaymentRequest, payee: &Payee, patience: Duration) -> Result<Delivery> {
+        let token = self.online.shop(|shop| shop.token(key))?.expect("it has been made");
+        // The memo would name the payer's own id for the payment, which the payee does not know.
+        let payload = PaymentPayload { id: request.id.clone(), token: Token { memo: None, ..token } };
+        Ok(payee.deliver(payload.to_json().as_bytes(), patience))
     }
 
     fn paid_before(&mut self, invoice: &Invoice) -> Result<ExitCode> {
@@ -128,16 +147,13 @@ impl Session {
         &mut self,
         key: Key,
         invoice: &Invoice,
-        is_told_once: bool,
         may_be_earlier_bill: bool,
         delivery: Delivery,
     ) -> Result<ExitCode> {
         let settle = format!("`tallow wallet settle {}` tells who got the money, or takes it back", key.id());
         let reason = match delivery {
             Delivery::Accepted => {
-                if is_told_once {
-                    self.online.shop(|shop| shop.set_remark(&delivered_row(invoice), &()))?;
-                }
+                self.online.shop(|shop| shop.set_remark(&delivered_row(invoice), &()))?;
                 let json = self.outcome(key, State::Delivered, Some(invoice.amount.into()))?;
                 return self
                     .format
@@ -153,19 +169,31 @@ impl Session {
         self.online.renew_patience();
         let standing = match invoice.lock {
             None => self.online.order(|shop| shop.settle(key)).and_then(|()| self.online.finish(key))?,
-            Some(_) => Standing::Working,
+            Some(_) => self.online.finish(key)?,
         };
-        match standing {
-            Standing::Ended(ending @ Ending::Back { .. }) => {
-                let (text, _) = self.describe(key, &ending, None)?;
-                self.format.refuse(&format!("{reason}; {text}"))
+        let Standing::Ended(ending) = standing else {
+            return self.format.not_known_yet(&format!("{reason}, and has seen the token. {settle}"));
+        };
+        let (text, json) = self.describe(key, &ending, None)?;
+        let is_payees = json.finding.is_some_and(|it| it.to_payee > 0 && it.to_payer + it.to_other == 0);
+        // Without a mark or a lock, the payee's own swap looks like a thief's.
+        let can_tell = json.finding.is_some() && (invoice.mark_key().is_some() || invoice.lock.is_some());
+        match ending {
+            Ending::Taken { back: 0, .. } if may_be_earlier_bill && (is_payees || !can_tell) => {
+                self.paid_before(invoice)
             }
-            Standing::Ended(Ending::Taken { back: 0, .. }) if may_be_earlier_bill => self.paid_before(invoice),
-            Standing::Ended(ending) => {
-                eprintln!("Although {reason}, the coins have not come back.");
-                self.report(key, &ending, None)
+            Ending::Taken { back: 0, .. } if is_payees => {
+                note!("Although {reason}, it has the coins.");
+                self.format.print(text, &json).map(|()| ExitCode::SUCCESS)
             }
-            _ => self.format.not_known_yet(&format!("{reason}, and has seen the token. {settle}")),
+            Ending::Taken { back: 0, .. } if !can_tell => {
+                let reason = format!("{reason}, but it or somebody else has spent the token. Ask the payee");
+                let text = format!("untraced: {reason}");
+                let json = Outcome { state: State::Untraced, amount: None, reason: Some(reason), ..json };
+                self.format.print(text, &json).map(|()| ExitCode::FAILURE)
+            }
+            Ending::Back { .. } | Ending::Taken { .. } => self.format.refuse(&format!("{reason}; {text}")),
+            _ => self.report(key, &ending, None),
         }
     }
 }

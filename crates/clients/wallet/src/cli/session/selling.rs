@@ -1,6 +1,7 @@
 //! `invoice` and `receive`.
 
-use super::Session;
+use super::{Session, check_memo};
+use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_ALREADY_RECEIVED, EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, For, Key, OrderId, Reason, Shop, Standing, Task};
@@ -25,6 +26,7 @@ impl Session {
         memo: Option<&str>,
         lock: Option<u32>,
     ) -> Result<ExitCode> {
+        check_memo(memo)?;
         self.order(
             |shop| shop.invoice(order, amount, memo.map(String::from), lock),
             |session, invoice| {
@@ -73,10 +75,13 @@ impl Session {
     }
 
     fn conclude(&mut self, key: Key, order: Option<&OrderId>, evidence: Option<&Path>) -> Result<ExitCode> {
+        // A token that was first given for an order is news only to a run that names that order.
+        let is_anothers =
+            order.is_none() && self.online.shop(|shop| shop.order(key))?.is_some_and(|it| it.name.is_some());
         let status = match self.finish(key)? {
             Err(status) => return Ok(status),
             Ok(Standing::Ended(ending @ Ending::Cleared { by_copy, .. })) => {
-                let is_repeat = by_copy || !self.online.shop(|shop| unreported::has(shop, key))?;
+                let is_repeat = by_copy || is_anothers || !self.online.shop(|shop| unreported::has(shop, key))?;
                 if !is_repeat && self.online.shop(|shop| Ok(shop.has_coins_to_move()))? {
                     return self.not_known_yet("the coins are in this folder, and need a second swap to be safe");
                 }
@@ -99,7 +104,7 @@ impl Session {
         self.folder.stamp(&mut self.online.wallet, |shop| {
             // Strangers could fill the disk with refused tokens, and the bank gives the same refusal again.
             shop.forget(key)?;
-            unreported::remove(shop, key)
+            if is_anothers && shop.is_saved(key)? { Ok(()) } else { unreported::remove(shop, key) }
         })?;
         Ok(status)
     }
@@ -113,15 +118,15 @@ impl Session {
             Ok((receive.invoice, receive.short_lock, sale.and_then(|sale| sale.invoice().cloned())))
         })?;
         match (&paid, named) {
-            (Some(invoice), _) => eprintln!("{}", describe::invoice(invoice, &self.unit)),
+            (Some(invoice), _) => note!("{}", describe::invoice(invoice, &self.unit)),
             (None, Some(id)) if order.is_none() => {
-                eprintln!("The token names invoice {id}, of which this wallet has no record.")
+                note!("The token names invoice {id}, of which this wallet has no record.")
             }
             (None, _) => {}
         }
-        short_lock.inspect(|lock| eprintln!("{}", describe::short_lock(lock)));
+        short_lock.inspect(|lock| note!("{}", describe::short_lock(lock)));
         if is_repeat {
-            eprintln!("already received: this token cleared before, and brings no new money");
+            note!("already received: this token cleared before, and brings no new money");
         }
         // The history has a sale under the id of its invoice or order.
         let sale = self.online.shop(|shop| Ok(order.map(|name| shop.id_of(name))))?.or(paid.as_ref().map(Invoice::id));

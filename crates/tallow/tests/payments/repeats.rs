@@ -1,0 +1,91 @@
+//! Commands that are run again: money moves once, and is reported as new once.
+
+use crate::statuses::Customer;
+use crate::town::Town;
+use crate::user::Reply;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+/// Runs a command until it has sent a request to `lost`, which gets no answer.
+fn interrupt(customer: &Customer, lost: &'static str, arguments: &[&str]) {
+    let was_sent = Arc::new(AtomicBool::new(false));
+    let note = Arc::clone(&was_sent);
+    customer.set(move |path| (path == lost).then(|| note.store(true, SeqCst)).map(|()| (503, Vec::new())));
+    while !was_sent.load(SeqCst) {
+        assert_eq!(customer.status(arguments), 4);
+    }
+    customer.set(|_| None);
+}
+
+fn closed_pipe() -> std::io::PipeWriter {
+    std::io::pipe().unwrap().1
+}
+
+/// pocket-10
+#[test]
+fn a_token_that_is_saved_for_an_order_is_new_money_only_for_that_order() {
+    let town = Town::start(&[]);
+    let (shop, token) = (Customer::new(&town, "shop"), town.issue(21));
+    let sale = ["receive", &token, "--order=8"];
+    interrupt(&shop, "/v1/swap", &sale);
+    assert_eq!(shop.user.once(&["receive", &token]).status, 5);
+    assert_eq!(shop.user.json(&sale)["repeat"], false);
+}
+
+/// pocket-16
+#[test]
+fn a_payment_without_an_id_is_resumed_until_it_is_reported() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.user.ok(&["receive", &town.issue(100)]);
+    let (withdraw, send) = (&["withdraw", "10", "account"][..], &["send", "10"][..]);
+    for (lost, command, left) in
+        [("/v1/swap", withdraw, 90), ("/v1/melt/treasury", withdraw, 80), ("/v1/swap", send, 70)]
+    {
+        interrupt(&ann, lost, command);
+        ann.user.ok(command);
+        assert_eq!(ann.user.json(&["balance"])["available"], left, "{command:?} without {lost}");
+    }
+    assert_ne!(ann.user.ok(send), ann.user.ok(send));
+
+    // Neither other terms nor a run after `balance` are the same payment.
+    interrupt(&ann, "/v1/swap", withdraw);
+    for command in [&["withdraw", "10", "other account"][..], &["balance"], withdraw] {
+        ann.user.ok(command);
+    }
+    assert_eq!(ann.user.json(&["balance"])["available"], 20);
+}
+
+/// pocket-18
+#[test]
+fn a_withdrawal_whose_result_cannot_be_printed_gives_4_and_is_made_once() {
+    let town = Town::start(&[]);
+    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account", "--json"]);
+    assert_eq!(Reply::from(ann.command(&withdraw).stdout(closed_pipe()).output().unwrap()).status, 4);
+    let unlogged = Reply::from(ann.command(&withdraw).stderr(closed_pipe()).output().unwrap());
+    assert!(unlogged.status == 0 && unlogged.out.contains("withdrawn"), "{unlogged:?}");
+    assert_eq!(ann.ok(&["balance"]), "90 sat");
+}
+
+/// pocket-23
+#[test]
+fn the_command_that_finishes_a_withdrawal_shows_its_refund_quote() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.user.ok(&["receive", &town.issue(100)]);
+    interrupt(&ann, "/v1/melt/treasury", &["withdraw", "80", "account"]);
+    let remarks = ann.user.once(&["balance"]).remarks;
+    let quote = remarks.split([' ', '`']).find(|word| word.starts_with("refund")).expect("no quote was shown");
+    town.operate(&["treasury", "reject", "1"]);
+    assert_eq!(town.restored("ann").ok(&["deposit", "--quote", quote]), "cleared: 80 sat");
+}
+
+/// pocket-38
+#[test]
+fn a_quote_is_new_money_once() {
+    let town = Town::start(&[]);
+    let (withdrawal, shop) = (town.user("ann").json(&["withdraw", "80", "account"]), town.user("shop"));
+    town.operate(&["treasury", "reject", "1"]);
+    let claim = || shop.once(&["deposit", "--quote", withdrawal["refund"].as_str().unwrap()]).status;
+    assert_eq!([claim(), claim()], [0, 5]);
+}
