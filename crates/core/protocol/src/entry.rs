@@ -109,6 +109,8 @@ pub enum Command {
     Switch(Switch),
     /// Says that the archive's keys below this number may be a thief's.
     RetireArchiveKeys(u32),
+    /// Notes that a member holds committed spends which this history lacks. No payment clears until a recovery.
+    Unpooled(crate::NodeId),
 }
 
 /// Who ordered a change.

@@ -194,6 +194,7 @@ impl View {
             | Command::FurthestTime(_)
             | Command::RaiseLoss(_)
             | Command::Overdrawn(_)
+            | Command::Unpooled(_)
             | Command::AcceptLoss { .. }
             | Command::RaiseBooks(_)
             | Command::CorrectDeposits(_)

@@ -141,6 +141,10 @@ impl Sequencer {
             let names = self.names(&nodes);
             format!("a history that no recovery has settled with its own is held by {names}; run `tallow recover`")
         });
+        let unpooled = group.awaits_pooling().then(|| {
+            let names = self.names(&Vec::from_iter(group.state().ledger.unpooled.iter().copied()));
+            format!("no payment clears until the spends on {names} are pooled; run `tallow recover`")
+        });
         let repair = group.is_damaged().then(|| "its log is empty, old or damaged, and is not repaired yet".into());
         let history = log.unreadable().next().map(|file| format!("the old log file {file} is damaged or unreadable"));
         let is_over_budget = log.bytes() > self.config.budget_bytes.saturating_add(2 * self.config.segment_bytes);
@@ -158,7 +162,7 @@ impl Sequencer {
         [
             ("rejoin", self.stoppage()),
             ("outage", group.is_held().then(|| describe_hold(&group.state().ledger))),
-            ("rival", rival),
+            ("rival", [rival, unpooled].into_iter().flatten().reduce(|one, other| format!("{one}; {other}"))),
             ("copy", copy),
             ("repair", repair),
             ("history", history),

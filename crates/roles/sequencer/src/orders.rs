@@ -119,6 +119,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::SetTerms(terms) if !terms.schedule.is_sound() => {
             Err("each stage of an epoch must last from 1 s to 100 years".into())
         }
+        Command::Unpooled(_) => Err("only the leader notes spends that the bank lacks".into()),
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
         Command::Attribute(_) => Err("only the leader says who made a change".into()),

@@ -18,7 +18,7 @@ use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Barrier, Claims};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
-use tallow_protocol::message::recover::{Backfill, Delivery, FetchLot, Inspect};
+use tallow_protocol::message::recover::{Backfill, Delivery, FetchLot, Inspect, Unpooled};
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{
@@ -54,6 +54,7 @@ pub struct Sequencer {
     claims: Vec<(Peer, Claims)>,
     barriers: Vec<(Peer, Barrier)>,
     orders: Vec<(Peer, Order)>,
+    unpooled: BTreeMap<NodeId, Unpooled>,
     inspections: Vec<(Peer, Inspect)>,
     /// Each with its id, the view that its sender has, and whether our log holds all that its sender has seen.
     view_queries: Vec<(Peer, u64, Edition, bool)>,
@@ -96,6 +97,7 @@ impl Sequencer {
             claims: Vec::new(),
             barriers: Vec::new(),
             orders: Vec::new(),
+            unpooled: BTreeMap::new(),
             inspections: Vec::new(),
             view_queries: Vec::new(),
             announced: None,
@@ -128,7 +130,7 @@ impl Sequencer {
             Message::Raft(raft) => self.group.handle_raft(from, raft, cx),
             Message::Hello(hello) => self.group.handle_hello(from, *hello, cx),
             Message::Claims(claims) if self.is_ours(claims.bank, from.node) => {
-                if self.is_on_our_log(&claims.marks) {
+                if self.is_on_our_log(&claims.marks) && !self.group.awaits_pooling() {
                     self.claims.push((from, claims));
                 } else {
                     self.outbox.turn_away(from, &claims);
@@ -142,8 +144,9 @@ impl Sequencer {
                 }
             }
             Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) && self.accounts_for(&barrier.shown) => {
-                self.barriers.push((from, barrier));
+                self.barriers.extend((!self.group.awaits_pooling()).then_some((from, barrier)));
             }
+            Message::Unpooled(unpooled) => _ = self.unpooled.insert(from.node, unpooled),
             Message::ArchiveQuery(query) if self.is_on_our_log(&query.marks) => {
                 self.shipper.handle_query(from, query.id, &self.group);
             }
@@ -283,6 +286,7 @@ impl Sequencer {
             self.config.first_at_risk = None;
         }
         let (claims, barriers) = (self.claims.drain(..), self.barriers.drain(..));
+        let unpooled = std::mem::take(&mut self.unpooled);
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
                 leader.tick(&mut self.group, cx);
@@ -294,6 +298,12 @@ impl Sequencer {
                 }
                 if let Some(command) = self.shipper.adoption(leader.ledger()) {
                     leader.command(command, None, &mut self.group);
+                }
+                for (node, held) in unpooled {
+                    if !leader.has_noted_unpooled(node) && self.group.lacks_records_of(node, &held) {
+                        tracing::error!(%node, "stopping payments: a member has spends that the bank lacks");
+                        leader.command(Command::Unpooled(node), None, &mut self.group);
+                    }
                 }
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
                 // A signer takes a claim for lost once a later barrier is answered, so none may overtake one.
@@ -342,7 +352,8 @@ impl Sequencer {
     }
 
     fn answer_view_queries(&mut self, cx: &mut Context) {
-        let (term, leads, state) = (self.group.term(), self.group.may_append(), self.group.state());
+        let leads = self.group.may_append() && !self.group.awaits_pooling();
+        let (term, state) = (self.group.term(), self.group.state());
         let (stamp, time, version) = (self.group.stamp(), state.view().time, state.view().version);
         let present = (leads && !self.view_queries.is_empty()).then(|| time::present(&self.group, cx)).flatten();
         let is_crowded = self.leader.as_ref().is_some_and(Leader::is_crowded);

@@ -17,7 +17,7 @@ use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::copy::{DescentReply, Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
-use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings};
+use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings, Unpooled};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
@@ -150,6 +150,15 @@ impl Store {
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
         let Self { replica, feed, directory, seen, .. } = self;
+        if let Message::ViewReply(reply) = &message
+            && (self.stays_out_of == Some(reply.lineage.generation) || reply.lineage.is_rival_of(&seen.current.lineage))
+            && !replica.is_read_for(reply.lineage.generation)
+        {
+            cx.reply(
+                from,
+                Unpooled { generation: reply.lineage.generation, origins: replica.origins().copied().collect() },
+            );
+        }
         match message {
             Message::Read(read) => self.reads.handle(from, read, replica, cx),
             Message::Span(span) if seen.current.incarnations.admit(from.node, span.stamp.incarnation) => {

@@ -37,12 +37,13 @@ pub fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
 pub fn await_alarms(rig: &Rig) {
     until("both alarms", || {
         let status = String::from_utf8_lossy(&tallow(rig.dir(), &["status"]).stdout).into_owned();
-        ["keeps records that the bank may lack", "keeps spends that the bank may lack"]
+        ["keeps records that the bank may lack", "keeps spends that the bank may lack", "no payment clears until"]
             .iter()
             .all(|it| status.contains(it))
     });
 }
 
+/// relic-3
 #[test]
 fn a_zone_that_returns_with_a_spend_that_was_given_up_keeps_it_until_it_is_pooled() {
     let (mut rig, paid) = with_a_spend_in_a_lost_zone();
@@ -50,11 +51,21 @@ fn a_zone_that_returns_with_a_spend_that_was_given_up_keeps_it_until_it_is_poole
     await_alarms(&rig);
     // Its data outlasts a restart too.
     rig.end("c", Signal::KILL);
+    assert_eq!(
+        verdict(&rig.client_of("a"), &paid.spent, std::time::Duration::from_secs(3)),
+        None,
+        "a coin that a member knows to be spent clears"
+    );
+    let refused = tallow(rig.dir(), &["recover", "--accept-loss", "0"]);
+    assert!(
+        !refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("`--without c-"),
+        "{refused:?}"
+    );
     rig.start("c");
     await_alarms(&rig);
     let declined = tallow(rig.dir(), &["recover"]);
     let said = String::from_utf8_lossy(&declined.stdout);
-    assert!(!declined.status.success() && said.starts_with("The bank is running, but"), "{said}");
+    assert!(!declined.status.success() && said.starts_with("The bank is stopped, because"), "{said}");
     assert!(said.contains("c-store") && said.contains("    tallow recover --accept-loss 0\n"), "{said}");
 
     assert_eq!(recover(&rig, &[])["deficit"], 0);

@@ -122,6 +122,7 @@ impl Rescuer {
             && !world.may_have_forked_voter(outcast)
             && !world.has_fenced_voter(outcast)
             && !world.has_rivals(outcast)
+            && !world.awaits_pooling()
             && !world.has_unpooled_store(outcast)
         {
             self.served_at = now;

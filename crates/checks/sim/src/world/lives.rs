@@ -83,6 +83,13 @@ impl World {
             inquiry.folders.push((node, folder.holdings(), shelved));
             recover.add_donor(folder);
         }
+        let lost = self
+            .log()
+            .ledger()
+            .unpooled
+            .iter()
+            .filter(|id| !self.is_well(**id) || !self.is_linked(**id, **id) || self.network.isolated.contains(*id));
+        lost.filter_map(|id| members.iter().find(|it| it.id == *id)).for_each(|it| recover.do_without(it.name.clone()));
         self.offer_archive(&mut recover, &mut inquiry);
         let id = self.run_command(Role::Vault, Admin::new(recover, members.clone()), members);
         self.observer.excuses.inquiries.insert(id, inquiry);

@@ -87,6 +87,8 @@ impl World {
             Some("no sequencer can vouch for the bank")
         } else if self.has_rivals(outcast) {
             Some("two generations know nothing of each other")
+        } else if self.awaits_pooling() {
+            Some("a member has spends that the bank lacks")
         } else if self.has_unpooled_store(outcast) {
             Some("a store keeps records that the bank may lack")
         } else if reports.iter().any(|(_, report)| report.missing.iter().any(is_of_undone_recovery)) {
@@ -184,6 +186,12 @@ impl World {
         stores.into_iter().filter(may_wait).any(awaits)
     }
 
+    /// Whether the bank has stopped for a member's records, and may have cause: some history or record has been left behind.
+    pub(crate) fn awaits_pooling(&self) -> bool {
+        let ledger = self.log().ledger();
+        !ledger.unpooled.is_empty() && (self.observer.tree.branches.len() > 1 || !ledger.losses.is_empty())
+    }
+
     /// Whether two sequencers cannot know that their disks are current.
     pub(crate) fn lacks_proof(&self) -> bool {
         let observer = &self.observer;
@@ -274,7 +282,7 @@ impl World {
     }
 
     /// Whether a process is running at its usual pace, on a disk that works.
-    fn is_well(&self, id: NodeId) -> bool {
+    pub(super) fn is_well(&self, id: NodeId) -> bool {
         let node = &self.nodes[&id];
         let is_ill = node.is_full
             || node.disk.has_failed()
@@ -286,7 +294,7 @@ impl World {
     }
 
     /// Whether nothing but the run's usual weather lies between two nodes.
-    fn is_linked(&self, one: NodeId, other: NodeId) -> bool {
+    pub(super) fn is_linked(&self, one: NodeId, other: NodeId) -> bool {
         let network = &self.network;
         let mut cuts = network.cuts.iter().filter(|cut| self.now < cut.until);
         let parts = |from: &[NodeId], to: &[NodeId]| from.contains(&one) && to.contains(&other);

@@ -73,6 +73,8 @@ pub struct Ledger {
     pub losses: Vec<Loss>,
     /// The keysets of which an overdraft has been refused since operators last allowed more.
     pub refused_overdrafts: BTreeSet<EpochNumber>,
+    /// The members that hold committed spends which this history lacks. While there is one, nothing is known to be unspent.
+    pub unpooled: BTreeSet<crate::NodeId>,
     /// Present while no deposit may be minted, since the latest accepted loss may have taken its cancellation.
     pub mint_hold: Option<HoldId>,
     /// The sums of deposits when the latest hold began. They are surely no more than the truth.
@@ -105,6 +107,7 @@ impl Ledger {
             furthest_time: 0,
             losses: Vec::new(),
             refused_overdrafts: BTreeSet::new(),
+            unpooled: BTreeSet::new(),
             mint_hold: None,
             deposit_floor: None,
             correction: Correction::default(),
@@ -253,6 +256,7 @@ impl Ledger {
     pub fn apply_recovery(&mut self, position: Position, recovery: &Recovery) {
         self.view = self.view.amended(recovery.amendment.as_ref());
         (self.view.generation, self.view.version) = (recovery.term.generation, position);
+        self.unpooled.clear();
         if let Some(loss) = &recovery.loss {
             self.payouts.last = self.payouts.last.max(loss.feed_gap.last);
             self.skip_deposit_numbers(match (loss.feed_gap.after, loss.bound) {
@@ -302,6 +306,7 @@ impl Ledger {
                 self.daybook.iter_mut().filter(|_| is_lowered).for_each(|book| book.reopen(day_of(time)));
             }
             Command::RaiseLoss(sum) => self.raise_loss(sum.saturating_sub(self.losses_accepted())),
+            Command::Unpooled(node) => _ = self.unpooled.insert(*node),
             Command::Overdrawn(epoch) => _ = self.refused_overdrafts.insert(*epoch),
             Command::ResumeMints(hold) => _ = self.mint_hold.take_if(|held| held == hold),
             &Command::AcceptLoss { sum, hold } if sum > self.losses_accepted() => {

@@ -134,4 +134,5 @@ messages! {
     55 Seal(recover::Seal): Admin => Sequencer | Store;
     56 Find(recover::Find): Admin => Store;
     57 Found(recover::Found): Store => Admin;
+    58 Unpooled(recover::Unpooled): Sequencer | Store => Sequencer;
 }

@@ -24,6 +24,15 @@ pub struct Inspect {
     pub wants_tail: bool,
 }
 
+/// From a node that stays out of a generation. If that lacks any of its committed records, its leader stops the bank.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Unpooled {
+    /// That generation. A later one may have pooled the records while this was on its way.
+    pub generation: Generation,
+    /// The last entries of the histories whose records it has.
+    pub origins: Vec<Mark>,
+}
+
 /// Stops a node from learning anything more than the recovery can see.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Fence {

@@ -44,6 +44,7 @@ impl BorshDeserialize for Ledger {
             payouts: payouts.into(),
             deposit_gaps,
             timekeeping,
+            unpooled: Default::default(),
             refused_overdrafts: read_if(fees & REFUSALS_FOLLOW != 0, reader)?.unwrap_or_default(),
             mint_hold: read_if(fees & HOLD_FOLLOWS != 0, reader)?.map(hold_of),
             ..crate::Ledger::new(view.into())

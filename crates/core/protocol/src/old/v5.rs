@@ -47,6 +47,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         furthest_time: read(reader)?,
         losses: list(reader, loss)?,
         refused_overdrafts: read(reader)?,
+        unpooled: Default::default(),
         mint_hold: read(reader)?,
         deposit_floor: read(reader)?,
         correction: read(reader)?,

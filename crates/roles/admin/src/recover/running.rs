@@ -45,7 +45,7 @@ pub(super) fn is_clearing(log: &LogHoldings, inventory: &Inventory) -> bool {
     let stores = stores.filter(|(node, _)| log.ledger.view.member(*node).is_some());
     let stores = stores.filter(|(_, held)| follows(held.summary.history.head()));
     let served = stores.fold(SlotSet::default(), |slots, (_, held)| slots.union(&held.complete));
-    served.covers(Slots::ALL) && !is_lacking
+    log.ledger.unpooled.is_empty() && served.covers(Slots::ALL) && !is_lacking
 }
 
 /// What a payment would still wait for, if anything.

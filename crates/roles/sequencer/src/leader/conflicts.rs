@@ -25,7 +25,7 @@ impl Subject {
             | Command::Timekeeping(_)
             | Command::OpenDaybook
             | Command::Audit => None,
-            Command::Overdrawn(_) | Command::Attribute(_) => None,
+            Command::Overdrawn(_) | Command::Unpooled(_) | Command::Attribute(_) => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,
             // It names its pooling, which allows only one.

@@ -124,6 +124,10 @@ impl Leader {
         &self.ledger
     }
 
+    pub fn has_noted_unpooled(&self, node: NodeId) -> bool {
+        self.ledger.unpooled.contains(&node)
+    }
+
     pub fn furthest_time(&self) -> Timestamp {
         self.ledger.furthest_time
     }

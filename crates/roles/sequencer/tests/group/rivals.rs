@@ -2,6 +2,7 @@
 
 use crate::rig::*;
 use tallow_disk::SimDisk;
+use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::recover::Seal;
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::view::Seen;
@@ -55,6 +56,7 @@ fn has_alarm(rig: &Rig, id: u32) -> bool {
     rig.status(id).alarms.iter().any(|alarm| alarm.contains("no recovery has settled"))
 }
 
+/// relic-3
 #[test]
 fn a_rival_stays_out_with_its_log_until_a_recovery_has_read_it() {
     for (theirs, ours) in [(2, 1), (1, 2)] {
@@ -69,8 +71,9 @@ fn a_rival_stays_out_with_its_log_until_a_recovery_has_read_it() {
 
         rig.kill(leader);
         rig.start(leader);
-        rig.commit(3..4);
         let leader = rig.leader();
+        let verdict = rig.claim(leader, rig.status(leader).committed, deposit(1, 3));
+        assert_eq!(verdict, Verdict::NotLeader, "the bank clears, though a member has spends that it lacks");
         // A recovery's fence tells every store of the incarnations that anyone knows of.
         let known = rig.observers[&6].incarnations.clone();
         rig.observers.values_mut().for_each(|seen| _ = seen.incarnations.merge(&known));
@@ -87,7 +90,7 @@ fn a_rival_stays_out_with_its_log_until_a_recovery_has_read_it() {
         );
         rig.settle();
         assert!(VOTERS.iter().all(|&id| !has_alarm(&rig, id)));
-        VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..4)].concat()));
+        VOTERS.into_iter().for_each(|id| assert_eq!(rig.keys(id), [keys_of(0..1), keys_of(2..3)].concat()));
     }
 }
 

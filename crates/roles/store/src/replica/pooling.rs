@@ -117,8 +117,13 @@ impl Replica {
     }
 
     /// The last entries of the histories whose records it may have in use.
-    pub(super) fn origins(&self) -> impl Iterator<Item = &Mark> {
+    pub(crate) fn origins(&self) -> impl Iterator<Item = &Mark> {
         self.note.pooled.iter().flat_map(|it| &it.origins).chain([&self.note.written])
+    }
+
+    /// Whether that generation's recovery has read all that it has.
+    pub(crate) fn is_read_for(&self, generation: Generation) -> bool {
+        !self.note.has_outgrown_seal && self.note.sealed == generation
     }
 
     /// Whether a complete replica that stands there has every record that this store has in use.

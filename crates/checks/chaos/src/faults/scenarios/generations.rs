@@ -38,10 +38,8 @@ pub fn rival(stage: &mut Stage) -> Result<()> {
     operator::recover_with_loss(stage, since)?;
     spend_at_risk(stage)?;
 
-    stage.phase("the silent zone turns up", Service::Some);
-    stage.bank.lift_faults()?;
+    operator::expect_stop_for_pooling(stage, "the silent zone turns up")?;
     std::thread::sleep(SETTLING_TIME);
-    spend_at_risk(stage)?;
     let generations = |stage: &Stage| {
         let sequencers = [&restored[0], &restored[1], &silent];
         let node = |name| stage.bank.nodes.iter().find(|node| node.name == name);
@@ -54,7 +52,7 @@ pub fn rival(stage: &mut Stage) -> Result<()> {
     let holders = rivals.iter().filter(|name| !name.contains("gateway"));
     let statement = said.lines().find(|line| line.contains("generation 2")).unwrap_or_default();
     ensure!(holders.clone().all(|name| statement.contains(name)), "`tallow recover` does not name the rivals:\n{said}");
-    ensure!(stage.recorder.can_pay() && generations(stage) == found, "a refused recovery has changed the bank");
+    ensure!(!stage.recorder.can_pay() && generations(stage) == found, "a refused recovery has changed the bank");
 
     // Nothing of this record is lost with the rival's spends.
     operator::recover_in_doubt(stage)?;

@@ -53,6 +53,16 @@ pub fn expect_stop(stage: &Stage, what: &str) -> Result<()> {
     expect_advice(stage, what)
 }
 
+/// Starts every node, of which some hold spends that the bank lacks. It must stop once it has heard them.
+pub fn expect_stop_for_pooling(stage: &mut Stage, what: &str) -> Result<()> {
+    stage.phase(what, Service::None);
+    stage.bank.lift_faults()?;
+    wait_for("the bank to stop for the spends that it lacks", || {
+        Ok(text(&stage.bank.output(&["status"])?).contains("no payment clears until the spends").then_some(()))
+    })?;
+    expect_stop(stage, "  its spends are not pooled")
+}
+
 /// `tallow status` must not be green, and must name the way out.
 pub fn expect_advice(stage: &Stage, what: &str) -> Result<()> {
     let mut said = String::new();

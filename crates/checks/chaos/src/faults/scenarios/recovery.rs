@@ -175,21 +175,16 @@ pub fn stray(stage: &mut Stage, signal: Signal) -> Result<()> {
     ensure!(finding == Finding::Unknown, "a zone is silent, but `tallow recover` found {finding:?}");
 
     // The lost coins are good again. The stray's records must neither undo their new spends nor refuse them.
-    let (early, late) = lost.split_at(lost.len() / 2);
-    stage.recorder.spend(early)?;
-    stage.phase("the stray zone turns up", Service::Some);
-    stage.bank.lift_faults()?;
-    stage.recorder.keep_spending(&[early, late].concat());
-    stage.linger();
-    wait_for("every lost coin to be spent again", || {
-        Ok((stage.recorder.count_spent(&lost)? == lost.len()).then_some(()))
-    })?;
+    stage.recorder.spend(&lost)?;
+    ensure!(stage.recorder.count_spent(&held_back)? == 0, "the first recovery lost nothing, so nothing is pooled");
+    stage.recorder.keep_spending(&lost);
     // It keeps those records, and says so, until a recovery has pooled them. Nothing of this record is lost by that.
-    operator::expect_advice(stage, "a stray zone")?;
+    operator::expect_stop_for_pooling(stage, "the stray zone turns up")?;
     wait_for("`tallow status` to blame the stray's records", || {
         Ok(text(&stage.bank.output(&["status"])?).contains(operator::UNPOOLED).then_some(()))
     })?;
-    ensure!(stage.recorder.count_spent(&held_back)? == 0, "the first recovery lost nothing, so nothing is pooled");
+    let spent = stage.recorder.count_spent(&held_back).ok();
+    ensure!(spent.is_none_or(|it| it == held_back.len()), "a coin that the stray zone has spent is called unspent");
     operator::recover_in_doubt(stage)?;
     let pooled = stage.recorder.count_spent(&held_back)?;
     ensure!(pooled == held_back.len(), "only {pooled} of the stray zone's {} spends were pooled", held_back.len());

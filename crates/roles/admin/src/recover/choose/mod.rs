@@ -129,6 +129,8 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let proof = proof::proof(inventory, lead, &marks, &lineage);
     let has_proof = proof == Proof::Own;
     doubts.extend((!rivals.is_empty() || !forks.is_empty()).then_some(Doubt::Rival));
+    // The log may know of another history whose holders have since been lost.
+    doubts.extend((!lead.ledger.unpooled.is_empty() && !doubts.contains(&Doubt::Rival)).then_some(Doubt::Rival));
     doubts.extend(damaged_beyond(inventory, lead, &lineage).map(Doubt::Damaged));
     doubts.extend(lone_entrant(inventory).filter(|_| !has_proof).map(Doubt::Undone));
     let mut silent = inventory.known.silent(Some(&later), |node| inventory.answers.contains_key(&node));

@@ -76,6 +76,8 @@ pub(super) enum Blocker {
     Slots(SlotSet, Vec<Silent>),
     /// No store holds some slots, but a log has all of their records. The stores have read so many entries of it again.
     Rereading(u64),
+    /// The node of this name is silent, and the log says that it has spends which the bank lacks.
+    Unpooled(String),
 }
 
 /// What is kept of the logs' tails, once they have been judged.
@@ -118,6 +120,12 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
     let too_few = |silent: &[Silent]| Blocker::Sequencers(awaited(silent, Role::Sequencer).cloned().collect());
     let choice = choose(inventory).ok_or_else(|| too_few(&known.silent(None, |_| false)))?;
     let lead = choice.lead(inventory);
+    let is_unread = |node: &&NodeId| {
+        !inventory.answers.contains_key(node) && !known.has_folder_of(**node) && !known.without.contains(node)
+    };
+    if let Some(node) = lead.ledger.unpooled.iter().filter(|node| !known.is_removed(**node, None)).find(is_unread) {
+        return Err(Blocker::Unpooled(known.name(*node)));
+    }
     let replicas = sources::replicas(inventory, &choice);
     let bequest = amend::bequest(inventory, &choice, kept);
     let amendment = amend::amendment(inventory, &choice, &bequest);

@@ -5,6 +5,8 @@
 //!
 //! A sequencer whose own generation has been overruled keeps its log too, for as long as the later one may lack any of its
 //! records. It stays out, and raises the same alarm, until a recovery has pooled them.
+//!
+//! Either kind stops the bank only by [showing](tallow_protocol::message::recover::Unpooled) committed records that it lacks.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
