@@ -135,7 +135,7 @@ fn the_fence_passes_those_of_the_recoveries_that_the_disks_have_forgotten() {
     }
 }
 
-/// sim-1497: the power fails again after the first election, while the command waits for the stores.
+/// sim-1497, relic-8: the power fails again after the first election, while the command waits for the stores.
 #[test]
 fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
     let mut bank = Bank::new(20, 10);
@@ -143,7 +143,7 @@ fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
     let options = RecoverOptions { disks_are_current: true, ..RecoverOptions::default() };
     let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
     let (mut leads_until, mut has_second_word) = (None, false);
-    while cx.now < Duration::from_secs(30) && !has_second_word {
+    while cx.now < Duration::from_secs(30) && cx.halted.is_none() {
         cx.now += Duration::from_millis(50);
         admin.flush(&mut cx);
         for (to, message) in cx.messages.clone() {
@@ -166,7 +166,9 @@ fn a_bank_that_is_held_again_is_not_taken_for_a_slow_election() {
         }
         assert!(bank.serve(&mut admin, &mut cx).is_none(), "it has begun a generation");
     }
-    assert!(leads_until.is_some() && has_second_word, "it still waits for a leader");
+    assert!(!has_second_word, "a word that was given for one outage vouches for a later one");
+    assert!(leads_until.is_some() && cx.halted.is_some(), "it still waits for a leader");
+    assert_eq!(admin.finish().unwrap().ending, Ending::Declined);
 }
 
 /// Gives a held bank the word. So many seconds later, each sequencer's status is what `change` makes of a follower's in
