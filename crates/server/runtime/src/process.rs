@@ -2,12 +2,27 @@
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use std::io;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::sync::Mutex;
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+/// Held while the process replaces its program.
+static EXEC: Mutex<()> = Mutex::new(());
+
+/// Replaces this process's program, and returns only if that fails.
+///
+/// Linux starts no thread meanwhile, so any other thread that wants one panics. That must not end the process.
+pub fn exec(command: &mut Command) -> io::Error {
+    let _under_way = EXEC.lock();
+    command.exec()
+}
 
 /// Makes a panic on any thread end the process. A node that carried on without one of its threads would look alive.
 pub fn abort_on_panic() {
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
+        drop(EXEC.lock());
         // The report blocks if nobody reads standard error.
         _ = std::thread::Builder::new().spawn(|| {
             std::thread::sleep(std::time::Duration::from_secs(1));

@@ -11,7 +11,6 @@ use std::ffi::OsStr;
 use std::fs::File;
 use std::net::TcpListener;
 use std::os::fd::{AsFd, OwnedFd};
-use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -261,7 +260,7 @@ pub fn exec(program: &OsStr, port: Option<TcpListener>) -> Error {
         command.env(PORT_ON_STDOUT, "1").stdout(OwnedFd::from(port));
     }
     logs::finish();
-    command.exec().into()
+    tallow_runtime::process::exec(&mut command).into()
 }
 
 #[cfg(test)]
