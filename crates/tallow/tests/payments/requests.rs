@@ -127,6 +127,14 @@ fn a_request_with_a_huge_memo_is_neither_paid_nor_printed() {
     assert!(reply.status == 1 && reply.remarks.len() < 200, "status {}", reply.status);
 }
 
+/// spec-13
+#[test]
+fn another_payees_tag_does_not_lower_the_price() {
+    let town = Town::start(&[]);
+    let bill = Payee::start(&town).request(Some("bill"), &[["price", "5"]]);
+    assert_eq!(town.user("ann").ok(&["pay", &bill]), "paid: 21 sat");
+}
+
 /// field-7, spec-14
 #[test]
 fn a_request_is_found_in_a_link_or_a_message() {
