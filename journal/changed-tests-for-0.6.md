@@ -1,0 +1,68 @@
+# The tests that changed for 0.6.0
+
+A fault test that is wrong must be replaced by one as strict. So a reader (a model) who wrote none of the changes compared each changed judge,
+checker, recorder, scenario and fault test with that of `6da1c039`, as of `6d5eb4bc`. It read all changes in `crates/checks`, and elsewhere
+those that their authors had named. It ran nothing.
+
+## Looser than they need be
+
+None is known to hide a bug.
+
+| Check | What now passes | What would mend it |
+|---|---|---|
+| Simulator, `has_no_rival` | A recovery may drop any tail's claim that touches a revoked keyset. The bank keeps a recoup that has its voucher. | Excuse only claims without one. |
+| The same | It may drop a claim whose deadline was passed by any `Time` entry that was sent, even one that never committed. | Count only committed entries, and those of tails in reach. |
+| Simulator, `awaits_pooling` | After any loss or fork, the bank's own list of unpooled members excuses its stop. So a needless stop passes. | Demand that the member holds a committed record which the log lacks. |
+| Simulator, `keep_refund` | After any loss or fork, a locked melt's refund may have any key or none, even if the loss did not touch it. | Excuse only melts that were lost or are in two histories. |
+| Simulator, `check_attribution` | It skips recoveries. They were not listed before, so no old check is gone, but it does not check the new entries. | Add the recovering commands to its names. |
+| Chaos, doubtful payouts | Each must now have a melt, but the list is read only if a node stays out, which has become rare. | Read it after every recovery. |
+| Mutant `PoolWithdrawn` | Its replacement gives `remains_in_use` an argument that no longer exists, so it cannot compile. | Drop that argument. |
+| The tests of Prometheus and of the status page | Their traffic may retry, though they cause no fault. | Use `under_load` again. |
+
+## Looser, since the old check was wrong
+
+| Check | Verdict |
+|---|---|
+| Seed 423's judge | The old one demanded a second filing of a payout whose retry had cleared. Its first replacement excused too much. The present one excuses a claim only if another claim of that spend has every key on record, its filing included. That is narrow enough. |
+| A tail's claim that is late, revoked, under a replaced treasury key, or whose payment id is used | The bank may have refused it for good, so to demand it contradicted a promise. Two of the excuses are too wide, as above. |
+| `two-zones-back`, `zone-and-reboot` | The third zone always had to rejoin unaided. It may now stay out if it alone does, nobody has led since, its log is the longest, and a voter lacked its last commit. That voter cannot be told from a backup. The record still allows no loss. `leader-back-last` accepts both outcomes too, so no scenario is sure to reach the second. |
+| A melt may be on the doubtful list in place of the feed | Only if it was open when the loss was accepted, with the same amount and destination. A unit test shows that an answered melt is not excused. |
+| `upgrade-recovered` | It demanded "Nothing is lost" after two emptied logs, which the manual calls unknown. The record still allows no loss. |
+| 11005 for a copy whose inputs are of other kinds | The fee differs, so that refusal is right. Only the new kinds of copy need the excuse. |
+| The recorder repeats an unanswered report before its cancellation | A core system must do that too. |
+| Tests repeat a swap whose keyset ended on the way | Only at 12002, for a short-lived keyset that is no longer active. |
+
+## Moved to a quiet machine
+
+An upgrade that fails no request, and a restart within 10 s of a power cut, keep their limits. CI now runs them with nothing beside them. The copies
+that run on a busy machine allow retries and a longer wait, so neither limit is checked there. One `apply` that must succeed has two minutes, not 3 s.
+
+## Changed with a promise, and as strict
+
+| Check | Change |
+|---|---|
+| `stray`, the rival generation, and their tests in `rivals.rs` and `pooling.rs` | The bank must now stop when the zone returns. `stray` therefore spends the lost coins again before that, and goes on retrying them. It still demands that every held-back spend is pooled, and now also that none reads as unspent meanwhile. |
+| `theft.rs`, `revocation.rs` | The loot's recoup must first fail and raise the alarm. The final sums are the same. |
+| The signer's tests of marks and sales | They cover the old cases and more. The rig checks every sale's deadline, as no later than its expiry; the one test had it equal. |
+| `a_bank_that_is_held_again_is_not_taken_for_a_slow_election` | It now forbids the second word that it used to demand. |
+| The two tests of leaving an archive | They follow the new steps. In `an_archive_that_the_bank_has_left_vouches_for_nothing` the disks now know of the move, so it no longer covers disks from before it. |
+| `a_source_that_lacks_a_run_keeps_all_of_its_others` | It seals as `recover` does, with the same assertion. |
+| `a_program_that_fails_its_check_on_any_node_is_never_switched_to` | It keeps its three cases, and gains one. |
+| theft-2's marked test | It no longer covers a made-up quote with no password, whose refund a thief can still take. The manual says so. |
+| The wallet's tests of copies, locks, expiry and stuck swaps | They demand the token itself where they took `MadeByCopy`, and repeat an order that was never saved. |
+| The merchant's and the commands' tests | They expect the new statuses. Where 503 replaces 202, they also check that the order is pending. |
+
+## Stricter
+
+- The simulator fails a recovery that revives a refused spend, or keeps an entry that a later term replaced.
+- Only a complete chain of the archive counts as holding what the core system was told. Damage now strikes before a disaster too, and is mended only if verifying finds it harmful.
+- Spoiled copies change more fields, and chaos has a bank with a fee. Both checkers now catch coffer-1, by their author's runs.
+- The market demands that every invoice's token can be made again, and takes `OtherTerms` for a violation.
+
+## The recorder, after `leader-back-last` failed
+
+[The stated cause](last-searches-of-0.5.md#a-failure-on-real-processes) fits the code. A page of deposits ends where a gap does, and the recorder resumes 0 to 19
+numbers early, so one read in 20 gets past the gap. Twenty tries then all fail about a third of the time, or less if the background reader gets there first.
+Doubtful payouts do not depend on the deposit feed, so the change excuses nothing, and a list that cannot be read fails the scenario.
+
+The reader did not have that run's record. So it is shown that the recorder could miss the list, but not that the missing payout was on it.
