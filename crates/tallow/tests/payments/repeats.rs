@@ -89,3 +89,18 @@ fn a_quote_is_new_money_once() {
     let claim = || shop.once(&["deposit", "--quote", withdrawal["refund"].as_str().unwrap()]).status;
     assert_eq!([claim(), claim()], [0, 5]);
 }
+
+/// satchel-1
+#[test]
+fn settling_a_melted_withdrawal_says_what_became_of_it() {
+    let town = Town::start(&[]);
+    let ann = Customer::new(&town, "ann");
+    ann.user.ok(&["receive", &town.issue(100)]);
+    let withdraw = ["withdraw", "80", "account", "--order=rent"];
+    interrupt(&ann, "/v1/melt/treasury", &withdraw);
+    let melted = town.restored("ann").json(&withdraw);
+    let settle = || ann.user.json(&["settle", melted["id"].as_str().unwrap()]);
+    assert_eq!([&settle(), &settle()], [&melted; 2]);
+    town.operate(&["treasury", "reject", "1"]);
+    assert_eq!(settle()["state"], "back");
+}

@@ -157,3 +157,13 @@ fn a_request_is_found_in_a_link_or_a_message() {
     assert_eq!(ann.once(&["pay", &format!("{other} or {bill}")]).status, 1);
     assert_eq!(ann.json(&["balance"])["available"], 79);
 }
+
+/// satchel-4
+#[test]
+fn a_restored_wallet_asks_for_the_id_that_paid_a_reusable_request() {
+    let town = Town::start(&[]);
+    let jar = tip_jar().to_string();
+    town.user("ann").ok(&["pay", &jar, "--order=1"]);
+    let reply = town.restored("ann").once(&["settle", &jar]);
+    assert!(reply.status == 1 && reply.remarks.contains("--order, so give that id"), "{reply:?}");
+}

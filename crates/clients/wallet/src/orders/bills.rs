@@ -9,11 +9,12 @@
 //! | `order` | The caller's id is used. `send` and `withdraw` have the same. |
 //! | `pairing` | That id paid this invoice. |
 
-use super::offers::is_request;
+use super::offers::{is_request, payment_id};
 use super::selling::check_lock;
 use super::{Error, Key, OrderId, Payment, Shop, Task};
 use crate::{Id, Invoice};
 use tallow_cashu::SaleId;
+use tallow_cashu::request::PaymentRequest;
 
 /// Whether the bank, which has `used` these of a [bill's names](Shop::bill_names), contradicts its terms.
 pub(super) fn has_other_terms(used: &[bool]) -> bool {
@@ -83,6 +84,21 @@ impl Shop<'_> {
             None,
             Payment { amount, invoice, order: name.cloned(), knows_order: true, ..Payment::default() },
         )
+    }
+
+    /// The same for the [invoice of a request](Self::invoice_for). In release 0.5.0 one id could pay several reusable
+    /// requests. A token made for this request and this id is no conflict, or its payer would take a new id and pay twice.
+    pub fn pay_request(
+        &mut self,
+        request: &PaymentRequest,
+        name: Option<&OrderId>,
+        invoice: &Invoice,
+    ) -> Result<Key, Error> {
+        let is_for_name = invoice.id() != payment_id(request, None);
+        match self.pay_as(name, invoice) {
+            Err(Error::Conflict) if is_for_name && self.token(Key::Out(invoice.id()))?.is_some() => self.pay(invoice),
+            result => result,
+        }
     }
 
     pub(super) fn payment(&mut self, key: Key) -> Result<Option<Payment>, Error> {

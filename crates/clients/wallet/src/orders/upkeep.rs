@@ -202,7 +202,7 @@ impl Shop<'_> {
         while let Some(key) = self.rows.list(Table::Deadlines, &after, 1)?.pop() {
             let mut order = self.order(key)?.ok_or_else(|| lacks("an order"))?;
             let Task::Pay(payment @ Payment { deadline: None, .. }) = &mut order.task else { break };
-            let deadline = self.deadline_as_of(time, &payment.token)?;
+            let deadline = self.deadline_as_of(time, payment)?;
             if deadline <= time {
                 payment.deadline = Some(deadline);
                 self.file(key, order)?;
@@ -226,7 +226,7 @@ impl Shop<'_> {
             let mut order = self.order(key)?.ok_or_else(|| lacks("an order"))?;
             let Task::Pay(payment) = &mut order.task else { return Err(lacks("a payment")) };
             match payment.deadline {
-                None => payment.deadline = Some(self.deadline_for(&payment.token)?),
+                None => payment.deadline = Some(self.deadline_for(payment)?),
                 Some(deadline) if deadline > time => return Ok(false),
                 Some(_) => {
                     payment.settling = Some(Settling { is_overdue: true, ..Settling::default() });
@@ -238,19 +238,21 @@ impl Shop<'_> {
         Ok(true)
     }
 
-    /// When the last tenth of a token's life begins. That life is taken to be that of coins made now, which an old
-    /// time would overstate, and an old list of keysets understate.
-    pub(super) fn deadline_for(&self, token: &[Coin]) -> Result<u64, Error> {
+    /// When the last tenth of a token's life begins, or the last half of a withdrawal's. That life is taken to be that of
+    /// coins made now, which an old time would overstate, and an old list of keysets understate.
+    pub(super) fn deadline_for(&self, payment: &Payment) -> Result<u64, Error> {
         if !self.knows_the_present() {
             return Err(Error::NotReady);
         }
-        self.deadline_as_of(self.memory.facts.now(), token)
+        self.deadline_as_of(self.memory.facts.now(), payment)
     }
 
-    fn deadline_as_of(&self, time: u64, token: &[Coin]) -> Result<u64, Error> {
-        let expiry = token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX);
+    fn deadline_as_of(&self, time: u64, payment: &Payment) -> Result<u64, Error> {
+        let expiry = payment.token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX);
         let life = self.keysets().active()?.expiry().saturating_sub(time);
-        Ok(if expiry == u64::MAX { expiry } else { expiry.saturating_sub(life.div_ceil(10)) })
+        // No payee has a withdrawal's token, so its owner need not run the wallet more often than for its other coins.
+        let margin = life.div_ceil(if payment.is_withdrawal() { 2 } else { 10 });
+        Ok(if expiry == u64::MAX { expiry } else { expiry.saturating_sub(margin) })
     }
 
     /// Asks about the tokens of many payments at once, and hands each payment its part of the answer.

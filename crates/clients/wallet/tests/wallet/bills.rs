@@ -19,7 +19,7 @@ pub fn request(id: Option<&str>, single_use: Option<bool>) -> PaymentRequest {
 fn pay(request: &PaymentRequest, order: &str) -> impl Fn(&mut Shop) -> Result<Key, Error> {
     move |shop| {
         let invoice = shop.invoice_for(request, Some(&name(order)), &[])?;
-        shop.pay_as(Some(&name(order)), &invoice)
+        shop.pay_request(request, Some(&name(order)), &invoice)
     }
 }
 
@@ -146,18 +146,49 @@ fn a_cheap_token_that_was_taken_by_its_memo_does_not_pay_the_invoice() {
     assert!(matches!(shop.order(&mut bank, give), Err(Error::WrongAmount { asked: 100, .. })));
 }
 
-/// spec-9
-#[test]
-fn a_payment_of_a_release_that_recorded_no_id_is_not_made_again_by_its_retry() {
+/// A bill that was paid with the one name that release 0.5.0 used.
+fn paid_without_an_id() -> (Bank, PaymentRequest) {
     let (mut bank, mut old, _) = world(0);
     let bill = request(None, Some(true));
     old.wallet.shop(|shop| shop.invoice_for(&bill, None, &[]).and_then(|invoice| shop.pay(&invoice))).unwrap();
     let Call::Swap(mut swap) = old.next_swap(&mut bank).call else { panic!("no swap") };
     swap.sale.as_mut().unwrap().more.clear();
     assert!(matches!(bank.answer(&Call::Swap(swap)), Outcome::Cleared(_)));
+    (bank, bill)
+}
+
+/// spec-9
+#[test]
+fn a_payment_of_a_release_that_recorded_no_id_is_not_made_again_by_its_retry() {
+    let (mut bank, bill) = paid_without_an_id();
     let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
     for (order, left) in [("1", 979), ("2", 958), ("1", 958)] {
         token(user.order(&mut bank, pay(&bill, order))).unwrap();
         assert_eq!(user.available(), left);
     }
+}
+
+/// satchel-5
+#[test]
+fn a_payment_made_for_an_id_is_repeated_although_the_id_has_paid_another_request() {
+    let (mut bank, mut user, _) = world(0);
+    let [gas, water, power] = ["gas", "water", "power"].map(|id| request(Some(id), Some(false)));
+    // Release 0.5.0 derived the payment from the id, and did not record the id.
+    let old = |shop: &mut Shop| shop.invoice_for(&gas, Some(&name("january")), &[]).and_then(|it| shop.pay(&it));
+    let paid = token(user.order(&mut bank, old)).unwrap();
+    token(user.order(&mut bank, pay(&water, "january"))).unwrap();
+    assert_eq!(token(user.order(&mut bank, pay(&gas, "january"))), Some(paid));
+    assert_eq!((token(user.order(&mut bank, pay(&power, "january"))), user.available()), (None, 958));
+}
+
+#[test]
+#[ignore = "known bug: satchel-2"]
+#[should_panic(expected = "a new bill was given an old token")]
+fn the_words_know_which_id_took_a_payment_that_recorded_none() {
+    let (mut bank, bill) = paid_without_an_id();
+    let [first, second] = ["1", "2"].map(|order| {
+        let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
+        token(user.order(&mut bank, pay(&bill, order))).unwrap()
+    });
+    assert!(first != second, "a new bill was given an old token");
 }

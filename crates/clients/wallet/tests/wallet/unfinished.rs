@@ -121,3 +121,33 @@ fn a_backup_knows_the_archived_token_that_paid_an_order() {
     let ending = closed(User::open(&mut bank, disk).order(&mut bank, sell).unwrap());
     assert_eq!(ending, Ending::Cleared { amount: 21, by_copy: true });
 }
+
+/// satchel-7
+#[test]
+fn the_words_take_back_a_held_withdrawal_before_it_expires() {
+    let (mut bank, mut lost, _) = world(0);
+    bank.is_paused = true;
+    assert_eq!(lost.order(&mut bank, withdraw).unwrap(), Standing::Working);
+    let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
+    assert_eq!(user.available(), 400);
+    for _ in 0..2 {
+        bank.now += LIFE * 6 / 10;
+        bank.rotate();
+        user.catch_up(&mut bank);
+    }
+    assert_eq!(user.available(), 1000);
+}
+
+#[test]
+#[ignore = "known bug: satchel-3"]
+#[should_panic(expected = "the withdrawal cannot be called off")]
+fn a_saved_withdrawal_that_lacks_funds_can_be_settled() {
+    let (mut bank, mut user, _) = world(0);
+    let mut copy = user.copy(&mut bank);
+    let key = user.wallet.shop(withdraw).unwrap();
+    user.next_swap(&mut bank);
+    copy.order(&mut bank, |shop| shop.send(Some(&name("all")), 999)).unwrap();
+    user.restart(&mut bank);
+    user.wallet.settle(key).unwrap();
+    assert!(user.finish(&mut bank, key).unwrap() != Standing::Working, "the withdrawal cannot be called off");
+}

@@ -112,6 +112,10 @@ impl Session {
         self.order(
             |shop| shop.settle(key),
             |session, ()| match session.online.finish(key)? {
+                Standing::Melted | Standing::Ended(Ending::PaidOut) => {
+                    let status = session.report_withdrawn(key)?;
+                    session.mark_reported(key).map(|()| status)
+                }
                 Standing::Ended(ending) => {
                     let status = session.report(key, &ending, evidence)?;
                     session.mark_reported(key).map(|()| status)

@@ -5,9 +5,9 @@ use crate::cli::EXIT_ALREADY_RECEIVED;
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::forwarded::find_requests;
-use crate::orders::{Ending, Key, OrderId, Standing, is_reusable, payment_id};
+use crate::orders::{Ending, Error, Key, OrderId, Standing, is_reusable, payment_id};
 use crate::{Delivery, Invoice, InvoiceError, Payee, find_invoice, quoted};
-use anyhow::{Result, ensure};
+use anyhow::{Result, anyhow, ensure};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -72,9 +72,16 @@ impl Session {
         );
         // A payment that a scan has rebuilt needs the invoice, to tell its payee's spend from another's.
         let urls = self.online.gateways().to_vec();
+        // A restore loses the row of `has_many`, and release 0.5.0 wrote none.
+        let ask_for_id = |error: anyhow::Error| match error.downcast_ref() {
+            Some(Error::NoSuchPayment(_)) if order.is_none() && is_reusable(request) => {
+                anyhow!("this request may have been paid with --order, so give that id. It has no payment without one")
+            }
+            _ => error,
+        };
         self.order(
             |shop| shop.invoice_for(request, order, &urls),
-            |session, invoice| session.settle(&Given::Whole(Box::new(invoice)), wait, evidence),
+            |session, invoice| session.settle(&Given::Whole(Box::new(invoice)), wait, evidence).map_err(ask_for_id),
         )
     }
 
@@ -96,7 +103,7 @@ impl Session {
                 invoice.lock.iter().for_each(|lock| note!("Its coins are locked for {} s.", lock.seconds));
                 session.order(
                     |shop| {
-                        let key = shop.pay_as(order, &invoice)?;
+                        let key = shop.pay_request(request, order, &invoice)?;
                         if key.id() != payment_id(request, None) {
                             shop.set_remark(&ordered_row(request), &())?;
                         }
