@@ -171,8 +171,11 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
         are_books_short: !lead.has_books(),
         choice,
     };
+    // A log ends before its first dropped claim, so no copy may show the claims that are kept after that one.
+    let has_every_kept_claim = kept.iter().flat_map(|kept| &kept.origins).all(|mark| lead.history.covers(mark));
     let goes_on = |log: &_| {
         plan.voters.contains(&lead.node)
+            && has_every_kept_claim
             && has_every_record(inventory, &plan, lead)
             && sources::reaches_every_slot(log, view, &listed)
     };

@@ -256,3 +256,38 @@ fn a_recovery_ends_a_silent_tail_only_if_two_logs_held_the_commit_before_it() {
         assert_eq!(end_in_sight(&mut bank), end);
     }
 }
+
+/// spool-1
+#[test]
+fn a_claim_that_is_kept_after_a_dropped_one_is_pooled() {
+    let (mut bank, [retried, answered]) = (Bank::new(20, 10), [101, 102].map(|it| spend(&[it], it + 10)));
+    go_on(&mut bank, |log| install(log, Some(None)));
+    bank.answer(4, vec![bank.plan().unwrap().choice.parent.history.head()], Holdings::Nothing);
+    let mut tail = tail(1, claims(&[&retried, &answered]));
+    tail.entries.remove(0);
+    let verdict = verdict(&bank, vec![tail], &records(&retried));
+    verdict.cut(NodeId(1), bank.log(3, 10, 12));
+    bank.prove();
+    let plan = crate::recover::plan::plan(&bank.inventory(&bank.known(&[])), Some(&verdict.kept)).unwrap();
+    assert!(plan.lots.values().flatten().any(|lot| lot.donor == TAIL_INPUTS), "an answered swap is erased");
+    assert_eq!(plan.exposure(), Exposure::Unknown);
+}
+
+/// spool-2
+#[test]
+fn a_second_run_gives_a_melt_its_change_only_if_the_first_had_begun_to_pool_that_melt() {
+    let melt = |blank| {
+        let own = [write(Kind::Output, 1, blank, 4), write(Kind::Coin, tallow_protocol::PAYOUT_FEED, blank + 10, 1)];
+        let shared =
+            [write(Kind::Coin, 1, 101, 8), write(Kind::Output, BOOKS, 102, 4), write(Kind::Coin, CHANGE, 109, 1)];
+        Claim { writes: shared.into_iter().chain(own).collect(), ..spend(&[], 1) }
+    };
+    let mut bank = Bank::new(20, 10);
+    let last = Mark { term: Term { number: 2, nonce: 2, ..Term::default() }, position: 13, hash: [1; 16] };
+    bank.store_of(10).pooled = Some(tallow_protocol::Pooled { origins: [last].into(), ..Default::default() });
+    let has_change = |stored: &[Record]| {
+        keys(&verdict(&bank, vec![tail(2, claims(&[&melt(103)]))], stored), TAIL_OUTPUTS).contains(&fixture::key(103))
+    };
+    let inputs = Vec::from_iter(records(&melt(103)).into_iter().filter(|it| it.kind != Kind::Output));
+    assert_eq!([has_change(&inputs), has_change(&records(&melt(104)))], [true, false]);
+}
