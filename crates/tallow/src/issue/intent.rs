@@ -93,7 +93,8 @@ impl Intent<'_> {
 /// Says what an error of [`Intent::finish`] means for the caller.
 pub fn explain(error: anyhow::Error) -> anyhow::Error {
     let is_refusal = matches!(error.downcast_ref(), Some(Failure::Refused(_)));
-    error.context(if is_refusal { "no money was issued" } else { super::AGAIN })
+    let doubt = "only a gateway says that this failed, and the same command finds any money that was made";
+    error.context(if is_refusal { doubt } else { super::AGAIN })
 }
 
 /// Signing is deterministic, and nothing else has the key sign for these purposes.
