@@ -187,15 +187,24 @@ fn logs_that_an_interrupted_recovery_left_without_its_first_entry_are_not_called
     assert!(matches!(&report.reasons[..], [only] if only.starts_with("a recovery was interrupted")), "{report}");
 }
 
+/// sim-41350066: if only the two shorter logs entered, an interruption would make the loss unknown.
 #[test]
-#[ignore = "known bug: sim-41350066"]
-#[should_panic(expected = "an interruption alone has made the loss unknown")]
-fn a_recovery_that_reached_only_the_two_shorter_logs_loses_no_proof() {
+fn the_shorter_logs_enter_a_generation_only_after_the_one_that_goes_on() {
     let mut bank = bank_on([Disk::Current; 3]);
     bank.log(3, 20, 22).report.is_proven = true;
-    for id in 1..=2 {
-        let report = &mut bank.log(id, 20, 20).report;
-        (report.lineage.generation, report.fence, report.is_proven) = (FIRST, FIRST, true);
+    let mut admin = Admin::new(recover(RecoverOptions::default()), fixture::view(2).members);
+    let (mut cx, mut ordered) = (Context::new(1), Vec::new());
+    while cx.now < Duration::from_secs(60) && ordered.len() < 20 {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        for (to, message) in cx.messages.clone() {
+            let Message::Order(Order { id, action: Action::Recover(_) }) = message else { continue };
+            ordered.push(to.node.0);
+            if ordered.len() == 5 {
+                admin.handle(Event::Message(to, OrderReply { id, outcome: Outcome::Done }.into()), &mut cx);
+            }
+        }
+        bank.serve(&mut admin, &mut cx);
     }
-    assert_eq!(dry_run(bank, false).loss, Exposure::Nothing, "an interruption alone has made the loss unknown");
+    assert!(ordered.starts_with(&[3; 5]) && ordered.contains(&1) && ordered.contains(&2), "{ordered:?}");
 }
