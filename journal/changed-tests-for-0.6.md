@@ -66,3 +66,13 @@ numbers early, so one read in 20 gets past the gap. Twenty tries then all fail a
 Doubtful payouts do not depend on the deposit feed, so the change excuses nothing, and a list that cannot be read fails the scenario.
 
 The reader did not have that run's record. So it is shown that the recorder could miss the list, but not that the missing payout was on it.
+
+## Seed 56
+
+`56 --disaster region-lost` failed the new check that a recovery keeps no entry which a later term replaced. Every member's disk was destroyed, and the archive ended in term 2.
+A removed sequencer's folder had a tail of term 2, which term 3 had replaced. The loss was accepted, and had taken all of term 3.
+
+The check now excuses an entry if the recovery accepts a loss, and goes on from that entry's term or an earlier one. That is looser. Release 0.5.0 had no such check.
+
+A second reader (a model) agreed that the check was wrong, but found the excuse wider than it need be: it should also require that no answer or folder shows a later term. That is not done.
+The same reader found the fix of sim-41350066 sound, but for a late answer to an earlier order, which would release the other logs early.

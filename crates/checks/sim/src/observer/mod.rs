@@ -301,7 +301,7 @@ impl Observer {
                 }
                 let is_repeat = self.tree.kept.contains_key(&recovery.term.generation);
                 if !is_repeat {
-                    let kept = salvage::kept(recovery, &self.excuses.seals, &self.tree)?;
+                    let kept = salvage::kept(recovery, parent, &self.excuses.seals, &self.tree)?;
                     self.tree.kept.insert(recovery.term.generation, Arc::new(kept));
                 }
                 let inquiry = &self.excuses.inquiries[&from];
