@@ -152,5 +152,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The rate within 50 ms](rate-within-50-ms.md), [overload on one machine](overload-on-one-machine.md), and [many machines](many-machines.md)
 - [Upgrading four releases, and installing](upgrading-to-0.5.md)
 - [Circles of imports, and assertions](import-circles.md)
+- [What the bank believes of its archive](archive-trust.md), and [which program a node runs](which-program-a-node-runs.md)
+- [The first tests of 0.6.0's fixes](first-test-of-0.6.md), [the tests that changed](changed-tests-for-0.6.md), and [what the fixes cost](cost-of-the-fixes.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
 - [Measurements of earlier releases](past-measurements.md)

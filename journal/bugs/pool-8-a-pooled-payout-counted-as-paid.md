@@ -9,3 +9,5 @@ No release had it.
 - **Not changed.** Of two forks, the one with more spent leads. Restored disks that have cleared a few payments should not displace a week of the true history. The manual said otherwise, and was corrected.
 - **Limit.** The figure is exact for one other history. For several in one recovery it is the most that any one owed, since copies of one history cannot be told from two by their books.
 - **Test.** `a_payout_that_only_a_pooled_history_owed_is_not_counted_as_paid_out`. Without the fix it finds 0 owed and 18 paid, for 16 and 2.
+
+A tester of recovery (a model) found the same in 0.5.0 as relic-2, whose script is now clean.

@@ -1,0 +1,32 @@
+# port-9: Through a proxy that is not listed as trusted, one stranger's junk holds every other wallet's payment for over a second
+
+**Found by** a tester of the public port (a model). It is **open**, and this is that tester's report.
+
+**Rank:** 3. **Needs:** a stranger
+
+**Promise:** docs/operating.md: "Without the list, each connection of a proxy counts as one client. Junk and replays then still cost other wallets nothing".
+
+## Steps
+1. Run deploy/haproxy.cfg before three gateways, with no `trusted_proxies`.
+2. From one address, on 1,200 connections, keep posting to `/v1/swaps/binary` 1,000 swaps that end after a secret's length, which says 1 MiB. That is 29 KB, with no coin in it, forged or other.
+3. Pay from two other addresses.
+
+## Expected
+Payments as quick as before, or at least within 200 ms.
+
+## Got
+The median payment takes 1.1 to 1.3 s, in place of about 10 ms, and the longest over 2 s (2 runs of 2).
+
+## Cause
+- The junk uses up the credit of each proxy connection that carries it. The proxy then gives those connections to honest requests, which wait in the back line with the whole flood, since all are of one network (crates/server/http/src/account.rs, `line`).
+- This junk is dear: 12 ms for 29 KB, against 1 ms for empty swaps. Borsh allocates and zeroes up to 1 MiB for a string before it finds that the bytes are missing (crates/roles/gateway/src/parse/binary.rs:17). Cheaper junk, `{"swaps":[0,0,…]}`, gave a median of 0.2 s (1 run).
+
+## Control
+With the same flood sent straight to one gateway over TLS, no payment takes over 200 ms.
+
+## A fix to try
+Check each length in a binary swap against the bytes that are left. Without the list, wallets cannot be told apart, so either refuse `proxy = true` without `trusted_proxies`, or have the shipped files limit each address.
+
+## Test
+
+See its [known issue](../../README.md#known-issues).
