@@ -1,4 +1,4 @@
-# coffer-2, assay-8, assay-9: the payer of a locked coin took its payee's refund
+# coffer-2, assay-9: the payer of a locked coin took its payee's refund
 
 **Found by** a tester of the bank's answers (a model).
 
@@ -7,8 +7,7 @@
 **Cause.** A retry needs only the inputs' secrets, which the payer of a locked coin knows. Blind signatures are useless to it, but the refund's quote was a bearer secret.
 
 **Fix.** If an input is locked, the refund's quote has the key that opened the lock, and its password covers that key. The allotment records the key, so every retry gets the same quote.
-The refund's deposit does not depend on the key, so the rejection and the feeds need no record. Unless one key alone opened every lock, the answer has no quote.
-Neither has it for a melt quote that names no source of a password, whose deposit would change with a key. The core system can cancel such a refund, and repay otherwise.
+The refund's deposit does not depend on the key, so the rejection and the feeds need no record. Unless one key alone opened every lock, the melt is [refused](assay-8-a-refund-that-nobody-can-mint.md).
 
 | Rejected | Why |
 |---|---|
@@ -17,11 +16,10 @@ Neither has it for a melt quote that names no source of a password, whose deposi
 | The first of several keys that signed | One party to a joint lock could take it all. |
 | The key that opened the first lock | This was the first version. A tester (a model) took the refund again, by adding a signed coin of its own (assay-9). |
 
-**Cost.** A melt of locked coins writes one more record, of 15 to 48 bytes. No stock wallet's command signs for such a refund. Where the answer has no quote, the customer depends on the core system (assay-8).
-Refusing those melts would spare the few that are rejected, and stop every honest melt of a hash lock or a joint one.
+**Cost.** A melt of locked coins writes one more record, of 15 to 48 bytes. No stock wallet's command signs for such a refund.
 
-**What remains.** A locked melt that 0.5.0 committed keeps its answer, bearer quote included, since its wallet may have no other copy. So does a locked melt
-of such an old quote whose allotment an accepted loss takes. Whoever knows every secret of a melt of plain coins, and its quote and blanks, is its owner as far as the bank can tell.
+**What remains.** A locked melt that 0.5.0 committed keeps its answer, bearer quote included, since its wallet may have no other copy.
+Whoever knows every secret of a melt of plain coins, and its quote and blanks, is its owner as far as the bank can tell.
 `MeltQuote::with_password` keeps a refund from all of those.
 
-**Tests.** `the_refund_of_a_locked_coin_needs_the_key_that_opened_it` and `a_locked_melt_whose_refund_can_have_no_key_shows_none` in the signer. The simulator's crowd checks each refund's key.
+**Tests.** `the_refund_of_a_locked_coin_needs_the_key_that_opened_it` and `a_locked_melt_whose_refund_nobody_could_mint_is_refused` in the signer. The simulator's crowd checks each refund's key.

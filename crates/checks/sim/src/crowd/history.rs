@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 use tallow_cashu::treasury::{
-    Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PayoutPage, QuoteState, Rejection, SignedMark,
+    Cancellation, Deposit, DepositPage, MeltQuote, MintQuote, PasswordSource, PayoutPage, QuoteState, Rejection,
+    SignedMark,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Digest, Hex, KeysetId, Point, Proof, RestoreResponse};
 use tallow_cashu::{Sale, SaleState, Signature, SpendId, Spent, StatusRequest, lock, side_digest};
@@ -214,6 +215,11 @@ impl Spend {
         if inputs.iter().any(|Input { proof, .. }| lock::check_binding(&proof.secret, &proof.id, proof.amount).is_err())
         {
             standing = Standing::Fraud("a lock names another coin");
+        }
+        if matches!(&form, Form::Melt(quote) if PasswordSource::of(&quote.nonce) == PasswordSource::Unnamed)
+            && inputs.iter().any(|input| lock::is_condition(&input.proof.secret))
+        {
+            standing = Standing::Fraud("nobody could mint its refund");
         }
         Self { id, form, inputs, outputs, sale: None, standing, signature: None, settled: false, collected: false }
     }

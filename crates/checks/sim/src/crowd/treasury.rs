@@ -7,7 +7,7 @@ use crate::report::require;
 use crate::{Call, Dice, Violation, World};
 use tallow_cashu::treasury::{Acknowledgement, Cancellation, Deposit, DepositPage, DepositQuery, MeltQuote, MintQuote};
 use tallow_cashu::treasury::{MarkQuery, PayoutPage, PayoutQuery, QuoteVersion, Rejection, SignedMark};
-use tallow_cashu::treasury::{MeltQuoteResponse, MintRequest, PasswordSource, Payout};
+use tallow_cashu::treasury::{MeltQuoteResponse, MintRequest, Payout};
 use tallow_cashu::{Denomination, Digest, Hex, Point, Signature, lock};
 use tallow_protocol::LastSeen;
 
@@ -125,7 +125,7 @@ impl Crowd {
     pub(super) fn keep_refund(&mut self, world: &mut World, melt: usize, body: &[u8]) -> Result<(), Violation> {
         let Ok(MeltQuoteResponse { quote, refund, rejected, .. }) = serde_json::from_slice(body) else { return Ok(()) };
         let is_locked = |spend: &Spend| spend.inputs.iter().any(|input| lock::is_condition(&input.proof.secret));
-        let (melt, source) = (&self.spends[melt], PasswordSource::of(&quote.nonce));
+        let melt = &self.spends[melt];
         // The key of a refund is on record, so a loss can take it, and rival histories can give one quote two.
         let is_in_doubt = (world.observer.tree.branches.len() > 1 || !world.observer.lost_spends().is_empty())
             && self.spends.iter().any(|spend| spend.form == melt.form && is_locked(spend));
@@ -134,9 +134,8 @@ impl Crowd {
         require!(is_in_doubt || refund.is_none_or(|it| it.pubkey == key), WrongAnswer, "{refund:?} has the wrong key");
         // A simulated customer who chooses a password keeps it in the destination.
         let refund = refund.xor(quote.destination.parse().ok().map(|password| quote.refund(password)));
-        let is_due = key.is_none() || source != PasswordSource::Unnamed;
         require!(
-            (is_in_doubt || refund.is_some() == is_due) && !rejected,
+            (is_in_doubt || refund.is_some()) && !rejected,
             RetryDiffers,
             "the melt of {quote} got {refund:?}, or says it is rejected"
         );

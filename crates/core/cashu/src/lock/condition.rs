@@ -128,10 +128,9 @@ impl Condition {
         }
     }
 
-    /// The key with which this witness meets a path, if that path needs just one.
+    /// The key with which this witness meets a path, if no other key of that path has signed.
     pub(super) fn opener(&self, shown: &Shown) -> Option<Point> {
-        let keys =
-            self.payee_signed(self.payee.needed, shown).or_else(|| self.refund.signed(self.refund.needed, shown))?;
+        let keys = self.payee_signed(usize::MAX, shown).or_else(|| self.refund.signed(usize::MAX, shown))?;
         if let [key] = keys[..] { Some(key) } else { None }
     }
 

@@ -85,7 +85,7 @@ impl Attempt {
         opens_at.map_err(|error| if error == Error::NotMet { self.fault } else { error })
     }
 
-    /// Of a lock that is open, the key that opened it, unless it needed none or several.
+    /// Of a lock that is open, the key that opened it, unless none or several signed.
     pub fn opener(&self, verify: Verifier) -> Option<Point> {
         self.condition.opener(&Shown { witness: &self.witness, digest: &self.digest, verify })
     }

@@ -79,6 +79,9 @@ impl Allotment {
     pub fn look_up(&mut self, allotment: &Write, found_by: Position) -> Need {
         let (survey, need) = Survey::start(vec![deal::lookup(allotment)], Some(found_by));
         (self.paid, self.retry) = (Vec::new(), Some(Retry::Allotment(survey)));
+        if let Holder::Key(_) = self.holder {
+            self.holder = Holder::Nobody;
+        }
         need
     }
 

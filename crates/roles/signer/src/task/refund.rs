@@ -2,7 +2,7 @@
 
 use super::{Known, Stop};
 use tallow_cashu::treasury::{DepositRequest, MeltQuote, MintQuote, PasswordSource, QuoteVersion};
-use tallow_cashu::{Hex, Point};
+use tallow_cashu::{Code, Hex, Point, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 
 /// Who can mint the quote in a melt's answer.
@@ -14,7 +14,7 @@ pub(super) enum Holder {
     Bearer,
     /// This key opened every lock by itself.
     Key(Point),
-    /// No one key owned the locked inputs, so the answer has no quote.
+    /// No one key is known to own the locked inputs, so the answer has no quote.
     Nobody,
 }
 
@@ -37,6 +37,16 @@ pub(super) fn quote(melted: &MeltQuote, holder: Holder, known: &Known) -> Result
     };
     let quote = MintQuote { pubkey, ..melted.refund(Hex([0; 16])) };
     Ok(Some(MintQuote { nonce: password(seed, &quote, known)?, ..quote }))
+}
+
+/// Refuses a new melt whose refund nobody could mint.
+pub(super) fn check_holder(melted: &MeltQuote, holder: Holder, known: &Known) -> Result<(), Stop> {
+    if PasswordSource::of(&melted.nonce) == PasswordSource::Owner || quote(melted, holder, known)?.is_some() {
+        return Ok(());
+    }
+    let detail = "this melt could not be refunded, since that takes a new quote and one key that opens every lock \
+                  alone; swap the locked coins first";
+    Err(Stop::Unsure(Outcome::Refused(Refusal::new(Code::ProofInvalid, detail))))
 }
 
 /// Whether the deposit for a quote's request is that quote's to mint. A refund with a wrong password is never paid.

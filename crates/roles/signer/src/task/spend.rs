@@ -3,7 +3,7 @@
 use super::allotment::Allotment;
 use super::deal::{self, Deal};
 use super::recoup::{self, Recoup};
-use super::refund::Holder;
+use super::refund::{self, Holder};
 use super::traces::Traces;
 use super::{
     Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
@@ -419,6 +419,9 @@ impl Spend {
             if !checks.is_empty() {
                 return Ok(Need::Check(checks));
             }
+        }
+        if let (Deal::Melt(melt), Some(allotment)) = (deal, &self.allotment) {
+            refund::check_holder(&melt.quote, allotment.holder, setting.known)?;
         }
         self.verified = Verified::Everything;
         Ok(Need::Claim(self.absent_at, self.claim.clone()))

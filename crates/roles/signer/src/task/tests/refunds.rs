@@ -4,6 +4,7 @@ use super::deposits::call;
 use super::*;
 use tallow_cashu::lock::{self, Condition, Signers, Witness};
 use tallow_cashu::treasury::{self as api, QuoteState};
+use tallow_cashu::{SpendId, side_digest};
 
 impl Rig {
     fn melt_quote(&mut self, request: Call) -> api::MeltQuoteResponse {
@@ -138,18 +139,31 @@ fn the_refund_of_a_locked_coin_needs_the_key_that_opened_it() {
     }
 }
 
-/// coffer-2
+/// coffer-2, assay-8, assay-9
 #[test]
-fn a_locked_melt_whose_refund_can_have_no_key_shows_none() {
-    let keys = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
-    let one = Condition::to_key(Hex(keys[0].public()));
-    let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed: 2 };
-    let unnamed = MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() };
-    for (quote, condition) in [(Rig::new().banks_quote(), Condition { payee, ..one.clone() }), (unnamed, one)] {
+fn a_locked_melt_whose_refund_nobody_could_mint_is_refused() {
+    let (rig, keys) = (Rig::new(), [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap()));
+    let [one, other] = keys.each_ref().map(|key| Condition::to_key(Hex(key.public())));
+    let joint = |needed| {
+        let payee = Signers { keys: keys.iter().map(|key| Hex(key.public())).collect(), needed };
+        Condition { payee, ..one.clone() }
+    };
+    let lapsed = Condition { locktime: Some(9), ..Condition::to_key(Hex(rig.treasury.public())) };
+    let (banks, unnamed) = (Rig::new().banks_quote().nonce, Hex([7; 16]));
+    for (nonce, conditions) in [
+        (banks, vec![joint(2)]),
+        (banks, vec![joint(1)]),
+        (banks, vec![lapsed]),
+        (banks, vec![one.clone(), other]),
+        (unnamed, vec![one.clone()]),
+    ] {
         let mut rig = Rig::new();
-        for input in locked(&rig, &condition, &keys.each_ref()).into_iter().rev() {
-            assert_eq!(rig.melt_quote(melt(&quote, input)).refund, None);
-        }
+        let inputs = Vec::from_iter(conditions.iter().map(|it| locked(&rig, it, &keys.each_ref())[1].clone()));
+        let melt = |quote| Call::Melt(api::MeltRequest { quote, inputs: inputs.clone(), outputs: None });
+        let (amount, destination) = (8 * inputs.len() as u64, "DE01".to_owned());
+        let refused = rig.run(call(melt(MeltQuote { amount, nonce, destination: destination.clone() })));
+        assert_eq!((code(refused), rig.records.len()), (Code::ProofInvalid, 0));
+        rig.melt_quote(melt(MeltQuote::with_password(amount, destination, Hex([1; 16]))));
     }
 }
 
@@ -160,8 +174,13 @@ fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
     let nonce = blake3::keyed_hash(&blake3::derive_key("tallow v5 refund nonces", &[1; 32]), &quote.digest().0);
     let refund: MintQuote = format!("refund1-8-{}00", &nonce.to_hex()[..32]).parse().unwrap();
     let [_, coin] = locked(&rig, &Condition::to_key(Hex(rig.treasury.public())), &[&rig.treasury]);
-    rig.melt_quote(melt(&quote, coin.clone()));
-    rig.records.retain(|record| record.epoch != tallow_protocol::CHANGE);
+    rig.melt_quote(melt(&MeltQuote::with_password(8, "DE01".into(), Hex([1; 16])), coin.clone()));
+    rig.records.retain(|record| record.epoch == 1);
+    let y = Hex(rig.tools.backend.hash_to_curve(&[coin.secret.as_bytes()])[0].to_bytes());
+    let spend = SpendId::new(&side_digest([(coin.id, 8, y)]), &quote.digest());
+    rig.records[0].spend = Some(spend);
+    let writes = deal::Booking::payout(&quote).writes(&rig.known()).collect();
+    rig.records.extend(Claim { spend, writes, ..Claim::blank() }.into_records());
     let writes = traces::money(&refund.request(), &rig.known()).collect();
     rig.records.extend(Claim { spend: api::Rejection::spend_id(&quote), writes, ..Claim::blank() }.into_records());
 
@@ -183,14 +202,4 @@ fn a_quote_goes_by_the_leaders_seed_and_pauses() {
     let [quoted, paused] = begun.map(|(mut task, need)| rig.finish(&mut task, need));
     assert_eq!(quoted, rig.run(call(melt)));
     assert!(matches!(paused, Outcome::Unknown(Doubt::Restricted(_))), "{paused:?}");
-}
-
-/// assay-9
-#[test]
-fn a_payer_who_adds_a_coin_under_its_own_key_gets_no_refund() {
-    let mut rig = Rig::new();
-    let keys = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
-    let inputs = keys.map(|key| locked(&rig, &Condition::to_key(Hex(key.public())), &[&key])[1].clone()).into();
-    let quote = MeltQuote { amount: 16, ..rig.banks_quote() };
-    assert_eq!(rig.melt_quote(Call::Melt(api::MeltRequest { quote, inputs, outputs: None })).refund, None);
 }
