@@ -15,8 +15,7 @@ can be forgotten. A quote with its owner's password needs no key, and melts any 
 | A bearer refund for a lock without keys | The payer gets it by a retry, which is coffer-2. |
 | A refund to the sum of the keys that signed | No wallet can sign for it, and a hash lock has none. |
 
-**Two siblings, found by reading.** If two keys signed a lock that needs one, the first in the lock got the refund, and the payer chooses that order. Such a melt is refused too. And a copy of a melt that
-had checked its own witness, and then lost the race, kept its own key if the record had none. It now goes by the record alone.
+**A sibling, found by reading.** If two keys signed a lock that needs one, the first in the lock got the refund, and the payer chooses that order. Such a melt is refused too.
 
 **Cost.** Those coins take a swap, and its fee, before a melt. The stock wallets swap locked coins when they receive them.
 

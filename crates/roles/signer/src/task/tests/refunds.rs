@@ -167,6 +167,21 @@ fn a_locked_melt_whose_refund_nobody_could_mint_is_refused() {
     }
 }
 
+/// bobbin-1
+#[test]
+fn a_copy_of_a_melt_that_loses_the_race_gets_no_refund_for_its_own_key() {
+    let [payee, payer] = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let (mut rig, condition) = (Rig::new(), Condition::to_key(Hex(payee.public())).with_refund(9, Hex(payer.public())));
+    let quote = rig.banks_quote();
+    let [winner, loser] = [&payee, &payer].map(|key| melt(&quote, locked(&rig, &condition, &[key])[1].clone()));
+    let (mut task, read) = rig.start(call(loser));
+    assert!(matches!(rig.give(&mut task, rig.read(&read, &[])), Need::Claim(..)));
+    rig.melt_quote(winner.clone());
+    rig.records.retain(|record| record.epoch != tallow_protocol::CHANGE);
+    let again = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(NOW)));
+    assert_eq!(rig.finish(&mut task, again), rig.run(call(winner)));
+}
+
 /// theft-2. The refund is derived here as release 0.5.0 did it, which recorded no allotment for a melt without change.
 #[test]
 fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
