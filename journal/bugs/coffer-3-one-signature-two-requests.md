@@ -1,4 +1,4 @@
-# coffer-3, coffer-13, assay-5, assay-6, assay-7: one signature opened two requests
+# coffer-3, coffer-13, assay-5: one signature opened two requests
 
 **Found by** a tester of the bank's answers (a model).
 
@@ -19,10 +19,6 @@ end of the epoch for a deadline. Dating the claim, as for notes, was tried first
 **What a tester of this fix (a model) found.** A melt's spare blank escaped the rule, and with another keyset made another spend (assay-5). It is held to the rule now. And NUT-20's earlier message covers
 no amounts, which was taken for harmless, but exchanging them burns outputs whose locks name their coins (assay-7). That message now counts only with the smallest outputs first.
 
-**What remains.** If the active keyset changes between the signing and the clearing, whoever saw the request can move its outputs to the new one (assay-6). The bank sees the very bytes
-that an honest wallet would send then. The 12002 widens that case, since the onlooker no longer has to be first, only quicker than the owner's next try. It stays, because without it
-every such request in the overlap can be moved, and not only those of wallets with an old list. A second kind of witness that opens a moved coin would end the loss, and was not tried.
-
-Under the earlier message, more outputs than the sum needs can still be split in another way, as 2, 2, 2, 4 and 1, 1, 4, 4. Allowing only the fewest would refuse wallets that stock up on small coins.
+Two cases were left, and closed later: [assay-6](assay-6-a-moved-output-is-burnt.md) and the rest of [assay-7](assay-7-a-mint-is-split-anew.md).
 
 **Tests.** `outputs_that_share_their_sig_all_message_with_others_are_refused` in `cashu`, and `signed_outputs_clear_under_the_active_keyset_alone` in the signer.

@@ -2,18 +2,22 @@
 //!
 //! The bank signs outputs blind, so anyone can get a cheap coin with a dear coin's secret: a twin. A witness signs the
 //! secret alone, so spending the twin would use the dear coin up. The bank refuses a coin whose nonce names another
-//! keyset or amount, and so a secret with such a nonce belongs to one coin.
+//! amount.
+//!
+//! Under another keyset the coin may be honest, since whoever carries a request can move its outputs. It has a serial of
+//! its own there, and its keys sign [another message](moved_digest), so it neither uses up nor opens the coin that is named.
 //!
 //! A tag would be plainer, but the inputs of a SIG_ALL spend must agree in their tags.
 
-use crate::{Hex, KeysetId};
+use crate::{Digest, Hex, KeysetId};
+use sha2::{Digest as _, Sha256};
 
 /// Bytes 16 to 23 of a nonce that names its coin. A random nonce has them once in 2^64.
 const SIGN: &[u8; 8] = b"Tallow=1";
 
 /// Makes a nonce name its coin's keyset and amount. It keeps the first 16 bytes, which must be unguessable.
 ///
-/// A secret with this nonce can be spent under no other keyset or amount, so never carry it over to another output.
+/// A usual witness opens such a secret under no other keyset or amount, so never carry it over to another output.
 pub fn bind_nonce(mut nonce: [u8; 32], keyset: &KeysetId, amount: u64) -> [u8; 32] {
     nonce[16..24].copy_from_slice(SIGN);
     // An id is a version and then a hash.
@@ -27,7 +31,29 @@ pub(super) fn bound(nonce: &str) -> Option<[u8; 32]> {
     nonce.parse().ok().map(|Hex::<32>(bytes)| bytes).filter(|bytes| bytes[16..].starts_with(SIGN))
 }
 
-/// Whether a nonce names a coin, and not one of this keyset and amount.
-pub(super) fn names_another(nonce: &str, keyset: &KeysetId, amount: u64) -> bool {
-    bound(nonce).is_some_and(|nonce| nonce != bind_nonce(nonce, keyset, amount))
+/// What a nonce names, compared with the coin that has it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Named {
+    Nothing,
+    ThisCoin,
+    /// This amount, under another keyset.
+    OtherKeyset,
+    OtherAmount,
+}
+
+impl Named {
+    pub fn by(nonce: &str, keyset: &KeysetId, amount: u64) -> Self {
+        let Some(nonce) = bound(nonce) else { return Self::Nothing };
+        match bind_nonce(nonce, keyset, amount) {
+            own if own == nonce => Self::ThisCoin,
+            own if own[31] == nonce[31] => Self::OtherKeyset,
+            _ => Self::OtherAmount,
+        }
+    }
+}
+
+/// What is signed in the place of the `usual` digest, for a coin of this keyset whose lock names another.
+pub(super) fn moved_digest(usual: &Digest, keyset: &KeysetId) -> Digest {
+    let message = Sha256::new_with_prefix("Tallow_MovedLock_v1").chain_update(keyset.as_bytes()).chain_update(usual.0);
+    Hex(message.finalize().into())
 }

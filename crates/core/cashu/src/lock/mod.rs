@@ -44,7 +44,7 @@ pub enum Error {
     /// The coin can never be spent.
     #[error("a spending condition may have at most {SECRET_BYTES_MAX} bytes")]
     SecretTooLong,
-    /// The coin can never be spent.
+    /// At another amount, the coin can never be spent.
     #[error("the coin's lock was made for another keyset or amount")]
     Twin,
     /// Another witness might do.

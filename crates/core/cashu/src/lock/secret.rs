@@ -5,6 +5,7 @@ use sha2::{Digest as _, Sha256};
 use smallvec::SmallVec;
 
 use super::Error::{self, Malformed};
+use super::binding::Named;
 use super::condition::is_point;
 use super::object::{Object, Text};
 use super::{Condition, Signers, binding};
@@ -49,10 +50,13 @@ pub fn is_bound(secret: &str) -> bool {
     matches!(Terms::parse(secret), Ok(Some(terms)) if terms.is_bound())
 }
 
-/// Fails if the secret is a lock that [names](super::bind_nonce) another keyset or amount, or cannot be read. The bank
-/// would refuse such a coin.
+/// Fails if the secret is a lock that [names](super::bind_nonce) another keyset or amount, or cannot be read. A payee
+/// must not take such a coin.
 pub fn check_binding(secret: &str, keyset: &KeysetId, amount: u64) -> Result<(), Error> {
-    Terms::of_coin(secret, keyset, amount).map(drop)
+    match Terms::parse(secret)?.map(|terms| Named::by(&terms.nonce, keyset, amount)) {
+        Some(Named::OtherKeyset | Named::OtherAmount) => Err(Error::Twin),
+        Some(Named::Nothing | Named::ThisCoin) | None => Ok(()),
+    }
 }
 
 /// What the keys of a coin sign, unless it is SIG_ALL.
@@ -100,17 +104,8 @@ impl<'a> Terms<'a> {
         Ok(Some(Self { nonce, kind, data, tags }))
     }
 
-    /// Like [`Terms::parse`], for a coin of this keyset and amount.
-    pub(super) fn of_coin(secret: &'a str, keyset: &KeysetId, amount: u64) -> Result<Option<Self>, Error> {
-        Self::parse(secret)?.map(|terms| terms.check_binding(keyset, amount).map(|()| terms)).transpose()
-    }
-
     pub(super) fn is_bound(&self) -> bool {
         binding::bound(&self.nonce).is_some()
-    }
-
-    pub(super) fn check_binding(&self, keyset: &KeysetId, amount: u64) -> Result<(), Error> {
-        if binding::names_another(&self.nonce, keyset, amount) { Err(Error::Twin) } else { Ok(()) }
     }
 
     /// Whether they differ only in their nonces, as the inputs of a SIG_ALL spend must.

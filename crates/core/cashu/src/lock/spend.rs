@@ -4,6 +4,7 @@ use sha2::{Digest as _, Sha256};
 use std::sync::Arc;
 use tallow_curve::schnorr::{Claim, SecretKey};
 
+use super::binding::Named;
 use super::condition::{Shown, is_point};
 use super::secret::{Terms, split_at_nonce};
 use super::witness::Spelled;
@@ -46,6 +47,8 @@ pub enum Verdict {
 struct Lock {
     input: usize,
     condition: Arc<Condition>,
+    /// Whether it names another keyset than its coin's. Under SIG_ALL, whether any does.
+    is_moved: bool,
 }
 
 /// One lock of a spend with its witness, read but not yet verified.
@@ -135,7 +138,7 @@ pub struct Locks(Vec<LockedInput>);
 #[derive(Debug)]
 struct LockedInput {
     index: usize,
-    is_bound: bool,
+    named: Named,
     condition: Result<Arc<Condition>, Error>,
 }
 
@@ -148,9 +151,9 @@ impl Locks {
             let input = &inputs[index];
             let usual = split_at_nonce(&input.secret);
             let locked = |nonce: &str, condition| {
-                let is_twin = binding::names_another(nonce, &input.id, input.amount);
-                let condition = if is_twin { Err(Error::Twin) } else { condition };
-                Some(LockedInput { index, is_bound: binding::bound(nonce).is_some(), condition })
+                let named = Named::by(nonce, &input.id, input.amount);
+                let condition = if named == Named::OtherAmount { Err(Error::Twin) } else { condition };
+                Some(LockedInput { index, named, condition })
             };
             if let (Some((nonce, rest)), Some((last_rest, condition))) = (usual, &last)
                 && rest == *last_rest
@@ -163,7 +166,7 @@ impl Locks {
                     last = usual.map(|(_, rest)| rest).zip(condition.clone().ok());
                     locked(&terms.nonce, condition)
                 }
-                Err(error) => Some(LockedInput { index, is_bound: false, condition: Err(error) }),
+                Err(error) => Some(LockedInput { index, named: Named::Nothing, condition: Err(error) }),
             }
         };
         Self((0..inputs.len()).filter_map(read).collect())
@@ -181,7 +184,7 @@ impl Locks {
 
     /// The indexes of the locked inputs that are not [bound](super::is_bound), and so may have a twin.
     pub fn unbound(&self) -> impl Iterator<Item = usize> {
-        self.0.iter().filter(|input| !input.is_bound).map(|input| input.index)
+        self.0.iter().filter(|input| input.named == Named::Nothing).map(|input| input.index)
     }
 
     /// See [`attempts`].
@@ -202,18 +205,19 @@ impl Locks {
 
     fn to_open(&self, inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
         let mut locks = Vec::with_capacity(self.0.len());
-        for LockedInput { index, condition, .. } in &self.0 {
-            let lock = Lock { input: *index, condition: condition.clone()? };
+        for LockedInput { index, condition, named } in &self.0 {
+            let lock = Lock { input: *index, condition: condition.clone()?, is_moved: *named == Named::OtherKeyset };
             if lock.condition.sig_all {
                 let terms = Terms::parse(&inputs[lock.input].secret)?.expect("it was read as a lock");
                 // An earlier input with these terms would have ended the loop, so if all agree this is the first.
                 for other in inputs {
-                    if !Terms::of_coin(&other.secret, &other.id, other.amount)?.is_some_and(|other| other.agree(&terms))
-                    {
+                    if !Terms::parse(&other.secret)?.is_some_and(|other| other.agree(&terms)) {
                         return Err(Error::MixedSigAll);
                     }
                 }
-                return Ok(vec![lock]);
+                let names = |named| self.0.iter().any(|input| input.named == named);
+                let lock = Lock { is_moved: names(Named::OtherKeyset), ..lock };
+                return if names(Named::OtherAmount) { Err(Error::Twin) } else { Ok(vec![lock]) };
             }
             locks.push(lock);
         }
@@ -229,7 +233,9 @@ impl Locks {
 
 impl Lock {
     fn digest(&self, spend: &Spend) -> Digest {
-        if self.condition.sig_all { spend.digest() } else { secret_digest(&spend.inputs[self.input].secret) }
+        let coin = &spend.inputs[self.input];
+        let usual = if self.condition.sig_all { spend.digest() } else { secret_digest(&coin.secret) };
+        if self.is_moved { binding::moved_digest(&usual, &coin.id) } else { usual }
     }
 }
 
@@ -312,7 +318,7 @@ mod tests {
                 Proof { id, amount, secret, backing: Backing::Coin(key), witness: None }
             };
             let inputs: Vec<_> = coins.into_iter().map(input).collect();
-            let read = |inputs: &[Proof]| Locks::read(inputs).0.into_iter().map(|it| (it.is_bound, it.condition));
+            let read = |inputs: &[Proof]| Locks::read(inputs).0.into_iter().map(|it| (it.named, it.condition));
             assert_eq!(Vec::from_iter(read(&inputs)), Vec::from_iter(inputs.chunks(1).flat_map(read)));
         }
     }

@@ -70,6 +70,15 @@ pub(super) fn lookup(write: &Write) -> Lookup {
     Lookup { key: write.key, scope: Scope::Shelf(write.shelf()) }
 }
 
+/// Whether no other rising list of as many powers of two has the same sum.
+fn is_only_split(outputs: &[BlindedMessage]) -> bool {
+    let runs = || outputs.chunk_by(|one, next| one.amount == next.amount).map(|run| (run[0].amount, run.len()));
+    // Another is made by joining two equal outputs and halving a third.
+    let has_third =
+        |pair: u64| runs().any(|(third, count)| third > 1 && third / 2 != pair && (third != pair || count > 2));
+    outputs.is_sorted_by_key(|it| it.amount) && !runs().any(|(amount, count)| count > 1 && has_third(amount))
+}
+
 impl<'a> Deal<'a> {
     pub fn of(operation: &'a Operation) -> Option<Self> {
         match operation {
@@ -167,9 +176,9 @@ impl<'a> Deal<'a> {
     pub(super) fn authority(self) -> Option<Check> {
         let Self::Mint(mint) = self else { return None };
         let keys = vec![mint.quote.pubkey?];
-        // The earlier message covers no amounts, so whoever carries it could exchange them.
+        // The earlier message covers no amounts, so it counts only if they follow from their sum and number.
         let [earlier, present] = mint.digests();
-        let digests = [present].into_iter().chain(mint.outputs.is_sorted_by_key(|it| it.amount).then_some(earlier));
+        let digests = [present].into_iter().chain(is_only_split(&mint.outputs).then_some(earlier));
         Some(Check::Signature { keys, digests: digests.collect(), signature: mint.signature })
     }
 

@@ -85,13 +85,53 @@ fn the_amounts_of_a_mint_under_the_earlier_message_cannot_be_exchanged() {
     assert!(matches!(signed, Outcome::Swapped(_)));
 }
 
+/// assay-7
 #[test]
-#[ignore = "known bug: assay-6"]
-#[should_panic(expected = "a signature opened outputs of a later keyset")]
-fn a_request_that_outlives_its_keyset_opens_nothing_under_the_next() {
+fn the_earlier_message_opens_a_mint_exactly_if_its_sum_has_one_split_into_so_many_outputs() {
+    fn splits(sum: u64, least: u64) -> Vec<Vec<u64>> {
+        let firsts = (least..=sum).filter(|it| it.is_power_of_two());
+        let each = |first| splits(sum - first, first).into_iter().map(move |rest| [vec![first], rest].concat());
+        if sum == 0 { vec![Vec::new()] } else { firsts.flat_map(each).collect() }
+    }
     let mut rig = Rig::new();
-    let quote = paid_quote(&mut rig);
-    let [swap, _] = moved_to(2, quote, &rig);
-    rig.pass(rig.view.terms.schedule.active, 1);
-    assert!(!matches!(rig.run(swap), Outcome::Swapped(_)), "a signature opened outputs of a later keyset");
+    let (quote, output) = (paid_quote(&mut rig), rig.output("a", 1));
+    for all in (1..=20).map(|sum| splits(sum, 1)) {
+        for split in &all {
+            let outputs = split.iter().map(|&amount| BlindedMessage { amount, ..output }).collect();
+            let mut mint = MintRequest { quote, outputs, signature: None };
+            mint.signature = Some(Hex(rig.treasury.sign(&mint.digests()[0].0)));
+            let opens = rig.tools.check(&[Deal::Mint(&mint).authority().unwrap()]) == [Checked::Holds];
+            assert_eq!(opens, all.iter().filter(|other| other.len() == split.len()).count() == 1, "{split:?}");
+        }
+    }
+}
+
+/// assay-6
+#[test]
+fn an_output_that_was_moved_to_the_next_keyset_opens_to_its_owner_and_to_no_usual_witness() {
+    for sig_all in [false, true] {
+        let mut rig = Rig::new();
+        let owner = Condition::to_key(Hex(rig.treasury.public()));
+        let secret = Condition { sig_all, ..owner.clone() }.to_secret(&lock::bind_nonce([8; 32], &rig.keyset(1), 8));
+        let (secret, first) = (secret.unwrap(), Condition { sig_all: true, ..owner }.to_secret(&[7; 32]).unwrap());
+        let mut swap = rig.swap(&first, &secret);
+        lock::sign(&mut swap.inputs, &swap.outputs, None, &[&rig.treasury], None).unwrap();
+        rig.pass(rig.view.terms.schedule.active, 1);
+        swap.outputs[0].id = rig.keyset(2);
+        assert!(matches!(rig.run(Operation::Swap(swap)), Outcome::Swapped(_)));
+
+        let [named, moved] = [1, 2].map(|epoch| {
+            let outputs = vec![BlindedMessage { id: rig.keyset(2), ..rig.output(&epoch.to_string(), 8) }];
+            let mut inputs = vec![rig.coin_of(epoch, &secret, 8)];
+            lock::sign(&mut inputs, &outputs, None, &[&rig.treasury], None).expect("the moved coin is burnt");
+            SwapRequest { inputs, outputs, sale: None }
+        });
+        for (mut swap, other) in [(named.clone(), &moved), (moved.clone(), &named)] {
+            swap.inputs[0].witness.clone_from(&other.inputs[0].witness);
+            assert_eq!(code(rig.run(Operation::Swap(swap))), Code::ProofInvalid);
+        }
+        for swap in [moved, named] {
+            assert!(matches!(rig.run(Operation::Swap(swap)), Outcome::Swapped(_)));
+        }
+    }
 }
