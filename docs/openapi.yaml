@@ -667,7 +667,7 @@ components:
                 type: string
                 description: Only in the answer to the melt. A secret mint quote, which is paid if the payout is rejected.
               rejected: { const: true, description: The core system has rejected the payout. Never in the answer to the melt. }
-              expiry: { type: integer }
+              expiry: { type: integer, description: "The last second of the year 9999, since a quote never expires." }
     Deposits:
       description: The next deposits.
       content:
