@@ -18,6 +18,8 @@ a name was trusted in place of content, an operator's folder remembered what the
 | How do other nodes hear of damage? | A message, which a restart forgets. Removing the manifest, which a restore may want. A note beside the bases. | The note. Every look lists that folder anyway. |
 | How long may an upload take? | Silence alone: the kernel takes megabytes at once, so progress does not show. A least rate. | 10 s, and 1 s for each 32 KiB. A hung server can hold the largest upload for 138 s. |
 
+The first three rows were later [tightened](one-archive-at-a-time.md).
+
 Restores and scrubs share one walk. `verify-archive` begins at the same object, but reads forwards, to replay the books. A property test holds the two to the same verdict.
 
 ## What remains

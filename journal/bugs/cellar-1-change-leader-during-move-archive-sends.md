@@ -1,35 +1,8 @@
-# cellar-1: A change of leader during a move of the archive sends confirmed spends to the old one, so a restore from the new one loses them at `at_risk = 0`
+# cellar-1: a change of leader during a move sent spends to the old archive
 
-**Found by** a tester of the fixes to the archive (a model). It is **open**, and this is that tester's report.
-
-**Rank:** 2. **Needs:** a move, a change of leader while machines/ is half copied, and the loss of the region before the copy ends
-
-**Promise:** docs/backup.md: with `at_risk` 0, "Lost with the region" is "Nothing". The list of promises: one set of outputs for each serial.
-
-## Steps
-1. At `at_risk = 0`, change `url` and run `tallow apply`.
-2. Copy machines/ to the leader's machine first. It begins the new archive.
-3. Restart that sequencer, so that one with the old bundle leads. Swap 10 coins.
-4. Lose the region, and restore with the present bank.toml.
-
-## Expected
-The swaps wait, or the restore refuses the new archive, or it reads both.
-
-## Got
-The swaps get 200. `verify-archive` and `recover --accept-loss 0` exit with 0, and say nothing of a move or of the old archive. All 10 coins clear again. Only the note "at most 0" is left out; the rest reads like any restore. It showed in 2 runs of 2, on 1d43175d.
-
-## Cause
-The old place says that it is left, but `has_left` (sequencer/src/shipper/place.rs) is false until `SetArchive`, so commits still count on it. `ArchiveDonor::open` refuses the old place, which has the spends, and sends the operator to the new one, which it accepts though its books have `next_archive` set. Only `loss_bound` looks at that.
-
-## Did a fix cause it?
-It is a gap in the new move (8afbb8bf, ark-3).
-
-## Control
-With machines/ copied everywhere before the same change of leader, no coin clears twice.
-
-## A fix to try
-Let no commit count on the new place before `SetArchive`, or log the first use of it and count on the old one no more. Make `recover` and `verify-archive` refuse an archive whose books are in a move, unless both places are read.
-
-## Test
-
-`known-bugs/cellar-1.py`.
+- **Found by** a tester of the archive (a model).
+- **How it showed.** With `machines/` half copied, one leader began the new archive, and the next confirmed 10 swaps against the old one. After a restore from the new one at `at_risk = 0`, all 10 cleared again.
+- **Cause.** Until `apply` ended, commits counted on either place. The new one also passed for complete while it was catching up.
+- **Fix.** A leader names the new place in the log before it writes there, and restores refuse that place until it holds that entry. See [one archive at a time](../one-archive-at-a-time.md).
+- **Cost.** From then on, a leader with the old bundle archives nothing. Under `at_risk` it holds payments for 3 s, and hands over.
+- **Test.** `a_move_and_a_move_back_leave_no_archive_that_would_lose_a_spend`. The tester's script needs a leader with the old bundle, which no longer serves. In a copy that goes on without one, no coin cleared twice.

@@ -1,35 +1,8 @@
-# cellar-2: A move to a share that one sequencer has not mounted ends with 0, and that leader archives to its own disk with a green `status`, so a restore loses confirmed spends
+# cellar-2: a move began a second archive in a bare mount point
 
-**Found by** a tester of the fixes to the archive (a model). It is **open**, and this is that tester's report.
-
-**Rank:** 2. **Needs:** one missing mount during a move, changes of leader, and at any later time the loss of the region
-
-**Promise:** docs/backup.md: with `at_risk` 0, "Lost with the region" is "Nothing". The list of promises: one set of outputs for each serial.
-
-## Steps
-1. At `at_risk = 0`, move the archive to a `file://` mount point. The leader, c-sequencer, lacks the mount; all stores have it.
-2. `apply` waits for the other nodes. Restart c-sequencer. `apply` exits with 0.
-3. Let c lead again. Swap 10 coins, and wait 12 s.
-4. Lose the region, and restore from the share.
-
-## Expected
-`apply` names c, and c raises the alarm and hands over.
-
-## Got
-`status` exits with 0, with no alarm. `verify-archive` exits with 0. `recover` says "worth at most 0". All 10 coins clear again. While it waited, `apply` blamed the nodes that had the share. It showed in 2 runs of 2, on 1d43175d.
-
-## Cause
-During a move `may_be_empty` lets every leader begin a chain in whatever it sees. Two leaders begin two places. `SetArchive` (admin/src/archive.rs) asks only that each node sees some log. From then on neither place is empty, and no follower minds that its archive stands still.
-
-## Did a fix cause it?
-No: the fix of ark-1 (86a1907a, 8afbb8bf) is incomplete.
-
-## Control
-With the share mounted on c too, no coin clears twice.
-
-## A fix to try
-Have `apply` write the first object, as `begin_anew` does, and let no leader begin an empty place. Let followers raise an alarm if their archive lags what the leader has shipped.
-
-## Test
-
-`known-bugs/cellar-2.py`.
+- **Found by** a tester of the archive (a model).
+- **How it showed.** One sequencer had not mounted the new share. `apply` and `status` exited with 0, that leader archived to its own disk, and a restore from the share lost its spends.
+- **Cause.** During a move any leader could begin an empty place, so two leaders began two.
+- **Fix.** `apply` writes the first object, also when a running bank gains an archive. A node that sees none raises its alarm, and `apply` waits for it by name. See [one archive at a time](../one-archive-at-a-time.md).
+- **Cost.** The operator's computer must have the share mounted. If it has only the mount point, no node takes the place up, and under `at_risk` payments wait until `bundles --without archive` is run with the share.
+- **Test.** `a_move_can_be_called_off_after_a_leader_has_found_the_new_place_empty_or_full`. The tester's script needs `apply` to end with 0, which it no longer does. In a copy that goes on regardless, no coin cleared twice.

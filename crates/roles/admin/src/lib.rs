@@ -37,7 +37,9 @@ mod table;
 mod vault;
 
 pub use admin::Admin;
-pub use archive::{ArchiveFacts, AwaitArchive, CheckBundles, LeaveArchive, ReadArchive, SetArchive, SetAtRisk};
+pub use archive::{
+    ArchiveFacts, AwaitArchive, CheckBundles, LeaveArchive, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk,
+};
 pub use audit::{Audit, AuditReport, CheckSources, EpochAudit, RaiseBooks, SourceCheck, Verdict};
 pub use change::{Change, WithConsent};
 pub use confirm_time::ConfirmTime;

@@ -264,7 +264,8 @@ impl Sequencer {
             leader.resign(&mut self.outbox, cx);
             cx.spawn(Job(Work::Table(self.config.recent_bytes)));
         }
-        if self.leader.is_none() && group.leads() && self.shipper.may_serve(cx.now) {
+        let is_ready = group.leads() && group.last().position == group.state().position();
+        if self.leader.is_none() && is_ready && self.shipper.may_serve(cx.now) {
             tracing::info!(term = group.term(), position = group.state().position(), "leading");
             let table = self.table.take().unwrap_or_else(|| Table::new(self.config.recent_bytes));
             self.leader = Some(Leader::new(&self.config, table, group, cx));
@@ -296,7 +297,7 @@ impl Sequencer {
                 {
                     leader.command(Command::SetAtRisk(Some(limit)), None, &mut self.group);
                 }
-                if let Some(command) = self.shipper.adoption(leader.ledger()) {
+                if let Some(command) = self.shipper.adoption(leader.ledger(), &self.group) {
                     leader.command(command, None, &mut self.group);
                 }
                 for (node, held) in unpooled {
@@ -311,6 +312,11 @@ impl Sequencer {
                 voters::settle(&self.config, leader.view(), &mut self.group, cx);
             }
             None => {
+                if self.group.may_append_under_hold()
+                    && let Some(command) = self.shipper.adoption(&self.group.replicated().ledger, &self.group)
+                {
+                    self.group.append(crate::encode(&tallow_protocol::Entry::Command(command)));
+                }
                 claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
                 self.deputy.start_barriers(barriers, &mut self.group, cx);
             }

@@ -1,7 +1,8 @@
 //! Creating an object in a folder.
 //!
 //! `object_store` makes every missing parent of a file, the bucket's own folder too. So if that folder were moved or
-//! unmounted during a write, the archive would carry on in a new one on the local disk.
+//! unmounted during a write, the archive would carry on in a new one on the local disk. A mount point outlasts its share, so
+//! the log's own folder is not made again either.
 
 use bytes::Bytes;
 use std::fs::{self, File};
@@ -14,11 +15,13 @@ use std::path::Path;
 pub fn create(root: &Path, name: &str, bytes: &Bytes) -> io::Result<bool> {
     let (parents, file) = name.rsplit_once('/').unwrap_or(("", name));
     let (mut folder, model) = (root.to_owned(), fs::metadata(root)?);
+    let required = tallow_archive::required_folder(name).map(|it| root.join(it));
     for part in parents.split_terminator('/') {
-        if is_new(fs::create_dir(folder.join(part)))? {
+        let child = folder.join(part);
+        if required.as_ref() != Some(&child) && is_new(fs::create_dir(&child))? {
             File::open(&folder)?.sync_all()?;
         }
-        folder.push(part);
+        folder = child;
         share(&File::open(&folder)?, &model, 0o777);
     }
     // `object_store` leaves a name that ends like this out of its listings.
@@ -69,13 +72,24 @@ mod tests {
     fn it_makes_the_folders_below_the_root_but_never_the_root() {
         let (parent, bytes) = (tempfile::tempdir().unwrap(), Bytes::from("first"));
         let root = parent.path().join("bucket");
-        assert_eq!(create(&root, "bank/log/1", &bytes).unwrap_err().kind(), ErrorKind::NotFound);
+        assert_eq!(create(&root, "bank/bases/1", &bytes).unwrap_err().kind(), ErrorKind::NotFound);
         assert!(!root.exists());
 
         fs::create_dir(&root).unwrap();
-        assert!(create(&root, "bank/log/1", &bytes).unwrap() && create(&root, "top", &bytes).unwrap());
-        assert!(!create(&root, "bank/log/1", &"second".into()).unwrap());
-        assert_eq!(fs::read(root.join("bank/log/1")).unwrap(), bytes);
-        assert_eq!(fs::read_dir(root.join("bank/log")).unwrap().count(), 1);
+        assert!(create(&root, "bank/bases/1", &bytes).unwrap() && create(&root, "top", &bytes).unwrap());
+        assert!(!create(&root, "bank/bases/1", &"second".into()).unwrap());
+        assert_eq!(fs::read(root.join("bank/bases/1")).unwrap(), bytes);
+        assert_eq!(fs::read_dir(root.join("bank/bases")).unwrap().count(), 1);
+    }
+
+    /// cellar-3
+    #[test]
+    fn a_log_does_not_go_on_in_a_bare_mount_point() {
+        let root = tempfile::tempdir().unwrap();
+        let create = |name| create(root.path(), name, &Bytes::new());
+        assert!(create("bank/probe").unwrap());
+        assert_eq!(create("bank/log/000000/000/002").unwrap_err().kind(), ErrorKind::NotFound);
+        assert!(!root.path().join("bank/log").exists());
+        assert!(create("bank/log/000000/000/001").unwrap() && create("bank/log/000000/001/000").unwrap());
     }
 }

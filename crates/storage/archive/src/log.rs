@@ -6,12 +6,18 @@ use bytes::Bytes;
 use std::io;
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::old::v5;
-use tallow_protocol::{Entry, Generation, Lineage, Mark, Summary, Timestamp};
+use tallow_protocol::{Edition, Entry, Generation, Lineage, Mark, Summary, Timestamp};
 
 pub(crate) const LOG: &str = "log";
 
 pub(crate) fn name(number: u64) -> String {
     numbered::name(LOG, number)
+}
+
+/// The folder that must be there already when an object of this name is created. Only its first object begins a log.
+pub fn required_folder(path: &str) -> Option<String> {
+    let (key, object) = path.split_once('/')?;
+    (object.split_once('/')?.0 == LOG && object != name(1)).then(|| format!("{key}/{LOG}"))
 }
 
 /// A series of objects that lacks no record. Records from before it are in the archive only once a base has them.
@@ -42,8 +48,10 @@ pub struct TipState {
     pub fence: Generation,
     /// The chain that the next object may continue. There is none after damage, or before the first entry.
     pub chain: Option<Chain>,
-    /// Whether the bank is moving to another archive, or has moved. Any later object of the bank's takes that back.
+    /// Whether the bank has left, is leaving, or has not yet arrived. A later object of the bank's can take that back.
     pub is_abandoned: bool,
+    /// How far the log had got, if an operator has [offered](Archive::begin_anew) this place and no leader has written since.
+    pub offered_at: Option<Edition>,
     /// While this is the last object, the inputs of later commits are worth no more. At zero there are no later commits.
     pub at_risk: Option<u64>,
 }
@@ -82,6 +90,7 @@ impl seal::Body for LogObject {
                 fence: v5::read(reader)?,
                 chain: v5::read(reader)?,
                 is_abandoned: v5::read(reader)?,
+                offered_at: None,
                 at_risk: v5::read(reader)?,
             };
             Ok(Self {
@@ -225,13 +234,27 @@ impl Archive {
         })
     }
 
-    /// Gives an empty place an object with nothing in it. That is an operator's word that the leader may begin a chain there,
-    /// although the bank has had an archive.
-    pub fn begin_anew(&self) -> Result<(), Error> {
-        match self.tip()? {
-            tip @ Tip { number: 0, .. } => self.append(&tip, TipState::default(), Vec::new(), None).map(drop),
-            _ => Ok(()),
+    /// Readies the place for a move. Nodes tell it from a bare mount point by this object, and restores refuse it until the log
+    /// has arrived.
+    pub fn reserve(&self) -> Result<(), Error> {
+        self.amend(|state| TipState { is_abandoned: true, offered_at: None, ..state })
+    }
+
+    /// Leaves an operator's word that a leader may take up this place, though the bank's archive cannot be told. It lapses if the
+    /// log names any archive after `log_end`.
+    pub fn begin_anew(&self, log_end: Edition) -> Result<(), Error> {
+        self.amend(|state| TipState { offered_at: Some(log_end), at_risk: None, ..state })
+    }
+
+    /// Appends an object that has no entries.
+    fn amend(&self, change: impl Fn(TipState) -> TipState) -> Result<(), Error> {
+        for _ in 0..AMEND_TRIES {
+            let tip = self.tip()?;
+            if let Appended::Done(_) = self.append(&tip, change(tip.state.clone()), Vec::new(), None)? {
+                return Ok(());
+            }
         }
+        Err(io::Error::other("a bank keeps writing there").into())
     }
 
     /// The outline and the books as of `tip`, or as near to it as damage allows. An empty archive has none.
@@ -269,5 +292,7 @@ impl Archive {
     }
 }
 
+/// How often an operator's object may lose its number to a leader's.
+const AMEND_TRIES: usize = 8;
 /// How many objects of the log are fetched side by side.
 pub(crate) const OBJECTS_AT_ONCE: usize = 16;

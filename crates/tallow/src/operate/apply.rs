@@ -67,7 +67,7 @@ pub fn run(options: Options) -> Result<()> {
     }
 
     archive.prepare(plan)?;
-    options.without.begin_anew(plan, &checked.vault)?;
+    options.without.begin_anew(&operator, &checked.vault)?;
     archive.lift_limit(&operator, &checked.vault)?;
     archive.leave(&operator, &checked.vault, &options.without)?;
     let running = checked.running.clone();
@@ -111,7 +111,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     } else {
         follow_archive(&operator.plan, &mut checked.vault)?;
     }
-    without.begin_anew(&operator.plan, &checked.vault)?;
+    without.begin_anew(&operator, &checked.vault)?;
     let has_leader = checked.view.is_some();
     let (has_heard_log, has_heard_node) = (checked.has_heard_log, !checked.running.is_empty());
     let vault = checked.settle(&operator)?;

@@ -117,10 +117,17 @@ pub fn donor(
 ) -> Result<Option<Box<dyn Donor>>> {
     let open = |access: ArchiveAccess| {
         let (archive, trouble) = (access.open()?, trouble.clone());
-        let url = archive.url().to_owned();
-        let donor =
-            ArchiveDonor::open(archive, |call| _ = std::thread::spawn(call), skips_damage, move |it| trouble.note(it));
+        let url = archive.url();
+        let donor = ArchiveDonor::open(
+            archive.clone(),
+            |call| _ = std::thread::spawn(call),
+            skips_damage,
+            move |it| trouble.note(it),
+        );
         let donor = donor.with_context(|| format!("cannot read the archive at {url}"))?;
+        if donor.as_ref().and_then(|it| it.summary().ledger.archive).is_some_and(|named| !archive.is_named(named)) {
+            eprintln!("{}", super::archive_change::UNTOLD);
+        }
         donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`"))
     };
     let is_past_proof = options.accepted_loss.is_some() || options.disks_are_current;

@@ -5,10 +5,13 @@ use super::Operator;
 use super::drift::Setting;
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
-use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, SetArchive, SetAtRisk};
+use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk};
 use tallow_archive::{Archive, ArchiveDonor};
-use tallow_protocol::Fingerprint;
+use tallow_protocol::{Edition, Fingerprint, Generation};
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
+
+pub const UNTOLD: &str = "warning: the bank's earlier archive does not say that the bank has left it, so a restore from there \
+    would lose all that follows. Unless this is a drill, delete it once `tallow verify-archive` passes.";
 
 #[derive(Debug, clap::Args)]
 pub struct Without {
@@ -25,11 +28,18 @@ impl Without {
     }
 
     /// Lets the leader write to the plan's archive though the log has not moved there. Under `at_risk` it could commit no move.
-    pub fn begin_anew(&self, plan: &Plan, vault: &Vault) -> Result<()> {
-        let Some(planned) = plan.archive.as_ref().filter(|_| self.is_given()) else { return Ok(()) };
+    pub fn begin_anew(&self, operator: &Operator, vault: &Vault) -> Result<()> {
+        let Some(planned) = operator.plan.archive.as_ref().filter(|_| self.is_given()) else { return Ok(()) };
         planned.create_folder()?;
         let archive = ArchiveAccess::new(planned, &vault.keys)?.open()?;
-        archive.probe().and_then(|()| archive.begin_anew()).with_context(|| cannot_write(&archive))
+        let unknown = Edition { generation: Generation { number: u32::MAX, nonce: 0 }, version: 0 };
+        let log_end = run_with_vault(operator, vault, ReadLogEnd)?.unwrap_or(unknown);
+        archive.probe().and_then(|()| archive.begin_anew(log_end)).with_context(|| cannot_write(&archive))?;
+        let earlier = operator.folder.archive().ok().flatten().and_then(|access| access.open().ok());
+        if earlier.is_some_and(|earlier| earlier.fingerprint() != archive.fingerprint()) {
+            eprintln!("{UNTOLD}");
+        }
+        Ok(())
     }
 }
 
@@ -90,25 +100,25 @@ impl Change {
     }
 
     fn is_needed(&self) -> bool {
-        self.old.named != self.target() || self.old.is_moving
+        self.old.named != self.target() || self.old.next.is_some()
     }
 
-    /// Whether the leader already writes to the new archive, as it does after a restore from a copy.
+    /// Whether the leader takes up the new archive by itself, as it does after a restore from a copy.
     fn has_arrived(&self) -> bool {
-        self.old.used.as_ref().is_some_and(|used| Some(used.fingerprint) == self.target() && used.position > 0)
+        self.old
+            .used
+            .as_ref()
+            .is_some_and(|used| Some(used.fingerprint) == self.target() && used.position > 0 && !used.is_abandoned)
     }
 
     fn must_leave(&self, without: &Without) -> bool {
-        self.is_needed()
-            && self.old.named.is_some()
-            && !without.is_given()
-            && (self.old.is_moving || !self.has_arrived())
+        self.is_needed() && !without.is_given() && (self.old.next.is_some() || !self.has_arrived())
     }
 
     /// `tallow bundles` commits nothing, and so cannot tell the old archive.
     pub fn refuse_move(&self, without: &Without) -> Result<()> {
         ensure!(
-            !self.must_leave(without),
+            self.old.named.is_none() || !self.must_leave(without),
             "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive"
         );
         Ok(())
@@ -143,14 +153,14 @@ impl Change {
     }
 
     /// Tries a new archive or access key before any node is told of it, since the core system would wait for one that does not work.
-    /// A folder that this computer lacks is left for the nodes to try.
+    /// This computer need not have a folder that the bank uses already.
     pub fn prepare(&self, plan: &Plan) -> Result<()> {
         let is_untried = self.is_needed() || !self.is_bundled;
         let Some((archive, planned)) = self.new.as_ref().zip(plan.archive.as_ref()).filter(|_| is_untried) else {
             return Ok(());
         };
         planned.create_folder()?;
-        if PlannedArchive::folder(planned).is_none_or(|folder| folder.exists()) {
+        if self.old.named != self.target() || PlannedArchive::folder(planned).is_none_or(|folder| folder.exists()) {
             let end = archive.probe().and_then(|()| archive.tip()).with_context(|| cannot_write(archive))?.state;
             ensure!(
                 [end.fence, end.lineage.generation].into_iter().all(|generation| self.old.lineage.includes(generation)),
@@ -171,21 +181,23 @@ impl Change {
 
     /// Comes before the bundles are written, while the leader can still write to the old archive.
     pub fn leave(&self, operator: &Operator, vault: &Vault, without: &Without) -> Result<()> {
-        if self.must_leave(without) {
-            ensure!(
-                self.old.is_moving || self.old.used.as_ref().map(|used| used.fingerprint) == self.old.named,
-                "the leader's bundle lacks the archive that the bank is to leave. Apply a bank.toml that names that one first, \
-                 or if it is gone for good, add --without archive"
-            );
-            return run_with_vault(operator, vault, LeaveArchive(self.target()));
+        let ArchiveFacts { named, next, used, .. } = &self.old;
+        if !self.must_leave(without) {
+            if named.is_some() && self.new.is_none() {
+                eprintln!("{UNTOLD}");
+            }
+            return Ok(());
         }
-        if self.old.named.is_some() && self.old.named != self.target() {
-            eprintln!(
-                "warning: the old archive does not say that the bank has left it, so a restore from an old bank.toml would lose \
-                 all that follows. Unless this is a drill, delete it once `tallow verify-archive` passes."
-            );
+        let needs_no_word = named.is_none() || *named == self.target() || next.is_some_and(|next| next != *named);
+        ensure!(
+            needs_no_word || used.as_ref().map(|used| used.fingerprint) == *named,
+            "the leader's bundle lacks the archive that the bank is to leave. Apply a bank.toml that names that one first, \
+             or if it is gone for good, add --without archive"
+        );
+        if let Some(archive) = self.new.as_ref().filter(|_| *named != self.target()) {
+            archive.reserve().with_context(|| cannot_write(archive))?;
         }
-        Ok(())
+        run_with_vault(operator, vault, LeaveArchive(self.target()))
     }
 
     /// The bundles must have been written.

@@ -29,9 +29,9 @@ impl BucketFaults {
         if self.is_faulty && (!are_faults_on || world.now() >= self.next_at) {
             bucket.set_condition(Condition::Sound);
             bucket.set_latency(world.random.millis(0, 10));
-            if bucket.writes() > 0 {
+            if bucket.writes() > 0 && bucket.archive().tip().expect("the bucket is sound").number == 0 {
                 // The bank does not refill a bucket that has lost everything until an operator says so.
-                bucket.archive().begin_anew().expect("the bucket is sound");
+                bucket.archive().begin_anew(Default::default()).expect("the bucket is sound");
             }
             (self.is_faulty, self.next_at) = (false, world.now() + world.random.millis(500, 4000));
         }

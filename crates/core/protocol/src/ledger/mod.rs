@@ -85,6 +85,8 @@ pub struct Ledger {
     pub archive: Option<Fingerprint>,
     /// During a move, what is to take the place of `archive`.
     pub next_archive: Option<Option<Fingerprint>>,
+    /// The generation and position at which the last move ended, or else the default.
+    pub archive_since: crate::Edition,
     /// The most that the inputs of commits which the archive lacks may be worth. At zero it lacks no commit of any kind.
     pub at_risk: Option<u64>,
     /// Who made the operators' latest changes.
@@ -113,6 +115,7 @@ impl Ledger {
             correction: Correction::default(),
             archive: None,
             next_archive: None,
+            archive_since: Default::default(),
             at_risk: None,
             changes: Default::default(),
             daybook: None,
@@ -285,6 +288,16 @@ impl Ledger {
         self.losses.push(loss);
     }
 
+    /// Whether the log has said nothing of an archive.
+    pub fn never_had_archive(&self) -> bool {
+        (self.archive, self.next_archive, self.archive_since) == Default::default()
+    }
+
+    /// Whether the last move of the archive had ended by this entry.
+    pub fn named_archive_by(&self, mark: &crate::Mark) -> bool {
+        self.archive_since <= crate::Edition { generation: mark.generation(), version: mark.position }
+    }
+
     /// The value of all inputs that were ever spent.
     pub fn spent(&self) -> u128 {
         Totals::spent_in(&self.totals)
@@ -317,7 +330,13 @@ impl Ledger {
             Command::CorrectDeposits(correction) if self.deposit_floor == Some(correction.floor) => {
                 self.correction = **correction;
             }
-            Command::SetArchive(archive) => (self.archive, self.next_archive) = (*archive, None),
+            Command::SetArchive(archive) => {
+                self.archive = *archive;
+                // Release 0.5.0 began no moves, so its entries yield the same books as its summaries do.
+                if self.next_archive.take().is_some() {
+                    self.archive_since = crate::Edition { generation: self.view.generation, version: position };
+                }
+            }
             Command::MoveArchive(next) => self.next_archive = Some(*next),
             Command::SetAtRisk(at_risk) => self.at_risk = *at_risk,
             _ => {}

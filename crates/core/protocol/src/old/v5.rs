@@ -53,6 +53,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         correction: read(reader)?,
         archive: read(reader)?,
         next_archive: None,
+        archive_since: Default::default(),
         at_risk: read(reader)?,
         changes: read(reader)?,
         daybook: read(reader)?,

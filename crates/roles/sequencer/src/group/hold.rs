@@ -28,6 +28,12 @@ impl Group {
         self.is_elected() && self.replicated().id.term == self.term()
     }
 
+    /// Whether a hold keeps it from leading, and all its log is replicated. It can then name the archive that it waits for.
+    pub fn may_append_under_hold(&self) -> bool {
+        let is_level = self.replicated().position() == self.last().position;
+        self.may_ship() && !self.leads() && is_level && !self.node.is_handing_over()
+    }
+
     /// Whether some entry lacks nothing but the archive to commit.
     pub fn awaits_archive(&self) -> bool {
         self.hold().is_some_and(Hold::is_blocking)

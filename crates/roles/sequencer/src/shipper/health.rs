@@ -3,7 +3,7 @@
 use super::Shipper;
 use crate::group::Group;
 use std::time::Duration;
-use tallow_archive::Error;
+use tallow_archive::{Archive, Error};
 use tallow_protocol::Metrics;
 use tallow_protocol::message::sequencer_admin::ArchiveStatus;
 
@@ -91,7 +91,7 @@ impl Shipper {
             seconds_behind: archived.map(|it| state.view().time.saturating_sub(it.time)),
             value_behind: state.ledger.spent().saturating_sub(archived.map_or(0, |it| it.spent)),
             is_complete: self.is_complete(),
-            is_abandoned: archived.is_some_and(|it| it.is_abandoned),
+            is_abandoned: archived.is_some_and(|it| self.has_left(it, &state.ledger)),
         })
     }
 
@@ -104,8 +104,13 @@ impl Shipper {
             (_, true) => "payments past `at_risk` wait",
             _ => "the core system waits",
         };
-        if self.is_misplaced(group.state()) && group.is_serving() {
-            let cause = format!("its bundle lacks the archive that the bank has, so {waits} while it leads");
+        let ledger = &group.replicated().ledger;
+        let is_next = ledger.next_archive == Some(self.archive.as_ref().map(Archive::fingerprint));
+        if self.is_misplaced(ledger) && !is_next && group.is_serving() {
+            let cause = match ledger.archive {
+                Some(_) => format!("its bundle lacks the archive that the bank has, so {waits} while it leads"),
+                None => "its bundle names an archive that the bank has left".into(),
+            };
             return Some(format!("{cause}; run `tallow apply`, and copy the bundles"));
         }
         let url = self.archive.as_ref()?.url();

@@ -1,47 +1,74 @@
 //! Only the log says where the archive is. These rules compare that with the place in this node's bundle.
 //!
-//! A move takes two commands. From `MoveArchive` on, each object in any other place says that the bank is leaving it, and a
-//! leader may begin the new one. Only then does a node get the new bundle. `SetArchive` follows once all see a log there.
+//! A leader writes only to the place that its replicated log names, and counts on no other. So to use a new one it must first
+//! put that in the log, and from then on no leader uses the old one. Only a bank's first archive is written before it is named.
+//!
+//! In a move, the operator reserves the new place and commits `MoveArchive`, from which on the old one says that it is left.
+//! Only then does a node get the new bundle, and the first leader that has it appends `SetArchive`.
 
-use super::Shipper;
+use super::{Shipper, shuts_out};
 use crate::group::Group;
-use crate::state::State;
 use tallow_archive::TipState;
-use tallow_protocol::{Command, Fingerprint, Ledger};
+use tallow_protocol::{Command, Fingerprint, Ledger, Mark};
 
 impl Shipper {
     fn is_own(&self, named: Option<Fingerprint>) -> bool {
         self.archive.as_ref().zip(named).is_some_and(|(archive, named)| archive.is_named(named))
     }
 
-    /// Whether the log names another archive than this node's bundle does.
-    pub(super) fn is_misplaced(&self, State { ledger, .. }: &State) -> bool {
-        ledger.archive.is_some() && !self.is_own(ledger.archive) && !self.is_own(ledger.next_archive.flatten())
+    /// Whether the log and this node's bundle differ. It then writes nothing, and no commit counts on its archive.
+    pub(super) fn is_misplaced(&self, ledger: &Ledger) -> bool {
+        match ledger.archive {
+            None => self.archive.is_some() && !ledger.never_had_archive(),
+            named => !self.is_own(named),
+        }
     }
 
-    /// Whether the bank is moving to some other place.
-    pub(super) fn is_leaving(&self, state: &State) -> bool {
-        state.ledger.next_archive.is_some_and(|next| !self.is_own(next))
+    /// Whether the bank has gone on without this node's archive, which ends so.
+    pub(super) fn has_left(&self, end: &TipState, ledger: &Ledger) -> bool {
+        end.is_abandoned || self.is_misplaced(ledger) && !may_stand_in(end, ledger)
     }
 
-    /// Whether the bank has gone on without the archive that ends so. Nothing is written there, and no commit counts on it.
-    pub(super) fn has_left(&self, end: &TipState, group: &Group) -> bool {
-        end.is_abandoned && self.is_misplaced(group.replicated())
+    /// Whether a restore must refuse the object that follows `tip` and reaches `mark`. A new place lacks confirmed spends until
+    /// it has the entry that named it.
+    pub(super) fn abandons(&self, tip: &TipState, mark: &Mark, ledger: &Ledger) -> bool {
+        let is_arriving = (tip.is_abandoned || tip.offered_at.is_some()) && !ledger.named_archive_by(mark);
+        is_arriving || ledger.next_archive.is_some_and(|next| !self.is_own(next))
     }
 
-    /// The log names a place only once that holds a chain. So unless the bank is moving there, an empty one is some other
-    /// place, such as a mount point without its share, and neither vouches for the disks nor gets the log.
-    pub(super) fn may_be_empty(&self, group: &Group) -> bool {
-        let (named, next) = group.named_archives();
-        named.is_none() || !self.is_own(named) && self.is_own(next.flatten())
+    /// The next command by which the bank takes up this node's archive, once that works. It also replaces the name that release
+    /// 0.5.0 gave the same archive. `ledger` is as of the end of the log.
+    pub fn adoption(&self, ledger: &Ledger, group: &Group) -> Option<Command> {
+        let (own, tip) = (Some(self.archive.as_ref()?.fingerprint()), self.cursor.as_ref()?);
+        if !self.is_misplaced(ledger) {
+            let is_due = ledger.archive != own && ledger.next_archive.is_none() && tip.state.chain.is_some();
+            return is_due.then_some(Command::SetArchive(own));
+        }
+        if !self.is_probed || !self.may_adopt(ledger, group) {
+            return None;
+        }
+        Some(if ledger.next_archive == Some(own) { Command::SetArchive(own) } else { Command::MoveArchive(own) })
     }
 
-    /// The command by which a bank that has no archive takes up this node's, once that works. Only an operator undoes it.
-    /// It also replaces the name that release 0.5.0 gave the same archive.
-    pub fn adoption(&self, ledger: &Ledger) -> Option<Command> {
-        let works = self.cursor.as_ref().is_some_and(|tip| tip.state.chain.is_some());
-        let own = Some(self.archive.as_ref().filter(|_| works && ledger.next_archive.is_none())?.fingerprint());
-        let is_due = ledger.archive != own && (ledger.archive.is_none() || self.is_own(ledger.archive));
-        is_due.then_some(Command::SetArchive(own))
+    /// Whether the bank may change to this leader's archive, as it last saw that.
+    pub(super) fn may_adopt(&self, ledger: &Ledger, group: &Group) -> bool {
+        let Some(tip) = self.cursor.as_ref().filter(|tip| tip.number > 0) else { return false };
+        let is_meant = self.is_own(ledger.next_archive.flatten()) || may_stand_in(&tip.state, ledger);
+        is_meant && self.is_misplaced(ledger) && !shuts_out(&tip.state, group)
+    }
+}
+
+/// The log hears of a place only once that holds an object. So an empty one is some other place, such as a mount point without
+/// its share, and neither vouches for the disks nor gets the log.
+pub(super) fn may_be_empty(group: &Group) -> bool {
+    group.named_archives() == (None, None)
+}
+
+/// Whether a place that the log does not name is a copy of the one that it does, or was offered by an operator since it does.
+/// No place that the bank has left is, since none gets the entry that names the next.
+fn may_stand_in(end: &TipState, ledger: &Ledger) -> bool {
+    match end.offered_at {
+        Some(edition) => edition >= ledger.archive_since,
+        None => !end.is_abandoned && ledger.named_archive_by(&end.mark),
     }
 }

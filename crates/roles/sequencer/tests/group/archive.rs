@@ -1,10 +1,11 @@
 //! Shipping the log, and what an archive that is ahead, closed or faulty does to the bank.
 
+use crate::archive_moves::begin_move;
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{Base, Bucket, Condition, Reader, SimBucket};
 use tallow_protocol::message::archive::ArchiveQuery;
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::{Command, Generation, Key, Message, NodeId, Slots};
+use tallow_protocol::{Generation, Key, Message, NodeId, Slots};
 
 pub fn bank(seed: u64) -> (Rig, SimBucket) {
     let (mut rig, bucket) = (Rig::created(seed), SimBucket::new());
@@ -28,7 +29,7 @@ pub fn sorted(mut keys: Vec<Key>) -> Vec<Key> {
 }
 
 /// What the leader tells a signer that holds an answer for the core system.
-fn is_archived(rig: &mut Rig, limit: u64) -> Option<bool> {
+pub fn is_archived(rig: &mut Rig, limit: u64) -> Option<bool> {
     let (leader, id) = (rig.leader(), rig.next_id());
     rig.post(CLIENT, leader, ArchiveQuery { id, marks: Vec::new() });
     rig.receive(ms(limit), |it| {
@@ -36,7 +37,7 @@ fn is_archived(rig: &mut Rig, limit: u64) -> Option<bool> {
     })
 }
 
-fn alarms(rig: &mut Rig) -> String {
+pub fn alarms(rig: &mut Rig) -> String {
     let leader = rig.leader();
     rig.status(leader).alarms.join("; ")
 }
@@ -277,7 +278,7 @@ fn a_peer_that_was_away_vouches_for_no_disk_until_the_archive_has_been_read() {
     }
 }
 
-fn restart_with(rig: &mut Rig, bucket: &SimBucket) {
+pub fn restart_with(rig: &mut Rig, bucket: &SimBucket) {
     rig.bucket = Some(bucket.clone());
     VOTERS.into_iter().for_each(|id| rig.kill(id));
     VOTERS.into_iter().for_each(|id| rig.start(id));
@@ -327,7 +328,7 @@ fn the_leader_begins_another_place_only_once_the_old_one_says_that_the_bank_is_l
     assert_eq!((is_archived(&mut rig, 2000), new.names()), (Some(false), vec![]));
 
     restart_with(&mut rig, &old);
-    rig.propose(Command::MoveArchive(Some(new.archive().fingerprint())));
+    begin_move(&mut rig, &new);
     rig.commit(0..3);
     rig.run(ms(500));
     assert!(old.archive().tip().unwrap().state.is_abandoned);
@@ -336,7 +337,6 @@ fn the_leader_begins_another_place_only_once_the_old_one_says_that_the_bank_is_l
     restart_with(&mut rig, &new);
     rig.commit(3..5);
     rig.run(ms(500));
-    rig.propose(Command::SetArchive(Some(new.archive().fingerprint())));
     assert_eq!((is_archived(&mut rig, 500), archived_keys(&new)), (Some(true), sorted(keys_of(0..5))));
 }
 

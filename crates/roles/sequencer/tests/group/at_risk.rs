@@ -9,7 +9,7 @@ use tallow_protocol::message::sequencer_admin::{Action, Outcome};
 use tallow_protocol::{Command, Kind, Write};
 
 /// Each of the rig's deposits is worth 8.
-fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
+pub fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
     let (mut rig, bucket) = bank(seed);
     rig.run(ms(500));
     assert!(matches!(rig.propose(Command::SetAtRisk(Some(at_risk))), Outcome::Committed(_)));

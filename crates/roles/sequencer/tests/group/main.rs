@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod archive_moves;
 mod at_risk;
 mod bad_sectors;
 mod catch_up;

@@ -1,0 +1,105 @@
+//! Changes of archive, among sequencers whose bundles differ.
+
+use crate::archive::{alarms, archived_keys, bank, clears, is_archived, restart_with};
+use crate::at_risk::limited_bank;
+use crate::rig::{Rig, VOTERS, keys_of, ms};
+use tallow_archive::{ArchiveDonor, Condition, SimBucket};
+use tallow_protocol::{Command, Edition};
+
+/// A bank at `at_risk = 0`, its archive, and two empty places.
+fn places(seed: u64) -> (Rig, [SimBucket; 3]) {
+    let (mut rig, first) = limited_bank(seed, 0);
+    let places = [first.on("first"), SimBucket::new().on("second"), SimBucket::new().on("third")];
+    restart_with(&mut rig, &places[0]);
+    rig.commit(0..1);
+    rig.run(ms(500));
+    (rig, places)
+}
+
+/// As `tallow apply` does before it writes the bundles.
+pub fn begin_move(rig: &mut Rig, to: &SimBucket) {
+    to.archive().reserve().unwrap();
+    rig.propose(Command::MoveArchive(Some(to.archive().fingerprint())));
+}
+
+/// As `tallow bundles --without archive` does.
+fn begin_anew(rig: &Rig, place: &SimBucket) {
+    let version = VOTERS.map(|id| rig.status(id).last).into_iter().max().unwrap();
+    place.archive().begin_anew(Edition { version, ..Edition::default() }).unwrap();
+}
+
+fn clears_with(rig: &mut Rig, place: &SimBucket, n: u64) -> bool {
+    restart_with(rig, place);
+    rig.inbox.clear();
+    clears(rig, n, 4000)
+}
+
+/// Whether a restore would take this archive, and so lose this deposit.
+fn loses(place: &SimBucket, n: u64) -> bool {
+    let is_taken = matches!(ArchiveDonor::open(place.archive(), |call| call(), false, |_| {}), Ok(Some(_)));
+    is_taken && !archived_keys(place).contains(&keys_of(n..n + 1)[0])
+}
+
+/// cellar-1
+#[test]
+fn a_move_and_a_move_back_leave_no_archive_that_would_lose_a_spend() {
+    let (mut rig, [first, second, _]) = places(1);
+    for (n, from, to) in [(1, &first, &second), (4, &second, &first)] {
+        begin_move(&mut rig, to);
+        assert!(clears_with(&mut rig, from, n));
+        to.set_latency(ms(20));
+        restart_with(&mut rig, to);
+        assert_eq!(rig.until(ms(2000), |_| loses(to, n).then_some(())), None, "it counts before it has caught up");
+        to.set_latency(ms(0));
+        assert!(!clears_with(&mut rig, from, n + 1), "a spend counted on the archive that was left");
+        assert!(clears_with(&mut rig, to, n + 2));
+        assert!(!loses(from, n + 2) && !loses(to, n + 2) && to.archive().verify(|_| true, drop).unwrap().is_sound());
+    }
+}
+
+/// cellar-2
+#[test]
+fn a_move_can_be_called_off_after_a_leader_has_found_the_new_place_empty_or_full() {
+    let (mut rig, [old, new, _]) = places(2);
+    begin_move(&mut rig, &new);
+    let mount_point = SimBucket::new().on("second");
+    assert!(!clears_with(&mut rig, &mount_point, 1) && mount_point.names().is_empty(), "it used a bare mount point");
+    new.set_condition(Condition::Full);
+    assert!(!clears_with(&mut rig, &new, 2) && clears_with(&mut rig, &old, 3));
+    rig.propose(Command::SetArchive(Some(old.archive().fingerprint())));
+    new.set_condition(Condition::Sound);
+    assert!(!clears_with(&mut rig, &new, 4) && clears_with(&mut rig, &old, 5));
+    assert!(old.archive().verify(|_| true, drop).unwrap().is_sound());
+}
+
+/// cellar-4
+#[test]
+fn no_commit_counts_on_an_archive_that_was_given_up() {
+    let (mut rig, [old, tried, new]) = places(3);
+    [&tried, &new].into_iter().for_each(|place| begin_anew(&rig, place));
+    assert!(clears_with(&mut rig, &new, 1));
+    for place in [&old, &tried] {
+        assert!(!clears_with(&mut rig, place, 2), "a spend was confirmed that the bank's archive lacks");
+    }
+    begin_anew(&rig, &old);
+    assert!(clears_with(&mut rig, &old, 3) && !loses(&old, 1) && !clears_with(&mut rig, &new, 4));
+}
+
+/// cellar-6
+#[test]
+fn only_an_operator_takes_up_an_archive_again_that_the_bank_left_for_none() {
+    let (mut rig, bucket) = bank(4);
+    rig.run(ms(1000));
+    rig.propose(Command::MoveArchive(None));
+    rig.propose(Command::SetArchive(None));
+    restart_with(&mut rig, &bucket);
+    rig.commit(0..1);
+    rig.run(ms(2000));
+    let leader = rig.leader();
+    assert_eq!((rig.status(leader).ledger.archive, archived_keys(&bucket)), (None, vec![]));
+    assert!(alarms(&mut rig).contains("an archive that the bank has left"));
+
+    begin_move(&mut rig, &bucket);
+    rig.run(ms(2000));
+    assert!(is_archived(&mut rig, 500) == Some(true) && !archived_keys(&bucket).is_empty());
+}
