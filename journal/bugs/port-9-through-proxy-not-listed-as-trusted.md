@@ -1,6 +1,6 @@
 # port-9: Through a proxy that is not listed as trusted, one stranger's junk holds every other wallet's payment for over a second
 
-**Found by** a tester of the public port (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the public port (a model). One of its two causes is fixed, and the other is **open**.
 
 **Rank:** 3. **Needs:** a stranger
 
@@ -24,9 +24,10 @@ The median payment takes 1.1 to 1.3 s, in place of about 10 ms, and the longest 
 ## Control
 With the same flood sent straight to one gateway over TLS, no payment takes over 200 ms.
 
-## A fix to try
-Check each length in a binary swap against the bytes that are left. Without the list, wallets cannot be told apart, so either refuse `proxy = true` without `trusted_proxies`, or have the shipped files limit each address.
+## What is fixed
+A coin's secret and witness now get memory only as their bytes come, 2 KiB at a time. Those are a swap's only strings, and an honest one still takes one allocation.
+`a_length_with_nothing_behind_it_costs_no_memory` failed before that.
 
-## Test
-
-See its [known issue](../../README.md#known-issues).
+## What is open
+Without the list, wallets cannot be told apart. To refuse `proxy = true` without `trusted_proxies` would stop plans that 0.5.0 allowed. A limit on each address's requests in the
+shipped files was not tried.

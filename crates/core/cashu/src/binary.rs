@@ -2,7 +2,10 @@
 //!
 //! Each swap and each result has its own length, so one that cannot be read spoils no other.
 
+use crate::limits::WITNESS_BYTES_MAX;
 use crate::{BlindSignature, SwapRequest};
+use borsh::BorshDeserialize;
+use std::io::{self, Read};
 
 /// The bytes of one signature in a result: C_, e and s.
 pub const SIGNATURE_BYTES: usize = 33 + 32 + 32;
@@ -34,6 +37,21 @@ pub fn signatures(signatures: &[BlindSignature]) -> Vec<u8> {
     content
 }
 
+/// Reads a string as Borsh does, but makes room only as its bytes come. Borsh first clears up to 1 MiB for the length that it is told.
+pub(crate) fn read_text(reader: &mut impl Read) -> io::Result<String> {
+    let (length, mut bytes) = (u32::deserialize_reader(reader)? as usize, Vec::new());
+    for start in (0..length).step_by(WITNESS_BYTES_MAX) {
+        bytes.resize(length.min(start + WITNESS_BYTES_MAX), 0);
+        reader.read_exact(&mut bytes[start..])?;
+    }
+    String::from_utf8(bytes).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error.utf8_error()))
+}
+
+/// The same for an `Option`, whose tag is a `bool`.
+pub(crate) fn read_optional_text(reader: &mut impl Read) -> io::Result<Option<String>> {
+    bool::deserialize_reader(reader)?.then(|| read_text(reader)).transpose()
+}
+
 /// How many swaps or results a body says that it has.
 pub fn count(body: &[u8]) -> Option<usize> {
     u32::from_le_bytes(*body.first_chunk()?).try_into().ok()
@@ -63,6 +81,31 @@ fn take_content<'a>(rest: &mut &'a [u8]) -> Option<&'a [u8]> {
 mod tests {
     use super::*;
     use crate::{Backing, BlindedMessage, Hex, KeysetId, Proof, Sale, SaleNames};
+
+    /// Notes the largest buffer that it is asked to fill.
+    struct Watched<'a>(&'a [u8], usize);
+
+    impl Read for Watched<'_> {
+        fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+            self.1 = self.1.max(buffer.len());
+            self.0.read(buffer)
+        }
+    }
+
+    /// port-9
+    #[test]
+    fn a_length_with_nothing_behind_it_costs_no_memory() {
+        let (id, backing) = (KeysetId::V2(Hex([1; 33])), Backing::Coin(Hex([2; 33])));
+        let proof = Proof { id, amount: 8, secret: "s".into(), backing, witness: Some("w".into()) };
+        let bytes = borsh::to_vec(&proof).unwrap();
+        for text in *b"sw" {
+            let length_at = bytes.iter().position(|&byte| byte == text).unwrap() - 4;
+            let junk = [&bytes[..length_at], &(1u32 << 20).to_le_bytes()].concat();
+            let mut reader = Watched(&junk, 0);
+            assert!(borsh::from_reader::<_, Proof>(&mut reader).is_err());
+            assert!(reader.1 <= 4096, "{} bytes were cleared for it", reader.1);
+        }
+    }
 
     /// Clients depend on these bytes, so a new field of a swap needs another path.
     #[test]

@@ -12,12 +12,14 @@ pub struct Proof {
     /// Its value.
     pub amount: u64,
     /// Hashes to Y, the serial.
+    #[borsh(deserialize_with = "crate::binary::read_text")]
     pub secret: String,
     /// Why it is worth anything.
     #[serde(flatten)]
     pub backing: Backing,
     /// Meets the secret's spending condition, if it has one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[borsh(deserialize_with = "crate::binary::read_optional_text")]
     pub witness: Option<String>,
 }
 
