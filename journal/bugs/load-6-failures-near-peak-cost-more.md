@@ -74,3 +74,6 @@ At about d2bcafda those passed, and of `0..290` only 286 missed, with 526 ms. Th
 
 **For several machines.** Does a lost zone cost under 500 ms at 50,000 a second, and is p99 within 150 ms with regions 30 ms apart and one down? `bench/faults.py` asks the first. On one machine,
 `bench/lead.py --peak --round-trip 30 --faults kill-zone` asks the second, and our one run of it was cut short.
+
+**A sure test.** At 1,250 to 1,350 payments a second in place of 1,000 to 1,100, the same trial missed in 11 seeds of 24, by up to 182 ms. At 1,100 to 1,250 none of 16 did.
+The marked test `the_loss_of_the_leaders_zone_holds_payments_for_half_a_second_at_any_load` runs it. No fix was tried.

@@ -13,3 +13,6 @@
 But gateways also gave 17,262 503s, and 129,648 streams ended with "stream no longer needed". A profile of the generator through a kill is the next step.
 
 **Test.** None is sure. It needs `bench/across.py host --generators-only`, and faults from outside.
+
+**On one machine,** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` shows waits of 2 to 12 s. An attempt whose code [was lost](../second-test-of-0.6.md)
+gave overdue payments a line of their own at the gateway. Its six runs had worst waits of 253 to 504 ms. That is the fix to try again.

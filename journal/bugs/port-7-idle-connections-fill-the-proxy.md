@@ -15,4 +15,4 @@ gateways were idle.
 **Cost.** More than 2,000 wallets behind one address need a higher limit. HAProxy keeps an address in memory for a second after its
 last connection.
 
-**Test.** `public::one_address_cannot_take_all_of_haproxys_places`.
+**Test.** `public::one_address_cannot_take_all_of_haproxys_places`. The marked test `one_address_cannot_take_all_of_nginxs_places` shows what is open.

@@ -17,6 +17,14 @@ fn starved_sequencers_clear_nine_tenths_of_their_best() {
     assert!(miss.is_none(), "starved sequencers missed a bound: {miss:?}");
 }
 
+#[test]
+#[ignore = "known bug: load-6"]
+#[should_panic(expected = "a failover at peak missed its bound")]
+fn the_loss_of_the_leaders_zone_holds_payments_for_half_a_second_at_any_load() {
+    let miss = first_miss(Trial::FailedZoneAtPeak);
+    assert!(miss.is_none(), "a failover at peak missed its bound: {miss:?}");
+}
+
 /// load-6
 #[test]
 fn near_peak_a_zone_that_returns_with_its_backlog_holds_the_others_for_half_a_second_at_most() {

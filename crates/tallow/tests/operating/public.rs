@@ -335,11 +335,28 @@ fn one_address_cannot_take_all_of_haproxys_places() {
     let config =
         read("deploy/haproxy.cfg").replace("gt 2000", "gt 20").replace("global\n", "global\n    maxconn 100\n");
     let proxy = Proxy::start(&bank, "haproxy", config.replace("client 2m", "client 1h"));
+    let count_open = crowd(&proxy);
+    until("most to be closed", || (1..=20).contains(&count_open()));
+}
+
+#[test]
+#[ignore = "known bug: port-7"]
+#[should_panic(expected = "one address kept its places at nginx")]
+fn one_address_cannot_take_all_of_nginxs_places() {
+    let bank = Bank::start(&[]);
+    let proxy = Proxy::start(&bank, "nginx", read("deploy/nginx.conf").replace(" 2000;", " 20;"));
+    let count_open = crowd(&proxy);
+    std::thread::sleep(std::time::Duration::from_secs(5));
+    assert!(count_open() <= 20, "one address kept its places at nginx");
+}
+
+/// Opens 100 silent connections, and returns a way to count those that are still open.
+fn crowd(proxy: &Proxy) -> impl Fn() -> usize {
     let held = Vec::from_iter((0..100).flat_map(|_| TcpStream::connect(("127.0.0.1", proxy.port))));
     held.iter().for_each(|socket| socket.set_nonblocking(true).unwrap());
     let is_open =
         |it: &&TcpStream| it.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock);
-    until("most to be closed", || (1..=20).contains(&held.iter().filter(is_open).count()));
+    move || held.iter().filter(is_open).count()
 }
 
 /// spec-15

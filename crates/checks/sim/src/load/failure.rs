@@ -58,11 +58,11 @@ pub(super) fn play(trial: Trial, bench: &mut Bench) -> Result<(), Violation> {
 }
 
 /// The bound is judged only if the bank kept to it both before the failure and at its end, so that the load is not too much.
-pub(super) fn near_peak(bench: &mut Bench) -> Result<(), Violation> {
+pub(super) fn near_peak(rates: std::ops::Range<u64>, bench: &mut Bench) -> Result<(), Violation> {
     for id in bench.world.ids(|member| member.role == Role::Sequencer) {
         bench.world.node(id).speed.cpu = SEQUENCER_SLOWNESS;
     }
-    let load = Load { steady: bench.world.random.u64(1000..1100), ..Load::default() };
+    let load = Load { steady: bench.world.random.u64(rates), ..Load::default() };
     warm_up(load, bench)?;
     let usual = warm_up(load, bench)?;
     let (victims, blow) = (bench.zone_of(bench.leader()), bench.world.random.pick(&[Blow::Pause, Blow::Deafen]));

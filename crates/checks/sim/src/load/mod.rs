@@ -67,6 +67,9 @@ pub enum Trial {
     /// The leader's zone fails while the sequencers have little time to spare. Under one seed in 100 misses (load-6).
     #[value(hide = true)]
     FailedZoneNearPeak,
+    /// The same with almost none to spare. Every second seed misses (load-6), so only its marked test runs it.
+    #[value(hide = true)]
+    FailedZoneAtPeak,
     /// At 80% of what the signers can do, the leader's zone is cut off, and returns with all that its clients sent meanwhile.
     #[value(hide = true)]
     ReturnNearPeak,
@@ -117,7 +120,8 @@ impl Trial {
                 overload::play(self, bench)
             }
             FailedLeader | FailedFollower | FailedSigner | FailedStore | FailedZone => failure::play(self, bench),
-            FailedZoneNearPeak => failure::near_peak(bench),
+            FailedZoneNearPeak => failure::near_peak(1000..1100, bench),
+            FailedZoneAtPeak => failure::near_peak(1250..1350, bench),
             ReturnNearPeak => failure::return_near_peak(bench),
             UnequalGateways => overload::unequal_gateways(bench),
             OverloadOnLongSyncs => overload::on_long_syncs(bench),
