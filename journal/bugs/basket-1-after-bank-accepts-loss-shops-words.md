@@ -1,31 +1,26 @@
-# basket-1: After the bank accepts a loss, a shop's words and earlier backups miss all the money that it earns afterwards in that keyset
+# basket-1: after an accepted loss, a wallet's words miss what it earns afterwards
 
-**Found by** a tester of the clients (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the clients (a model).
 
-**Rank:** 2. **Needs:** several faults (the bank accepts a loss, and later a shop's folder is lost)
+**Symptom.** The bank lost 310 of a shop's sales, and was recovered. The shop then earned 5,000,000 and lost its folder. Its words found 7, and nothing warned. With 20 lost sales they found it all.
 
-**Promise:** docs/merchant.md, Backups: the words or a backup find the shop's coins. W35: "its own restore crosses 3,000". The sales that vanish were made after the recovery, so the accepted loss does not cover them.
+**Cause.** A restore walks each keyset's counters (NUT-13), and stops at a long run of unsigned ones. The loss made such a run, and the wallet carried on beyond it. Stock wallets do the same.
 
-## Steps
-1. A shop makes 310 sales of 1,023 (3,100 outputs). The bank goes back to disks from before them, and `recover --accept-loss` is run.
-2. The same server makes five sales of 1,000,000 at the recovered bank.
-3. Lose its folder. Use `add-shop --words`, or with `--backup` a backup from before step 1. PUT the five orders again.
+**Fix.** A recovery that may have lost a spend retires the active keyset, and opens another in its place, in the recovery's own entry. Counters start again there. No format changes.
 
-## Expected
-A balance of at least 5,000,000.
+| Option | Verdict |
+|---|---|
+| The wallet asks whether its latest counters are still signed. | It helps no stock wallet, and shows the bank which outputs are one wallet's. |
+| Open a new keyset, but let the old one sign on. | A wallet looks at the list only after a 12002, so it would go on beyond the gap. |
+| Replace the next keyset too. | The numbers of all later epochs would change. Coins of a keyset that only the lost history had opened would be stranded. |
+| **Replace only the keyset that is active by the operator's clock.** | Chosen. A backup from before a turn of epochs is covered, and no clock can strand a coin or make it expire. |
 
-## Got
-The five orders are `paid`, `scanning` is false, and the balance is 7. A withdrawal gets `insufficient_funds`. Nothing warns, and `tallow merchant` has neither `--gap` nor `rescan`. It showed in every run, at least two, at ba67b18d.
+The new keyset's number follows from the view, so a second restore of one backup opens the same one. It expires a second after the old one, since clients tell the newer of two keysets by that.
 
-## Cause
-The bank has forgotten a run of counters that the shop still counts as signed (`signed_end`, crates/clients/wallet/src/orders/counters.rs). The shop carries on beyond it, and a scan stops in the hole (`next_counters`, orders/scan.rs). By reading, 300 lost counters do the same to a backup of `tallow wallet`, and to a stock wallet's restore.
+**Cost.** Each such recovery lists one more keyset. The retry of a lost spend gets 12002, where it used to write its records again. A cdk wallet must make a swap before it can receive coins of the new keyset.
 
-## Control
-With 20 lost sales, the words find 5,000,007.
+**Not covered.** A loss that no recovery notices opens no keyset. Nor is the right one replaced if the operator's clock is in the wrong epoch, if every view in reach is over four epochs old,
+or if a backup is restored twice and nobody remembers the first time. `restore --gap` finds those coins, and `tallow rotate seed` ends the exposure.
 
-## A fix to try
-When the bank's generation changes, ask whether the latest counters are still signed. If not, fill the hole or move the purse to counters within reach, which also saves the coins of the lost sales.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Tests.** `the_words_find_what_was_earned_after_the_bank_lost_many_outputs`, on real processes. It replaces a marked test of that name, whose stand-in for a bank has no recovery. Also `recover/plan/renewal.rs`.
+The simulator's judge now allows a 12002 for a keyset that was so replaced. The tests' `verdict` goes on to the active keyset after a 12002, which would otherwise pass for the refusal of a spent coin.

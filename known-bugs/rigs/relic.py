@@ -290,6 +290,12 @@ class Bank:
         deadline = time.time() + patience
         while (answer := self.call(path, body, **options))[0] not in (200, 400) and time.time() < deadline:
             time.sleep(0.1)
+        if answer[0] == 400 and answer[1]["code"] == 12002:
+            # A loss ends the active keyset, and that refusal must not hide a second spend.
+            self.keyset = next(it["id"] for it in self.ask("/v1/keysets", **options)[1]["keysets"] if it["active"])
+            if any(it["id"] != self.keyset for it in body["outputs"]):
+                body["outputs"] = [{**it, "id": self.keyset} for it in body["outputs"]]
+                return self.ask(path, body, patience, **options)
         return answer
 
     def ok(self, path, body=None, **options):

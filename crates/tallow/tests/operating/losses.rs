@@ -143,6 +143,25 @@ pub fn is_overdraft(bank: &Bank, coins: &[Coin]) -> bool {
     answer.unwrap()
 }
 
+/// basket-1
+#[test]
+fn the_words_find_what_was_earned_after_the_bank_lost_many_outputs() {
+    let bank = Bank::start(&["--no-restart"]);
+    let mut victims = Victims::back_up(&bank, has_disk);
+    let wallet = |arguments: &[&str]| -> Value {
+        bank.run(&[&["wallet", "--json", "-w", "shop"], arguments].concat()).parse().unwrap()
+    };
+    let earn = |amount: u64| wallet(&["receive", bank.run(&["issue", &amount.to_string()]).trim()]);
+    let url = &bank.gateways()[0];
+    fs::write(bank.dir().join("words"), text(&wallet(&["init", "--url", url])["words"])).unwrap();
+    (0..8).for_each(|_| _ = earn((1 << 40) - 1));
+    roll_back(&bank, &mut victims);
+    bank.run(&["recover", "--accept-loss=0"]);
+    earn(500);
+    let restored = bank.run(&["wallet", "-w", "heir", "restore", "words", "--url", url, "--gap=300"]);
+    assert_eq!(restored.trim(), "cleared: 500 sat");
+}
+
 #[test]
 fn a_loss_that_was_accepted_too_small_is_raised_on_the_running_bank() {
     let bank = Bank::start(&["--no-restart"]);

@@ -23,6 +23,15 @@ impl Crowd {
         !world.log().view().later_receipt_keys.is_empty() && self.steal_key(id, 1, world).is_some_and(|it| it.0.revoked)
     }
 
+    /// Whether a recovery with a loss has put a new keyset in the place of this one, or of a later one.
+    pub(super) fn was_ended_by_loss(&self, id: &KeysetId, world: &World) -> bool {
+        let (epochs, own) = (&world.log().view().epochs, self.steal_key(id, 1, world).map(|(it, _)| it.number));
+        let is_copy =
+            |new: &Epoch| epochs.iter().any(|old| (old.ends_at, old.expires_at + 1) == (new.ends_at, new.expires_at));
+        !world.log().ledger().losses.is_empty()
+            && epochs.iter().skip_while(|it| Some(it.number) != own).skip(1).any(is_copy)
+    }
+
     pub(super) fn forge(&mut self, world: &mut World, keyset: KeysetId) -> Option<()> {
         let (spend, place, _) = *world.random.choice(&self.purse)?;
         let real = Some(&self.spends[spend].outputs[place]).filter(|it| !lock::is_condition(&it.secret))?;

@@ -125,15 +125,3 @@ fn the_coins_of_a_named_token_are_where_other_wallets_restore_them() {
         "the token is on no counter"
     );
 }
-
-#[test]
-#[ignore = "known bug: basket-1"]
-#[should_panic(expected = "the words missed a later sale")]
-fn the_words_find_what_was_earned_after_the_bank_lost_many_outputs() {
-    let (mut bank, _, mut shop) = world(0);
-    (0..40).for_each(|_| shop.fund(&mut bank, 1023));
-    bank.signed.clear();
-    shop.restart(&mut bank);
-    shop.fund(&mut bank, 5000);
-    assert!(User::restore(&mut bank, 2, Origin::Current, 300).available() >= 5000, "the words missed a later sale");
-}
