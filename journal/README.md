@@ -126,7 +126,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 ## Towards 0.5.0
 
-- [Pooled recovery](pooling.md), and [the keysets of rival histories](keysets-of-rival-histories.md)
+- [Pooled recovery](pooling.md), [displaced records](displaced-records.md), and [the keysets of rival histories](keysets-of-rival-histories.md)
 - [The archive](archive.md), and [limiting what is at risk](at-risk.md)
 - [Payouts on file](payouts-on-file.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
 - [Sales that expire](sales-that-expire.md)

@@ -1,38 +1,16 @@
 # relic-23: `resume-mints` lets a cancelled deposit be minted, though the cancellation's note lies beside it
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model). It was part of kb-23.
 
-**Rank:** 2. **Needs:** several faults (every disk restored), and an operator who resumes mints too early
+**How it showed.** A restore lost a cancellation that `treasury/cancelled/` had noted. `resume-mints` in the same folder ended the hold, and the deposit was minted.
 
-**Promise:** docs/promises.md: "A paid deposit can be minted or cancelled once". This is row kb-23.
+**Cause.** The command went by the operator's word alone.
 
-## Steps
+**Fix.** While mints are held, it first repeats every cancellation that is noted beside it. If it cannot, the hold stays. A core system that keeps its notes elsewhere must still repeat them itself: nothing in
+the bank can show that a cancellation is missing.
 
-1. Report a deposit of 1,024, and back up every disk.
-2. Run `treasury cancel`, which notes it in `treasury/cancelled/`.
-3. Restore the backups. In the same folder, run `recover --accept-loss 0` and then `resume-mints`, skipping the core system's step.
-4. Mint the deposit.
+**Not chosen.** It does not repeat noted rejections. The hold does not guard those, and a note that another bank left in the folder would make a refund out of nothing.
 
-## Expected
+**Cost.** One call for each note.
 
-`resume-mints` repeats the noted cancellation, or refuses while the bank lacks it.
-
-## Got
-
-It says "Deposits can be minted", and the mint gets 200, in 3 runs of 3. The core system was free to return that payment after step 2.
-
-## Cause
-
-crates/tallow/src/operate/mints.rs:22 ends the hold on the operator's word alone. Nothing shows that the core system has even called since the loss, and the notes are read only ahead of a repeated report.
-
-## Control
-
-`treasury cancel --again` comes first, and the mint is refused.
-
-## A fix to try
-
-Have `resume-mints` repeat what `treasury/cancelled/` and `treasury/rejected/` hold, if they are beside it. Otherwise ask for the treasury's signature on the hold's id.
-
-## Test
-
-`known-bugs/relic-23.py`.
+**Test.** `resume_mints_first_repeats_the_cancellations_that_are_noted_beside_it`.

@@ -2,7 +2,7 @@
 
 use crate::treasury_mark::Treasury;
 use crate::treasury_payouts::{Payouts, print_item};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Subcommand;
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -133,7 +133,31 @@ fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<
 
 /// The empty file that says that a request's deposit is cancelled. A loss can take all that the bank knew of that.
 fn cancellation_path(folder: &BankFolder, request: DepositRequest) -> PathBuf {
-    folder.treasury_key_path().with_file_name("cancelled").join(request.to_string())
+    cancellations_path(folder).join(request.to_string())
+}
+
+fn cancellations_path(folder: &BankFolder) -> PathBuf {
+    folder.treasury_key_path().with_file_name("cancelled")
+}
+
+/// Sends again each cancellation that is noted in `treasury/`, if that is here.
+pub fn repeat_cancellations(folder: &BankFolder) -> Result<()> {
+    let path = cancellations_path(folder);
+    let notes = match std::fs::read_dir(&path).and_then(Iterator::collect::<Result<Vec<_>, _>>) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+        notes => notes.with_context(|| format!("cannot read {}", path.display()))?,
+    };
+    let treasury = Treasury::open(folder)?;
+    // Any other name is a write that is under way, or was interrupted.
+    for request in notes.iter().filter_map(|note| note.file_name().to_str()?.parse::<DepositRequest>().ok()) {
+        match treasury.ask(|core| core.cancel_again(request)) {
+            Err(Failure::Refused(refused)) if refused.is(Code::QuoteIssued) => {
+                eprintln!("warning: {request} was cancelled, but the bank lost that and has minted it");
+            }
+            answer => answer.with_context(|| format!("{request} is not cancelled again"))?,
+        }
+    }
+    Ok(())
 }
 
 fn deposit(treasury: &Treasury, folder: &BankFolder, request: DepositRequest, payment: &str) -> Result<()> {

@@ -64,7 +64,7 @@ impl Claim {
 impl Write {
     /// The record that it makes as part of this spend.
     #[inline]
-    fn into_record(self, spend: SpendId) -> Record {
+    pub fn into_record(self, spend: SpendId) -> Record {
         let Self { epoch, key, kind, denomination, witness } = self;
         Record { epoch, key, kind, denomination, spend: (kind != Kind::Output).then_some(spend), witness }
     }

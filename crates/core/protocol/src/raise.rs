@@ -57,4 +57,18 @@ mod tests {
             assert!(ledger.is_balanced() && !ledger.awaits_recount() && ledger.deposits_owed() == 0);
         }
     }
+
+    /// trail-9
+    #[test]
+    fn fees_hide_no_coin_that_was_honoured_twice() {
+        let mut ledger = Ledger::new(fixture::view(1));
+        ledger.apply_command(1, &Command::RaiseLoss(1));
+        ledger.losses[0].uncounted_through = Some(2);
+        // For a fee of 1 each, a fork swapped 63 coins of 2, and one of 64 that is spent here too.
+        let by = [(1, 126, 126), (crate::DISPLACED, 64, 0)];
+        let by = by.map(|(epoch, issued, spent)| (epoch, Totals { issued, spent, notes: 0 })).into();
+        let raise = Raise { generation: Generation::default(), by, unrecorded: BTreeMap::new() };
+        ledger.apply_command(2, &Command::RaiseBooks(raise.into()));
+        assert_eq!((ledger.deficit, ledger.fees, ledger.is_balanced()), (64, 64, true));
+    }
 }

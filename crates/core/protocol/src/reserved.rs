@@ -21,6 +21,9 @@ pub const CANCELLED: EpochNumber = EpochNumber::MAX - 1;
 /// Where vouchers are filed. It has no keys and never expires, and its totals count records.
 pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 
+/// Where pooling notes the records that it [cannot take](crate::displaced). Its outputs add up to what was honoured twice.
+pub const DISPLACED: EpochNumber = EpochNumber::MAX - 6;
+
 /// Where the names that last for ever are filed.
 pub const SALES: EpochNumber = EpochNumber::MAX - 2;
 
@@ -44,5 +47,5 @@ pub fn is_keyless(epoch: EpochNumber) -> bool {
 /// Whether the epoch's totals are amounts of money. The others only count records.
 #[inline]
 pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS) && !is_sales(epoch)
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS | DISPLACED) && !is_sales(epoch)
 }

@@ -19,6 +19,12 @@ pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     let folder = bank.open()?;
     let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
     let operator = Operator::open(folder)?.acting_as(Role::Admin)?;
+    if operator.quietly(ReadHold)?.is_some() {
+        crate::treasury::repeat_cancellations(&operator.folder).context(
+            "mints stay held, since the cancellations in treasury/cancelled/ could not be repeated; run this again, or \
+             move that folder away once the core system has repeated them",
+        )?;
+    }
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;
     operator.change(CorrectDeposits::default()).context("the totals of deposits are not corrected yet; run this again")

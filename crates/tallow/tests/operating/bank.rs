@@ -47,7 +47,7 @@ pub struct Bank {
 #[derive(serde::Serialize, serde::Deserialize)]
 pub struct Paid {
     pub spent: Vec<Coin>,
-    request: Vec<u8>,
+    pub request: Vec<u8>,
     reply: Vec<u8>,
     pub coins: Vec<Coin>,
 }

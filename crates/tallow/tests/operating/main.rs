@@ -52,6 +52,7 @@ mod store_backups;
 mod taken_ports;
 mod terms;
 mod theft;
+mod torn_requests;
 mod traffic;
 mod treasury;
 mod treasury_commands;

@@ -4,6 +4,7 @@ use crate::bank::{PATIENCE, Paid, copy_folder, tallow, until, verdict};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use serde_json::Value;
+use tallow_cashu::token::Coin;
 use tempfile::TempDir;
 
 /// Accepts an unknown loss, once enough nodes answer, and returns the report.
@@ -19,19 +20,24 @@ pub fn recover(rig: &Rig, flags: &[&str]) -> Value {
 
 /// A coin is spent that only zone c knows of. The other zones go back to their backups, and are recovered while it is off.
 pub fn with_a_spend_in_a_lost_zone() -> (Rig, Paid) {
+    with_work_in_a_lost_zone(|rig, coins| Paid::new(&rig.client(), coins))
+}
+
+/// The same for any work, which is given a coin.
+pub fn with_work_in_a_lost_zone<T>(work: impl FnOnce(&Rig, Vec<Coin>) -> T) -> (Rig, T) {
     let mut rig = Rig::new(&[]);
     let coins = rig.issue(1);
     rig.run(&["audit"]);
     let backup = rig.back_up("a b");
     rig.await_health();
-    let paid = Paid::new(&rig.client(), coins);
+    let done = work(&rig, coins);
     rig.run(&["audit"]);
     rig.end("c", Signal::TERM);
     rig.power_off("c");
     rig.put_back(&backup, "a b");
     rig.start("a b");
     assert_eq!(recover(&rig, &[])["loss"], "unknown");
-    (rig, paid)
+    (rig, done)
 }
 
 pub fn await_alarms(rig: &Rig) {
@@ -77,6 +83,7 @@ fn a_zone_that_returns_with_a_spend_that_was_given_up_keeps_it_until_it_is_poole
     rig.run(&["audit"]);
 }
 
+/// relic-20
 #[test]
 fn a_coin_that_both_histories_honoured_shows_as_a_deficit() {
     let (mut rig, first) = with_a_spend_in_a_lost_zone();
@@ -85,7 +92,7 @@ fn a_coin_that_both_histories_honoured_shows_as_a_deficit() {
     await_alarms(&rig);
     assert_eq!(recover(&rig, &[])["deficit"], 1);
     rig.await_health();
-    second.still_stands(&rig.gateways());
+    [&first, &second].iter().for_each(|paid| paid.still_stands(&rig.gateways()));
     [first.coins, second.coins].into_iter().for_each(|coins| _ = Paid::new(&rig.client(), coins));
     let audit: Value = serde_json::from_str(&rig.run(&["audit", "--json"])).unwrap();
     assert_eq!(audit["money"]["deficit"], 1);

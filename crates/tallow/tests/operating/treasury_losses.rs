@@ -31,7 +31,7 @@ fn as_core<T>(bank: &Bank, patience: Duration, calls: impl FnOnce(&CoreSystem) -
 }
 
 /// Reports a deposit over HTTP, which leaves no mark in `treasury/`.
-fn deposit(bank: &Bank, quote: &Value, payment: &str) {
+pub fn deposit(bank: &Bank, quote: &Value, payment: &str) {
     as_core(bank, PATIENCE, |core| core.deposit(text(&quote["request"]).parse().unwrap(), payment))
         .into_result()
         .unwrap();
@@ -136,6 +136,41 @@ fn a_cancelled_deposit_stays_so_while_the_reports_are_sent_again() {
     let books = money(&rig);
     assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"], &books["overdrawn"]], [0, 1536, 0]);
     assert_eq!(listed(&rig, "deposits", 0).len(), 2);
+}
+
+/// relic-23
+#[test]
+fn resume_mints_first_repeats_the_cancellations_that_are_noted_beside_it() {
+    let mut rig = Rig::new(&[]);
+    let quote = quote(&rig, 1024);
+    deposit(&rig, &quote, "a");
+    let backup = rig.back_up("all");
+    rig.run(&["treasury", "cancel", text(&quote["request"])]);
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0"]);
+    rig.run(&["resume-mints"]);
+    assert_eq!(try_mint(&rig, &quote), Err(20002), "a cancelled deposit is minted");
+    let books = money(&rig);
+    assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [0, 1024]);
+}
+
+#[test]
+#[ignore = "known bug: relic-22, kb-23"]
+#[should_panic(expected = "the reader misses a deposit")]
+fn a_reader_meets_a_deposit_whose_number_a_lost_history_had_used() {
+    let mut rig = Rig::new(&[]);
+    let ([first, second], backup) = ([1, 2].map(|amount| quote(&rig, amount)), rig.back_up("all"));
+    deposit(&rig, &first, "first");
+    let mark = as_core(&rig, PATIENCE, |core| core.mark(None)).into_result().unwrap();
+    restore_unnoticed(&mut rig, &backup);
+    deposit(&rig, &second, "second");
+    show_until_stopped(&rig, &mark);
+    accept(&rig, &["--accept-loss=0"]);
+    [(&first, "first"), (&second, "second")].into_iter().for_each(|(quote, payment)| deposit(&rig, quote, payment));
+    rig.run(&["resume-mints"]);
+    let payments = |after| Vec::from_iter(listed(&rig, "deposits", after).iter().map(|it| it["payment"].clone()));
+    assert_eq!(payments(1), ["second", "first"], "the reader misses a deposit");
+    assert_eq!((payments(0).len(), &money(&rig)["deposits_owed"]), (2, &3.into()));
 }
 
 /// ledger-1

@@ -1,7 +1,7 @@
 //! Raising the books to what the records show.
 
 use crate::raise::money;
-use crate::{BOOKS, Ledger, NUMBERED, Raise};
+use crate::{BOOKS, DISPLACED, Ledger, NUMBERED, Raise};
 use std::collections::BTreeMap;
 
 impl Ledger {
@@ -27,9 +27,10 @@ impl Ledger {
         let (mut by, before) = (by.clone(), self.counted_deposits());
         by.retain(|epoch, _| !NUMBERED.contains(epoch));
         by.iter().for_each(|(epoch, excess)| *self.totals.entry(*epoch).or_default() += *excess);
-        let all = money(&by);
-        self.fees += all.inputs().saturating_sub(all.issued);
-        self.deficit += all.issued.saturating_sub(all.inputs());
+        // A coin that two spends took has one record, but paid for the outputs and fees of both.
+        let (all, twice) = (money(&by), by.get(&DISPLACED).map_or(0, |displaced| displaced.issued));
+        self.fees += (all.inputs() + twice).saturating_sub(all.issued);
+        self.deficit += twice.max(all.issued.saturating_sub(all.inputs()));
         // A deposit is a note and an output in the books, and a payout is an output alone.
         self.payouts.add_pooled(by.get(&BOOKS).map_or(0, |books| books.issued.saturating_sub(books.notes)));
         let pooled = self.counted_deposits().zip(before, u128::saturating_sub);

@@ -6,7 +6,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{Command, NUMBERED, Raise};
+use tallow_protocol::{Command, DISPLACED, NUMBERED, Raise};
 use tallow_protocol::{EpochNumber, Ledger, Position, Range, Timestamp, Totals};
 use tallow_protocol::{is_keyless, is_money};
 
@@ -210,6 +210,8 @@ fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
     ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
     // A feed's totals number its items, so they are never raised to those of another history.
     let may_exceed = ledger.awaits_recount() || NUMBERED.contains(&epoch) && !ledger.losses.is_empty();
+    // Nor need they count the ids of payments that were pooled without their listings.
+    let recount = if epoch == DISPLACED { Totals { notes: 0, ..recount } } else { recount };
     books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
 }
 

@@ -17,7 +17,7 @@ use smallvec::smallvec;
 use tallow_cashu::treasury::{self as api, PAYMENT_BYTES_MAX, Unreadable};
 use tallow_cashu::{Code, Digest, Refusal, SpendId};
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Claim, Position, deposits};
+use tallow_protocol::{Claim, Position, deposits, displaced};
 
 pub(super) struct Deposit {
     /// What the treasury signs.
@@ -25,7 +25,7 @@ pub(super) struct Deposit {
     spend: SpendId,
     /// What must be read before the survey can begin.
     pass: Option<Pass>,
-    /// Looks up the payment id in both of its formats, and then the request's [`Traces`].
+    /// Looks up the payment id in both of its formats and among the pooled ones, and then the request's [`Traces`].
     survey: Survey,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
@@ -41,6 +41,8 @@ struct Found {
     has_v2_payment: bool,
     /// Whether an item of that format is known to list this very report.
     has_v2_item: bool,
+    /// Whether a pooled history listed the payment id for another request.
+    is_payment_displaced: bool,
     request: Traces,
 }
 
@@ -116,13 +118,17 @@ impl Deposit {
     }
 
     fn found(&self, report: &api::Deposit, known: &Known) -> Found {
-        let [payment, v2_payment, request @ ..] = &self.survey.answers[..] else { unreachable!("it looked these up") };
+        let [payment, v2_payment, pooled, request @ ..] = &self.survey.answers[..] else {
+            unreachable!("it looked these up")
+        };
         let mut found = Found {
             payment: if let Answer::Found(record) = payment { record.spend } else { None },
             has_v2_payment: matches!(v2_payment, Answer::Found(_)),
             has_v2_item: false,
+            is_payment_displaced: matches!(pooled, Answer::Found(record) if record.spend != Some(self.spend)),
             request: Traces::read(&report.request, request),
         };
+        found.is_payment_displaced &= found.request.paid_by != Some(self.spend);
         // After a loss the items alone count, just as a listing's records go with its item.
         if let Some(items) = v2_feed::find(report, known) {
             (found.has_v2_payment, found.has_v2_item) = (items.has_payment, items.has_report);
@@ -133,7 +139,7 @@ impl Deposit {
 
     /// Whether this report was recorded before, and has nothing to mend. With `is_final`, what is not found is absent.
     fn is_recorded(&self, report: &api::Deposit, is_final: bool, known: &Known) -> bool {
-        let Found { payment, has_v2_payment, has_v2_item, request } = self.found(report, known);
+        let Found { payment, has_v2_payment, has_v2_item, request, .. } = self.found(report, known);
         if payment == Some(self.spend) || has_v2_item && request.is_paid {
             return true;
         }
@@ -173,7 +179,7 @@ fn judge(report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refu
         return Err(Refusal::new(Code::Malformed, Unreadable::Mistyped.to_string()));
     }
     // This comes first even if the request is paid too, or the core system would return money that was credited.
-    if found.payment.is_some() || found.has_v2_payment {
+    if found.payment.is_some() || found.has_v2_payment || found.is_payment_displaced {
         return Err(Refusal::new(Code::PaymentReused, "this payment has funded another request"));
     }
     Ok(())
@@ -181,6 +187,6 @@ fn judge(report: &api::Deposit, found: &Found, known: &Known) -> Result<(), Refu
 
 fn look_up(report: &api::Deposit, confirmed: Option<Position>, known: &Known) -> (Survey, Need) {
     let key = known.secrets.payment_key(&report.payment);
-    let payment = [deposits::payment_lookup(key), deposits::v2_payment_lookup(key)];
+    let payment = [deposits::payment_lookup(key), deposits::v2_payment_lookup(key), displaced::payment_lookup(key)];
     Survey::start(payment.into_iter().chain(Traces::lookups(&report.request, known)).collect(), confirmed)
 }

@@ -3,7 +3,8 @@
 //! It is a deposit that only the holder of the payout's [password](super::refund) can mint. That deposit's
 //! keys follow from the melt's quote, so the leader commits it once, however the payout is numbered. The melt's records stay.
 //!
-//! As with a report, one that is sent again after a loss writes only the listing if any of its money is left.
+//! As with a report, one that is sent again after a loss writes only the listing if any of its money is left. It has
+//! happened then, so it needs neither its expiry nor, if its payout is on file, its key.
 
 use super::deal::Booking;
 use super::payout_search::PayoutSearch;
@@ -16,7 +17,7 @@ use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::message::read::Answer;
 use tallow_protocol::payout_file::FiledPayout;
-use tallow_protocol::{Claim, PayoutStep, Position, Provisos, deposits};
+use tallow_protocol::{Claim, PayoutStep, Position, Provisos, Timestamp, deposits};
 
 pub(super) struct Reject {
     refund: DepositRequest,
@@ -110,7 +111,11 @@ impl Reject {
                 }
                 self.checked_at = known.position;
                 let digest = order.digest(&known.view.charter.receipt_key);
-                need.map_or_else(|| treasury::check_query(digest, order.expiry, order.signature, known.view), Ok)
+                match need {
+                    Some(need) => Ok(need),
+                    None if self.filing == Filing::Own && self.traces().is_paid => self.claim(order, known),
+                    None => treasury::check_query(digest, self.expiry(order), order.signature, known.view),
+                }
             }
         }
     }
@@ -126,6 +131,10 @@ impl Reject {
 
     fn traces(&self) -> Traces {
         Traces::read(&self.refund, &self.survey.answers[..self.trace_count])
+    }
+
+    fn expiry(&self, order: &Rejection) -> Timestamp {
+        if self.traces().is_paid { Timestamp::MAX } else { order.expiry }
     }
 
     /// The stores list a refund that only a pooled history made. `resume-mints` adds it to the books' sums.
@@ -152,7 +161,7 @@ impl Reject {
         let payout = (!is_counted).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));
         // Dating the claim no later than the check makes the leader send it back if the key has been replaced.
         let read_at = self.survey.absent_at.min(self.checked_at);
-        let provisos = Provisos { deadline: order.expiry.checked_sub(1), ..Provisos::default() };
+        let provisos = Provisos { deadline: self.expiry(order).checked_sub(1), ..Provisos::default() };
         Ok(Need::Claim(read_at, Claim { spend: Rejection::spend_id(&order.quote), writes, payout, provisos }))
     }
 }

@@ -4,6 +4,7 @@ use super::allotment::Allotment;
 use super::deal::{self, Deal};
 use super::recoup::{self, Recoup};
 use super::refund::{self, Holder};
+use super::survey::Survey;
 use super::traces::Traces;
 use super::{
     Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
@@ -17,7 +18,7 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write};
+use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write, displaced};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -47,6 +48,8 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
+    /// Present once rivals are found to hold its inputs, in a bank that may have pooled it all the same.
+    displacement: Option<Box<Survey>>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
     barred: Option<(Position, Outcome)>,
 }
@@ -85,6 +88,7 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
+            displacement: None,
             barred: None,
         };
         let secret = |index| Raw::Secret(Arc::clone(setting.operation), index, spend.names[index]);
@@ -116,6 +120,15 @@ impl Spend {
                     .advance(progress, deal, &self.points[deal.inputs().len()..], setting.known)?
                     .unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
             }
+            Progress::Read(_) if let Some(survey) = &mut self.displacement => match survey.advance(progress) {
+                Some(need) => Ok(need),
+                None if survey.answers.iter().all(|it| *it == Answer::Absent) => Err(deal.input_taken().into()),
+                None if survey.answers.iter().any(|it| matches!(it, Answer::Found(_))) => {
+                    let found_by = survey.found_by;
+                    Ok(self.repeat(found_by, deal))
+                }
+                None => Err(Doubt::Unavailable.into()),
+            },
             Progress::Read(reading) => self.judge(&reading, deal, setting),
             Progress::Checked(results) => match all_hold(&results, deal) {
                 // A copy may have cleared after our read, and before the note's key was replaced. Until the task has been
@@ -257,23 +270,23 @@ impl Spend {
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
         // a recovery can leave them with the ids of rivals, and each of those spends was answered.
-        let mut records =
-            inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
+        let records = inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
         if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
-            if let Some(allotment) = &mut self.allotment {
-                return Ok(
-                    allotment.look_up(self.claim.writes.last().expect("the allotment comes last"), reading.found_by)
-                );
-            }
-            // A retry costs its sender nothing, so it must not go ahead of new work.
-            return Ok(Need::SignAgain(self.to_sign(deal)));
+            return Ok(self.repeat(reading.found_by, deal));
         }
-        if records.next().is_some() {
-            if !setting.known.may_have_lost_records() || !inputs.contains(&Answer::Unavailable) {
+        if records.clone().next().is_some() {
+            if !setting.known.may_have_lost_records() {
                 return Err(deal.input_taken().into());
             }
             self.needs_every_input = true;
-            return Ok(self.read(reading.found_by, deal, setting));
+            if inputs.contains(&Answer::Unavailable) {
+                return Ok(self.read(reading.found_by, deal, setting));
+            }
+            let marks = records.filter_map(|held| displaced::rival(held, self.claim.spend));
+            let lookups = marks.map(|it| Lookup { key: it.key, scope: Scope::Shelf(it.shelf()) });
+            let (survey, need) = Survey::start(lookups.collect(), Some(reading.found_by));
+            self.displacement = Some(survey.into());
+            return Ok(need);
         }
         if inputs.iter().any(|answer| *answer != Answer::Absent) {
             return Err(Doubt::TooOld.into());
@@ -348,6 +361,15 @@ impl Spend {
         match self.verified {
             Verified::Everything => Ok(Need::Claim(self.absent_at, self.claim.clone())),
             _ => self.verify(deal, setting),
+        }
+    }
+
+    /// Answers a retry of a spend that committed by this position.
+    fn repeat(&mut self, found_by: Position, deal: Deal) -> Need {
+        match &mut self.allotment {
+            Some(allotment) => allotment.look_up(self.claim.writes.last().expect("the allotment comes last"), found_by),
+            // A retry costs its sender nothing, so it must not go ahead of new work.
+            None => Need::SignAgain(self.to_sign(deal)),
         }
     }
 

@@ -15,7 +15,8 @@ pub(super) struct Survey {
     pub answers: Vec<Answer>,
     /// Every key that is still absent was unwritten as of this position.
     pub absent_at: Position,
-    found_by: Position,
+    /// Every record that it has found was written by this position.
+    pub found_by: Position,
     confirmed: Option<Position>,
 }
 

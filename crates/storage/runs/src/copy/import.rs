@@ -9,7 +9,10 @@ use crate::slots::slot_of;
 use crate::{Config, Damage, Error, memtable};
 use std::io;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, Positions, Record, Slots};
+use tallow_protocol::{EpochNumber, Positions, Record, Slots, displaced};
+
+/// A pooling import writes the [`displaced`] records as soon as it has this many.
+const DISPLACED_MAX: usize = 1 << 16;
 
 /// A copy of some slots on its way in. Dropping it deletes what it has written.
 #[derive(Debug)]
@@ -137,6 +140,9 @@ impl Import {
             let wanted = self.wanted(batch);
             self.write(&wanted)?;
         }
+        if self.sound.displaced.len() >= DISPLACED_MAX {
+            self.write_displaced()?;
+        }
         (self.cursor, self.is_broken) = (chunk.next, false);
         Ok(())
     }
@@ -163,17 +169,38 @@ impl Import {
     /// The rows that a pooling import takes.
     fn wanted(&mut self, Batch { rows, rows_left }: &Batch) -> Batch {
         let (mut own, within) = (Rows::new(rows.place), self.slots.first..=self.slots.last);
-        if rows.place.shelf().is_none_or(|shelf| self.left_out.iter().flatten().all(|epoch| *epoch != shelf.epoch)) {
-            rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
-        }
+        rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
         let own = Batch { rows: own, rows_left: *rows_left };
-        self.sound.lacking(&own).unwrap_or(own)
+        let mut lacking = self.sound.lacking(&own).unwrap_or(own);
+        if let Some(shelf) = rows.place.shelf().filter(|it| self.left_out.iter().any(|all| all.contains(&it.epoch))) {
+            self.sound
+                .displaced
+                .extend(lacking.rows.iter().filter_map(|row| displaced::payment(&row.to_record(shelf))));
+            lacking.rows.clear();
+        }
+        lacking
+    }
+
+    /// Ends the open run, and writes what stands in for the rows that were left out.
+    fn write_displaced(&mut self) -> io::Result<()> {
+        self.close(self.slots.last)?;
+        let mut records = std::mem::take(&mut self.sound.displaced);
+        records.sort_unstable_by_key(|record| (record.shelf(), record.key));
+        records.dedup_by_key(|record| (record.shelf(), record.key));
+        if records.is_empty() {
+            return Ok(());
+        }
+        for batch in &self.sort(&records).batches {
+            let wanted = self.wanted(batch);
+            self.write(&wanted)?;
+        }
+        self.close(self.slots.last)
     }
 
     /// Completes a pooling import. This blocks.
     pub fn finish_pooling(&mut self) -> Result<(), Error> {
         self.cursor = None;
-        Ok(self.close(self.slots.last)?)
+        Ok(self.write_displaced()?)
     }
 
     fn write(&mut self, Batch { rows, rows_left }: &Batch) -> io::Result<()> {

@@ -11,7 +11,7 @@ use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_protocol::Slots;
+use tallow_protocol::{Record, Slots, displaced};
 
 /// About how many rows can be scanned in the time that it takes to find one in one run.
 const ROWS_PER_SEEK: u64 = 200;
@@ -24,6 +24,8 @@ pub(crate) struct Sound {
     is_by_key: bool,
     /// What it has found in them after all.
     pub damage_met: Vec<Damage>,
+    /// What stands in for the rows that it has left out since another spend holds their keys.
+    pub displaced: Vec<Record>,
 }
 
 impl Sound {
@@ -40,7 +42,10 @@ impl Sound {
         let parts = self.parts.get_mut(&rows.place).filter(|_| !rows.is_empty())?;
         let lacking = loop {
             let damage = match subtract(rows, parts, self.is_by_key) {
-                Ok(lacking) => break lacking,
+                Ok((lacking, displaced)) => {
+                    self.displaced.extend(displaced);
+                    break lacking;
+                }
                 Err(damage) => damage,
             };
             self.damage_met.push(damage);
@@ -54,8 +59,8 @@ impl Sound {
 }
 
 /// A few rows that lie far apart, such as a log's, are sought one by one. Otherwise one scan passes them all.
-fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result<Rows, Damage> {
-    let (theirs, mut lacking) = (Vec::from_iter(rows.iter()), Rows::new(rows.place));
+fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result<(Rows, Vec<Record>), Damage> {
+    let (theirs, mut lacking, mut rivals) = (Vec::from_iter(rows.iter()), Rows::new(rows.place), Vec::new());
     let own: u64 = overlaps(parts, &theirs).map(|(run, prefixes)| run.rows_in(prefixes)).sum();
     let seeks = theirs.len() as u64 * overlaps(parts, &theirs[..1]).count().max(1) as u64;
     for group in theirs.chunks(if seeks * ROWS_PER_SEEK < own { 1 } else { theirs.len() }) {
@@ -70,12 +75,15 @@ fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result
                 };
                 if !is_held {
                     lacking.push(row);
+                } else if let Some(shelf) = rows.place.shelf().filter(|_| row.bytes != held.bytes) {
+                    let spend = row.to_record(shelf).spend;
+                    rivals.extend(spend.and_then(|spend| displaced::rival(&held.to_record(shelf), spend)));
                 }
             }
         }
         theirs.for_each(|row| lacking.push(row));
     }
-    Ok(lacking)
+    Ok((lacking, rivals))
 }
 
 /// The runs that may have any of these rows, each with the prefixes to read of it.

@@ -1,7 +1,8 @@
 //! Giving and taking the records of other copies, which may be of other histories.
 //!
 //! Two histories can give one key different records. The first that an engine has stands: a pooling import leaves out
-//! every key that is in use here. So the owner must run one such import at a time for a slot, and insert nothing meanwhile.
+//! every key that is in use here, and notes what that [displaces](tallow_protocol::displaced). So the owner must run one such
+//! import at a time for a slot, and insert nothing meanwhile.
 
 use super::Engine;
 use super::part::Part;

@@ -35,7 +35,9 @@ fn rival(n: u64, history: u8) -> Record {
 }
 
 fn expect_unless_taken(rig: &mut Rig, record: &Record) {
-    rig.model.records.entry((record.key, record.shelf())).or_insert(record.clone());
+    let held = rig.model.records.entry((record.key, record.shelf())).or_insert(record.clone());
+    let displaced = record.spend.and_then(|spend| tallow_protocol::displaced::rival(held, spend));
+    rig.model.records.extend(displaced.map(|it| ((it.key, it.shelf()), it)));
 }
 
 /// pool-1

@@ -150,7 +150,7 @@ fn a_claim_is_dropped_once_any_history_has_passed_its_deadline() {
     assert!(!keeps(&bank, &own, &[]));
 }
 
-/// trace-1, trace-3
+/// trace-1, trace-3, spool-3
 #[test]
 fn a_claim_is_dropped_if_another_has_used_its_payment_or_the_name_of_its_sale() {
     let report = |n: u64| {
@@ -167,6 +167,10 @@ fn a_claim_is_dropped_if_another_has_used_its_payment_or_the_name_of_its_sale() 
     for [own, other] in [[report(101), report(102)], [sale(101, None), sale(102, Some(fixture::START))]] {
         assert_eq!([&[], &records(&other)[..]].map(|stored| keeps(&Bank::new(20, 10), &own, stored)), [true, false]);
     }
+    let (bank, own) = (Bank::new(20, 10), report(101));
+    let pooled = Vec::from_iter(records(&own).iter().filter_map(tallow_protocol::displaced::payment));
+    assert!(keys(&verdict(&bank, vec![tail(2, claims(&[&own]))], &[]), TAIL_INPUTS).contains(&pooled[0].key));
+    assert_eq!([own, report(102)].map(|claim| keeps(&bank, &claim, &pooled)), [true, false]);
 }
 
 /// trace-4

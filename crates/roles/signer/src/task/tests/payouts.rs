@@ -142,3 +142,25 @@ fn no_payout_is_rejected_under_the_number_zero() {
     rig.run(Operation::Treasury(Call::Melt(melt).into()));
     assert_eq!(rig.try_to_reject(0, 8), Outcome::Unknown(Doubt::NotPaid));
 }
+
+/// spool-4
+#[test]
+fn a_rejection_whose_money_was_pooled_is_completed_even_once_it_has_expired() {
+    let mut rig = Rig::new();
+    rig.records = file(&mut rig.deposits, Term::default(), [8].into_iter());
+    let books = rig.deposits.clone();
+    let mut order =
+        Rejection { number: 1, quote: quote(8), expiry: fixture::START + 5, again: false, signature: Hex([0; 64]) };
+    order.signature = Hex(rig.treasury.sign(&order.digest(&rig.view.charter.receipt_key).0));
+    let order = Operation::Treasury(Call::Reject(order).into());
+    let first = rig.run(order.clone());
+    rig.records.retain(|record| record.epoch != DEPOSIT_FEED);
+    (rig.deposits, rig.view.generation.number) = (books, 1);
+    rig.lose(&[]);
+    rig.pass(10, 3);
+    for _ in 0..2 {
+        assert_eq!(rig.run(order.clone()), first);
+        let payouts = &rig.deposits.payouts;
+        assert_eq!((payouts.owed_value(), payouts.rejected_value(), rig.deposits.last_deposit()), (0, 8, 1));
+    }
+}
