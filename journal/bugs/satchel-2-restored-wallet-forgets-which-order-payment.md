@@ -1,33 +1,19 @@
-# satchel-2: A restored wallet forgets which --order a payment of 0.5.0 took, so a new bill is "paid" with no money (spec-9 again), and a repeat of the old id pays anew
+# satchel-2: a restored wallet forgot which `--order` had taken a payment of 0.5.0
 
-**Found by** a tester of the fixes to the wallet (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the wallet (a model).
 
-**Rank:** 2. **Needs:** an upgrade from 0.5.0, and a restore
+**How it showed.** 0.5.0 paid a single-use request with no id, under `--order A`. After the upgrade A was repeated, and took that payment.
+A backup then called a new bill C paid with A's coins, and paid A again.
 
-**Promise:** docs/wallets.md: a request with no id "is paid once for each `--order`"; "The same id and terms give the same result however often you ask, even after a restore".
+**Cause.** That A had taken the payment was only a row. The bank had the name `exact` and no other, so each copy gave the payment to the next id.
 
-## Steps
-1. 0.5.0 pays a single-use request that has no id, as cdk-cli writes it, with `--order A`. Upgrade, and back up.
-2. Repeat A, which claims that payment. Pay the same text with `--order B`. The payee has 60.
-3. Go to the backup. Pay a third bill with `--order C`, then repeat A.
+**Fix.** When an id takes such a payment, an order of its own (`Task::Naming`) uses up `whole`, `order` and `pairing` with a swap of one
+coin. `pay` reports only after that. A copy asks about `pairing` too, and so finds the old payment for A and for no other id.
 
-## Expected
-C moves 30, and A moves nothing.
+**Weighed.** Making the caller wait with `NotReady` needs no new row, but an empty wallet could then never repeat its token. The saved
+order lets it, and uses the names once a coin comes. Until then the id is known to that folder alone.
 
-## Got
-C gives 0 and "paid: 30 sat", but posts A's coins again: the payee, a mock that answers 200, still has 60. A then makes a new payment of 30. From the words (seen once), C is refused as untraced, and A pays a second time.
+**Cost.** One fee for each such payment. `wallet.redb` has version 6, since 0.5.0 cannot read the new order.
 
-## Cause
-The fix of spec-9 (1b3a7158). The claim (`knows_order`) is only a row. `is_unclaimed` (orders/bills.rs) sees `exact` used and `whole` unused at the bank for ever, so after every such restore the next id takes the old payment.
-
-## Control
-If the new program makes the first payment, both answers are right.
-
-## A fix to try
-Put the claim at the bank, by a swap with `whole`, `order` and `pairing`. At least let no wallet that has scanned claim a payment in silence.
-
-It showed in every run, at least two, at 1d43175d. Run it under `iso`.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Tests.** `the_words_know_which_id_took_a_payment_that_recorded_none`,
+`a_database_of_the_former_version_keeps_its_rows_and_its_log_and_gets_the_new_version`.

@@ -77,6 +77,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_Inputs_v1", &order.0, &inputs.0]))
     }
 
+    /// The name which says that a payment was called off, and has no token.
+    pub(crate) fn called_off_name(&self, payment: Id) -> SaleId {
+        Hex(self.derive(&[b"Tallow_CalledOff_v1", &payment.0]))
+    }
+
     /// The name which says that the caller's `order` was the id of this payment.
     pub(crate) fn pairing_name(&self, payment: Id, order: Id) -> SaleId {
         Hex(self.derive(&[b"Tallow_PaymentOrder_v1", &payment.0, &order.0]))

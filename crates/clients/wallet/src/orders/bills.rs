@@ -9,9 +9,10 @@
 //! | `order` | The caller's id is used. `send` and `withdraw` have the same. |
 //! | `pairing` | That id paid this invoice. |
 
+use super::naming::naming_key;
 use super::offers::{is_request, payment_id};
 use super::selling::check_lock;
-use super::{Error, Key, OrderId, Payment, Shop, Task};
+use super::{Error, Key, Order, OrderId, Payment, Shop, Task};
 use crate::{Id, Invoice};
 use tallow_cashu::SaleId;
 use tallow_cashu::request::PaymentRequest;
@@ -71,10 +72,13 @@ impl Shop<'_> {
             }
             Some(payment) if name.is_none() || payment.order.as_ref() == name => {}
             Some(payment) => {
-                if payment.knows_order
-                    || has_other_terms(&self.are_used(self.bill_names(key.id(), invoice.amount, name))?)
-                {
+                if payment.knows_order {
                     return Err(Error::Conflict);
+                }
+                match self.are_used(self.bill_names(key.id(), invoice.amount, name))?[..] {
+                    ref used if has_other_terms(used) => return Err(Error::Conflict),
+                    [true, false, ..] => self.bind_order(key, &Payment { order: name.cloned(), ..payment })?,
+                    _ => {}
                 }
             }
         }
@@ -115,13 +119,24 @@ impl Shop<'_> {
             .collect()
     }
 
-    /// Whether a release up to 0.5.0 began this payment, and no caller has put an id to it since.
-    pub(super) fn is_unclaimed(&mut self, id: Id, amount: u64) -> Result<bool, Error> {
+    /// Whether a release up to 0.5.0 began this payment, and no caller has put another id than `name` to it since.
+    pub(super) fn is_open_to(&mut self, name: &OrderId, id: Id, amount: u64) -> Result<bool, Error> {
         let known = self.payment(Key::Out(id))?;
         if known.as_ref().is_some_and(|payment| payment.knows_order) {
             return Ok(false);
         }
-        let used = self.are_used(self.bill_names(id, amount, None))?;
-        Ok(matches!(used[..], [exact, false] if exact || known.is_some()))
+        let pairing = self.seed().pairing_name(id, self.id_of(name));
+        let used = self.are_used([self.bill_names(id, amount, None), vec![pairing]].concat())?;
+        Ok(matches!(used[..], [exact, whole, is_paired] if is_paired || !whole && (exact || known.is_some())))
+    }
+
+    /// Starts to tell the bank which id has taken a request's payment whose swap had only the name `exact`.
+    pub(super) fn bind_order(&mut self, key: Key, payment: &Payment) -> Result<(), Error> {
+        let is_taken = payment.order.is_some() && payment.invoice.as_ref().is_some_and(is_request);
+        if !is_taken || self.order(naming_key(key))?.is_some() {
+            return Ok(());
+        }
+        let names = self.bill_names(key.id(), payment.amount, payment.order.as_ref()).split_off(1);
+        self.file(naming_key(key), Order::new(None, self.memory.facts.now(), Task::Naming(names)))
     }
 }

@@ -26,6 +26,7 @@ mod keysets;
 mod log;
 mod lost;
 mod names;
+mod naming;
 mod news;
 mod note;
 mod offers;

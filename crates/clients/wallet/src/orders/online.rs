@@ -1,5 +1,6 @@
 //! Drives a wallet's [main](MAIN) shop over HTTP, one request at a time, as a command does.
 
+use super::naming::naming_key;
 use super::patience::Patience;
 use super::{Batch, Error, Key, MAIN, Request, Shop, Standing, Subject, Task, Wallet};
 use crate::{Call, Client, Outcome, backoff, seeded};
@@ -128,10 +129,19 @@ impl Online {
     }
 
     /// Works on one order until it is no longer [working](Standing::Working), or patience runs out. Any coins that must
-    /// be moved are moved then.
+    /// be moved are moved then, and any names that it still owes are used up.
     pub fn finish(&mut self, key: Key) -> Result<Standing, Error> {
+        let naming = naming_key(key);
         self.work_on(key)?;
-        self.shop(|shop| shop.standing(key)?.ok_or(Error::NoSuchPayment(key.id())))
+        let is_naming =
+            |shop: &mut Shop| Ok(shop.standing(naming)? == Some(Standing::Working) && shop.obstacle(naming).is_none());
+        if self.shop(is_naming)? {
+            self.work_on(naming)?;
+        }
+        self.shop(|shop| match is_naming(shop)? {
+            true => Ok(Standing::Working),
+            false => shop.standing(key)?.ok_or(Error::NoSuchPayment(key.id())),
+        })
     }
 
     /// The same, for an order that may leave no record.
@@ -272,7 +282,7 @@ impl Online {
 fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Option<Effort> {
     let is_pressing = |key| {
         shop.working().find(|(other, _)| *other == key).is_some_and(|(_, order)| match &order.task {
-            Task::Refresh => true,
+            Task::Refresh | Task::Naming(_) => true,
             Task::Pay(payment) => payment.token.is_empty() || payment.settling.as_ref().is_some_and(|it| it.is_overdue),
             _ => false,
         })

@@ -181,14 +181,14 @@ fn a_payment_made_for_an_id_is_repeated_although_the_id_has_paid_another_request
     assert_eq!((token(user.order(&mut bank, pay(&power, "january"))), user.available()), (None, 958));
 }
 
+/// satchel-2
 #[test]
-#[ignore = "known bug: satchel-2"]
-#[should_panic(expected = "a new bill was given an old token")]
 fn the_words_know_which_id_took_a_payment_that_recorded_none() {
     let (mut bank, bill) = paid_without_an_id();
-    let [first, second] = ["1", "2"].map(|order| {
+    let [first, second, again] = ["1", "2", "1"].map(|order| {
         let mut user = User::restore(&mut bank, 1, Origin::Current, 300);
         token(user.order(&mut bank, pay(&bill, order))).unwrap()
     });
     assert!(first != second, "a new bill was given an old token");
+    assert_eq!(first, again);
 }

@@ -88,7 +88,7 @@ fn a_payee_takes_coins_with_too_short_a_lock_or_none_and_reports_it() {
 fn a_payment_that_is_called_off_before_its_lock_is_made_keeps_its_coins() {
     let (mut bank, mut payer, mut payee) = world(0);
     let id = payer.wallet.pay(&payee.wallet.invoice(21, None, Some(600)).unwrap()).unwrap();
-    assert_eq!(payer.settle(&mut bank, id).unwrap(), Ending::Back { amount: 21 });
+    assert_eq!(payer.settle(&mut bank, id).unwrap(), Ending::CalledOff);
     assert_eq!(payer.available(), 1000);
 }
 

@@ -24,15 +24,16 @@ fn no_copy_from_any_step_makes_a_withdrawal_that_was_refused_or_called_off() {
             }
         }
         let disk = user.copy_of_disk();
+        let settled = if steps == 0 { Ending::CalledOff } else { Ending::Back { amount: 600 } };
         if has_funds {
-            assert_eq!(user.settle(&mut bank, key).unwrap(), Ending::Back { amount: 600 });
+            assert_eq!(user.settle(&mut bank, key).unwrap(), settled);
         } else {
             assert!(matches!(closed(user.finish(&mut bank, key).unwrap()), Ending::NotStarted(_)));
             user.fund(&mut bank, 1000);
         }
         let mut copy = User::noticed_copy(&mut bank, disk);
         if has_funds {
-            assert_eq!(closed(copy.order(&mut bank, withdraw).unwrap()), Ending::Back { amount: 600 });
+            assert_eq!(closed(copy.order(&mut bank, withdraw).unwrap()), settled);
         }
         assert_eq!((copy.available(), bank.payouts.len()), (1000, 0), "{has_funds}, {steps}");
     }
@@ -138,16 +139,23 @@ fn the_words_take_back_a_held_withdrawal_before_it_expires() {
     assert_eq!(user.available(), 1000);
 }
 
+/// satchel-3
 #[test]
-#[ignore = "known bug: satchel-3"]
-#[should_panic(expected = "the withdrawal cannot be called off")]
-fn a_saved_withdrawal_that_lacks_funds_can_be_settled() {
-    let (mut bank, mut user, _) = world(0);
-    let mut copy = user.copy(&mut bank);
-    let key = user.wallet.shop(withdraw).unwrap();
-    user.next_swap(&mut bank);
-    copy.order(&mut bank, |shop| shop.send(Some(&name("all")), 999)).unwrap();
-    user.restart(&mut bank);
-    user.wallet.settle(key).unwrap();
-    assert!(user.finish(&mut bank, key).unwrap() != Standing::Working, "the withdrawal cannot be called off");
+fn a_saved_withdrawal_that_lacks_funds_is_called_off_for_every_copy() {
+    for (left, is_settled) in [(1, true), (1, false), (0, false)] {
+        let (mut bank, mut user, _) = world(0);
+        let mut copy = user.copy(&mut bank);
+        let key = user.wallet.shop(withdraw).unwrap();
+        user.next_swap(&mut bank);
+        let disk = user.copy_of_disk();
+        copy.order(&mut bank, |shop| shop.send(Some(&name("all")), 1000 - left)).unwrap();
+        is_settled.then(|| user.wallet.settle(key)).transpose().unwrap();
+        user.restart(&mut bank);
+        assert_eq!(user.finish(&mut bank, key).unwrap() == Standing::Working, left == 0);
+        user.fund(&mut bank, 1000);
+        for mut user in super::copies::successors(&mut bank, &disk, 1).into_iter().chain([user]) {
+            assert_eq!(closed(user.order(&mut bank, withdraw).unwrap()), Ending::CalledOff);
+            assert_eq!((user.available(), bank.payouts.len()), (u128::from(1000 + left), 0));
+        }
+    }
 }

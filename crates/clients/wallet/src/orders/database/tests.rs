@@ -205,3 +205,20 @@ proptest::proptest! {
         }
     }
 }
+
+#[test]
+fn a_database_of_the_former_version_keeps_its_rows_and_its_log_and_gets_the_new_version() {
+    let disk = SimDisk::new(0);
+    let mut database = Database::draft(&*disk.mount()).unwrap();
+    database.rows(0).put(Table::Version, &[], &FORMER_VERSION).unwrap();
+    database.rows(1).put(Table::Orders, b"a", &1).and_then(|()| database.commit()).unwrap();
+    Database::publish(&*disk.mount()).unwrap();
+    database.keep_log(&*disk.mount(), at_once(2000), 7).unwrap();
+    database.rows(1).put(Table::Orders, b"b", &2).and_then(|()| database.commit()).unwrap();
+    for _ in 0..2 {
+        disk.crash();
+        let mut opened = Database::open(&*disk.mount()).unwrap();
+        assert_eq!(opened.rows(0).get(Table::Version, &[]).unwrap(), Some(VERSION));
+        assert_eq!(opened.rows(1).list::<u8>(Table::Orders, &[], 9).unwrap(), [1, 2]);
+    }
+}
