@@ -10,7 +10,8 @@ use tallow_protocol::{Member, NodeId, Role, View};
 pub(crate) struct Directory {
     id: NodeId,
     view: View,
-    /// From the configuration. They are kept until a leader has shown that `view` is current.
+    /// From the configuration. They are kept until a leader has shown that `view` is current. Their addresses come first, since
+    /// an empty or old disk may know only those of a region that is lost.
     contacts: Vec<Member>,
     /// Those that its driver refuses, as any view or the configuration has told it to.
     pub(crate) revoked: BTreeSet<NodeId>,
@@ -54,6 +55,13 @@ impl Directory {
         }
     }
 
+    /// Goes by the view for the nodes that it lists, since a sequencer that is up to date has answered.
+    pub(crate) fn trust_addresses(&mut self, cx: &mut Context) {
+        if self.contacts.extract_if(.., |contact| self.view.member(contact.id).is_some()).count() > 0 {
+            self.publish(cx);
+        }
+    }
+
     /// Forgets the configured contacts.
     pub(crate) fn confirm(&mut self, cx: &mut Context) {
         if !std::mem::take(&mut self.contacts).is_empty() {
@@ -72,7 +80,9 @@ impl Directory {
     }
 
     fn members(&self) -> impl Iterator<Item = &Member> {
-        self.view.members.iter().chain(self.contacts.iter().filter(|contact| self.view.member(contact.id).is_none()))
+        let contact = |id| self.contacts.iter().find(move |contact| contact.id == id);
+        let listed = self.view.members.iter().map(move |member| contact(member.id).unwrap_or(member));
+        listed.chain(self.contacts.iter().filter(|contact| self.view.member(contact.id).is_none()))
     }
 
     fn publish(&mut self, cx: &mut Context) {

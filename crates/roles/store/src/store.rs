@@ -185,6 +185,8 @@ impl Store {
                 reply.view.iter().for_each(|view| directory.learn(view, cx));
                 if reply.leads && reply.version == directory.view().version {
                     directory.confirm(cx);
+                } else if reply.is_reliable {
+                    directory.trust_addresses(cx);
                 }
                 feed.handle_view(from.node, &reply, replica.position(), cx.now);
             }

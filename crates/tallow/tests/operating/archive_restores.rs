@@ -382,6 +382,18 @@ fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_o
     succeed(new.dir(), &["status", "--wait=2min"]);
     succeed(new.dir(), &["issue", "4"]);
     succeed(new.dir(), &["audit"]);
+
+    // lever-3, lever-16: an empty disk knows only the addresses with which the bank began.
+    new.nodes.clear();
+    fs::remove_dir_all(new.dir().join("data/c-store")).unwrap();
+    new.start();
+    succeed(new.dir(), &["status", "--wait=2min"]);
+    new.nodes.clear();
+    fs::remove_dir_all(new.dir().join("data")).unwrap();
+    new.memory = TempDir::new_in("/dev/shm").unwrap();
+    new.start();
+    restore(new.dir());
+    paid.still_stands(&new.urls());
 }
 
 /// lever-2, lever-17
