@@ -19,7 +19,8 @@ const SNAPSHOT_LIFE: Duration = Duration::from_secs(10);
 /// How often it lists the archive while no base is due, and otherwise.
 const LOOK_EVERY: Duration = Duration::from_secs(15);
 const LOOK_AGAIN: Duration = Duration::from_secs(1);
-/// The archive is scrubbed once in so many seconds of log time, or once for each base if that is more often.
+/// The archive is scrubbed twice in so many seconds of log time, or twice for each base if that is more often. A range's
+/// replicas take turns, so it is still scrubbed once if one of them cannot.
 const SCRUB_SECONDS: u64 = 24 * 60 * 60;
 
 #[derive(Default)]
@@ -43,7 +44,7 @@ pub(crate) struct Exporter {
     is_pruning: bool,
     /// The walks that are left of the present scrub, last first.
     scrubs: Vec<Scrub>,
-    /// The period of log time in which the last scrub began, or else the first look was made.
+    /// The period of log time in which the last scrub began.
     scrubbed_in: Option<u64>,
     error: Option<String>,
     bytes_written: u64,
@@ -72,8 +73,8 @@ struct Draft {
 }
 
 pub(crate) enum Task {
-    /// With the store's id and, if it is to prune, its generation.
-    Look(Archive, NodeId, Option<Generation>),
+    /// With the store's id and, if it is to prune, its generation. The last says whether the log names this archive.
+    Look(Archive, NodeId, Option<Generation>, bool),
     Scrub(Archive, Box<Scrub>),
     Read(Scan),
     Save(Archive, Base, u64, Bytes),
@@ -104,7 +105,7 @@ impl Task {
 
     pub fn run(self) -> Done {
         match self {
-            Self::Look(archive, store, prunes) => Done::Looked(look(&archive, store, prunes)),
+            Self::Look(archive, store, prunes, is_named) => Done::Looked(look(&archive, store, prunes, is_named)),
             Self::Scrub(archive, scrub) => Done::Scrubbed(archive.scrub(&scrub)),
             Self::Read(scan) => Done::Read(scan.run().map(|chunk| (crate::copy::encode(&chunk), chunk.next()))),
             Self::Save(archive, base, number, chunk) => Done::Saved(archive.write_piece(&base, number, &chunk)),
@@ -118,8 +119,11 @@ pub fn is_sound_chunk(bytes: &[u8]) -> bool {
     borsh::from_slice::<Chunk>(bytes).is_ok_and(|chunk| chunk.check().is_ok())
 }
 
-fn look(archive: &Archive, store: NodeId, prunes: Option<Generation>) -> Result<Box<Look>, Error> {
+fn look(archive: &Archive, store: NodeId, prunes: Option<Generation>, is_named: bool) -> Result<Box<Look>, Error> {
     let catalogue = archive.catalogue()?;
+    if is_named && catalogue.tip.number == 0 {
+        return Err(Error::Emptied);
+    }
     let mut drafts = archive.drafts(&catalogue)?;
     let is_overtaken = |draft: &Base| {
         catalogue.bases.iter().any(|base| base.object >= draft.object && base.slots.overlap(draft.slots).is_some())
@@ -226,23 +230,25 @@ impl Exporter {
             let is_calm = due.is_empty() && self.draft.is_none() && self.error.is_none() && !self.is_pruning;
             let period = if is_calm { LOOK_EVERY.min(Duration::from_secs(self.base_seconds)) } else { LOOK_AGAIN };
             let is_due = self.look.as_ref().is_none_or(|(_, at, _)| cx.now >= *at + period);
-            let prunes = self.is_pruning || tends(Slots::ALL, config, replica);
-            is_due.then(|| Task::Look(archive.clone(), config.id, prunes.then(|| replica.generation())))
+            let prunes = self.is_pruning || tends(Slots::ALL, 0, config, replica);
+            let is_named = replica.ledger().archive.is_some_and(|named| archive.is_named(named));
+            is_due.then(|| Task::Look(archive.clone(), config.id, prunes.then(|| replica.generation()), is_named))
         });
         let task = task.or_else(|| Some(Task::Scrub(archive, Box::new(self.scrubs.last()?.clone()))));
         self.is_busy = task.is_some();
         task.into_iter().for_each(|task| cx.spawn(Work::Archive(Box::new(task)).into()));
     }
 
-    /// Takes on this store's share of a scrub, if a period has ended. Log time counts them, so a restart puts none off.
+    /// Takes on this store's share of the present period's scrub. After a restart it begins that again.
     fn begin_scrub(&mut self, config: &Config, replica: &Replica) {
         let Some(catalogue) = self.look.as_ref().map(|(look, ..)| &look.catalogue) else { return };
-        let period = catalogue.tip.state.time / self.base_seconds.clamp(1, SCRUB_SECONDS);
+        let period = catalogue.tip.state.time / (self.base_seconds.clamp(2, SCRUB_SECONDS) / 2);
         let may_begin = self.scrubs.is_empty() && catalogue.tip.state.fence == replica.generation();
-        if may_begin && self.scrubbed_in.replace(period).is_some_and(|last| last != period) {
-            let bases = catalogue.chained_bases().filter(|base| tends(base.slots, config, replica));
+        let may_begin = may_begin && replica.history().covers(&catalogue.tip.state.mark);
+        if may_begin && self.scrubbed_in.replace(period) != Some(period) {
+            let bases = catalogue.chained_bases().filter(|base| tends(base.slots, period, config, replica));
             self.scrubs.extend(bases.map(|base| catalogue.scrub_base(base)));
-            self.scrubs.extend(tends(Slots::ALL, config, replica).then(|| catalogue.scrub_log()));
+            self.scrubs.extend(tends(Slots::ALL, period, config, replica).then(|| catalogue.scrub_log()));
         }
     }
 
@@ -307,8 +313,8 @@ impl Exporter {
     }
 }
 
-/// Whether this store is the first replica of the first of these slots.
-fn tends(slots: Slots, config: &Config, replica: &Replica) -> bool {
+/// Whether this turn is this store's, among the replicas of the first of these slots.
+fn tends(slots: Slots, turn: u64, config: &Config, replica: &Replica) -> bool {
     let range = replica.view().placement.ranges.iter().find(|range| range.slots.last >= slots.first);
-    range.and_then(|range| range.replicas.first()) == Some(&config.id)
+    range.and_then(|range| range.replicas.get((turn as usize).checked_rem(range.replicas.len())?)) == Some(&config.id)
 }

@@ -2,10 +2,12 @@
 
 use crate::rig::Rig;
 use std::ops::Range;
-use tallow_archive::{Appended, ArchiveDonor, Base, Chain, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, ArchiveDonor, Base, Chain, Flaw, SimBucket, Tip, TipState};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Entry, Generation, History, Kind, Ledger, Lot, NodeId, Route, Slots, Summary, Term, fixture};
+use tallow_protocol::{
+    Command, Entry, Generation, History, Kind, Ledger, Lot, NodeId, Route, Slots, Summary, Term, fixture,
+};
 
 /// The rig's own payments have lower keys.
 const FIRST_KEY: u64 = 1 << 32;
@@ -114,4 +116,33 @@ fn a_store_removes_no_pieces_for_bearing_its_own_id() {
     rig.start(10);
     rig.run(5000);
     assert_eq!(bucket.names(), before);
+}
+
+/// cellar-5
+#[test]
+fn damage_is_found_within_a_day_whichever_store_lacks_its_share() {
+    for lacking in 10..13 {
+        let (mut rig, bucket) = (Rig::new(1, 1), SimBucket::new());
+        let write_at = |hours: u64| {
+            let chain = Some(Chain { first: 1, began_at: 0, is_from_genesis: true, last_summary: 1 });
+            let state = TipState { time: hours * 3600, chain, ..TipState::default() };
+            bucket.archive().append(&bucket.archive().tip().unwrap(), state, Vec::new(), None).unwrap();
+        };
+        [0; 4].into_iter().for_each(write_at);
+        rig.paying = false;
+        rig.log.append(Entry::Command(Command::SetArchive(Some(bucket.archive().fingerprint()))));
+        for id in 10..13 {
+            rig.archive = Some(if id == lacking { SimBucket::new().archive() } else { bucket.archive() });
+            rig.stop(id);
+            rig.start(id);
+        }
+        rig.run(1000);
+        bucket.damage(&bucket.names()[1], 30);
+        for hours in [12, 24] {
+            write_at(hours);
+            rig.run(16_000);
+        }
+        assert_eq!(bucket.archive().catalogue().unwrap().flaws, [Flaw::Log(2)]);
+        assert!(rig.store(lacking).status().alarms.join("").contains("it is empty"));
+    }
 }
