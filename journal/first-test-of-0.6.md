@@ -58,7 +58,7 @@ These leads come from reading, or from one run:
   deposits. A generation of 2^32 - 1 panics `recover`. Raising an accepted loss does not wait for the archive. Lots are asked for again every 2 s, as in tomb-8. A page that takes 30 s ends a restore.
 - **Stores.** One failed read of the manifest sets files aside. A bad index gives up its whole run. Damage is forgotten at a restart. Withdrawn runs and old log segments are not scrubbed.
   A removed `access` is not written again. `keep_name` may stop a node on a full disk.
-- **Archive.** A restart skips a scrub. A malformed `archive.json` stops a node from starting. `bundles` with `archive = "none"` keeps `at_risk`. `upgrade` does not wait for the archive.
+- **Archive.** All are [settled](bugs/leads-archive.md).
 - **Operating.** `verify-statement` with two keys accepts the thief. `upgrade` drops verdicts every 20 s, though a check may take 60, and its check opens no log or store. HAProxy's limit covers a whole /48.
 - **Clients.** Two PUTs of one withdrawal at once give a false `other_terms`. `is_retired` is never cleared. A good token may get 400 just after `rotate seed`. An unnamed `issue` that 0.5.0 left
   unfinished may be made twice. `balance` misses a copy's swap that made no change and left the smallest coin.

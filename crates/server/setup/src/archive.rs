@@ -2,7 +2,7 @@
 
 use crate::error::{At, Error};
 use crate::keys::Secret;
-use crate::{PlannedArchive, SignerKeys, files};
+use crate::{PlannedArchive, Vault, files};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -28,14 +28,14 @@ pub struct ArchiveAccess {
 impl ArchiveAccess {
     /// The key follows from the secrets that every copy of the vault has had since the bank was created. So no backup of the
     /// vault is too old to open the archive.
-    pub fn new(planned: &PlannedArchive, keys: &SignerKeys) -> Result<Self, Error> {
+    pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
         let access = |s3: &crate::plan::PlannedS3| {
             let (key_id, secret) = read_credentials(&s3.credentials)?;
             Ok::<_, Error>(S3Access { endpoint: s3.endpoint.clone(), region: s3.region.clone(), key_id, secret })
         };
         Ok(Self {
             url: planned.url.clone(),
-            key: keys.archive_key(planned.key_number),
+            key: vault.keys.archive_key(planned.key_number, vault.archive_secret.as_ref()),
             s3: planned.s3.as_ref().map(access).transpose()?,
             base_seconds: planned.base_seconds,
             at_risk: planned.at_risk,

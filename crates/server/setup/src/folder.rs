@@ -130,7 +130,7 @@ impl BankFolder {
         for folder in self.node_folders()?.iter().chain([&admin, &treasury]) {
             evidence::check_replaceable(folder, vault)?;
         }
-        let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
+        let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, vault)).transpose()?;
         vault.certify(&admin, Identity::admin(bank))?;
         ArchiveAccess::write(archive.as_ref(), &self.path.join(VAULT))?;
         // Release 0.5.0 kept it there, where its thief could forge a restore.

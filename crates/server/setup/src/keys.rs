@@ -20,7 +20,7 @@ impl Secret {
         &self.0.0
     }
 
-    fn generate() -> Self {
+    pub(crate) fn generate() -> Self {
         let mut secret = Self(Hex([0; 32]));
         getrandom::fill(&mut secret.0.0).expect("the system supplies randomness");
         secret
@@ -118,15 +118,11 @@ impl SignerKeys {
         seeds.map(|seed| seed_fingerprint(&seed)).collect()
     }
 
-    /// The archive's key of this number. It tells nothing of the others, or of the signers' secrets.
-    pub(crate) fn archive_key(&self, number: u32) -> Secret {
+    /// The archive's key of this number. It tells nothing of the others, or of the secrets. `own` is the one that only the vault has.
+    pub(crate) fn archive_key(&self, number: u32, own: Option<&Secret>) -> Secret {
         let mut hasher = blake3::Hasher::new_derive_key("tallow v5 archive key");
-        Secret(Hex(hasher
-            .update(&self.index.0.0)
-            .update(&self.receipt.0.0)
-            .update(&number.to_le_bytes())
-            .finalize()
-            .into()))
+        hasher.update(&self.index.0.0).update(&self.receipt.0.0).update(&number.to_le_bytes());
+        Secret(Hex(hasher.update(own.map_or(&[], |own| own.bytes())).finalize().into()))
     }
 
     fn seal(&self) -> Seal {
@@ -151,18 +147,18 @@ impl SignerKeys {
 }
 
 #[derive(Serialize, Deserialize)]
-struct TreasuryFile {
-    key: Secret,
+pub(crate) struct KeyFile {
+    pub key: Secret,
 }
 
 /// Writes a fresh treasury key.
 pub(crate) fn create_treasury_key(path: &Path) -> Result<schnorr::SecretKey, Error> {
-    files::write_json(path, &TreasuryFile { key: Secret::generate() })?;
+    files::write_json(path, &KeyFile { key: Secret::generate() })?;
     read_treasury_key(path)
 }
 
 pub(crate) fn read_treasury_key(path: &Path) -> Result<schnorr::SecretKey, Error> {
-    let TreasuryFile { key } = files::read_secret_json(path)?;
+    let KeyFile { key } = files::read_secret_json(path)?;
     schnorr::SecretKey::new(&key.0.0).ok_or_else(|| Error::file(path, "it is not a secp256k1 key"))
 }
 

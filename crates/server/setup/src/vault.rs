@@ -2,6 +2,7 @@
 
 use crate::bundle::{self, AUTHORITIES, IDENTITY};
 use crate::error::{At, Error};
+use crate::keys::{KeyFile, Secret};
 use crate::{Roster, SignerKeys, files};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -13,6 +14,7 @@ use tallow_runtime::{Authority, Credentials, Identity, KeyedCertificate, list_au
 const AUTHORITY_PREFIX: &str = "authority";
 /// The bank's first authority. In format version 1 it is whichever one issues.
 const FIRST_AUTHORITY: &str = "authority.pem";
+const ARCHIVE_SECRET: &str = "archive-secret.json";
 /// In format version 1, the other authority after the first and after the second step of a rotation.
 const VERSION_1_OTHERS: [(u64, &str); 2] = [(1, "authority-next.pem"), (2, "authority-last.pem")];
 
@@ -29,6 +31,8 @@ pub struct Vault {
     pub authorities: Authorities,
     /// The program of the bank's last upgrade, if the log has shown one.
     pub program: Option<Fingerprint>,
+    /// What keeps a thief of a signer from deriving the archive's keys. A bank from before release 0.6.0 has none.
+    pub(crate) archive_secret: Option<Secret>,
     /// Every authority that this vault has made, whether or not it is still trusted.
     authority_keys: BTreeMap<Fingerprint, KeyedCertificate>,
     /// Two commands at once could lose a seed.
@@ -42,6 +46,7 @@ impl Vault {
         let authorities = Authorities::sole(authority.fingerprint().at(&file)?, 0);
         genesis.registry.access.authorities = authorities.clone();
         keys.write(&path)?;
+        files::write_json(&path.join(ARCHIVE_SECRET), &KeyFile { key: Secret::generate() })?;
         bundle::write_genesis(&path, &genesis)?;
         bundle::write_keyed(&file, &authority)?;
         roster.write(&path)?;
@@ -57,7 +62,23 @@ impl Vault {
         }
         let authority_keys = read_authority_keys(&path)?;
         let (roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
-        Ok(Self { path, genesis, keys, roster, authorities, program: None, authority_keys, _lock: lock })
+        let file = path.join(ARCHIVE_SECRET);
+        let archive_secret = file
+            .try_exists()
+            .at(&file)?
+            .then(|| files::read_secret_json(&file).map(|KeyFile { key }| key))
+            .transpose()?;
+        Ok(Self {
+            path,
+            genesis,
+            keys,
+            roster,
+            authorities,
+            program: None,
+            archive_secret,
+            authority_keys,
+            _lock: lock,
+        })
     }
 
     /// The fingerprints of what it holds.

@@ -109,6 +109,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
         archive.refuse_move(&without)?;
         archive.prepare(&operator.plan)?;
     } else {
+        archive_change::keep_limited_archive(&operator)?;
         follow_archive(&operator.plan, &mut checked.vault)?;
     }
     without.begin_anew(&operator, &checked.vault)?;
@@ -158,7 +159,7 @@ pub fn open_vault(operator: &Operator) -> Result<(Checked, View)> {
 
 /// Has the vault note that the bank has the plan's terms and archive.
 pub fn note_agreement(plan: &Plan, vault: &mut Vault) -> Result<()> {
-    let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)?.open()).transpose()?;
+    let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, vault)?.open()).transpose()?;
     let archive = (archive.map(|it| it.fingerprint()), plan.archive.as_ref().and_then(|planned| planned.at_risk));
     let settings = terms::compare(plan, &plan.terms).chain(archive_change::settings(archive, archive));
     drift::note(settings.collect(), &mut vault.roster.agreed);

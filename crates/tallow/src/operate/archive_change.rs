@@ -13,6 +13,9 @@ use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 pub const UNTOLD: &str = "warning: the bank's earlier archive does not say that the bank has left it, so a restore from there \
     would lose all that follows. Unless this is a drill, delete it once `tallow verify-archive` passes.";
 
+const NEEDED_BY_LIMIT: &str = "`at_risk` is set, so with no archive the bank could commit nothing, and nothing was changed. Only \
+    `tallow apply` lifts the limit, and that takes an archive that works.";
+
 #[derive(Debug, clap::Args)]
 pub struct Without {
     /// Give up an archive that is emptied or gone for good, and begin anew at the `url` in bank.toml
@@ -31,7 +34,7 @@ impl Without {
     pub fn begin_anew(&self, operator: &Operator, vault: &Vault) -> Result<()> {
         let Some(planned) = operator.plan.archive.as_ref().filter(|_| self.is_given()) else { return Ok(()) };
         planned.create_folder()?;
-        let archive = ArchiveAccess::new(planned, &vault.keys)?.open()?;
+        let archive = ArchiveAccess::new(planned, vault)?.open()?;
         let unknown = Edition { generation: Generation { number: u32::MAX, nonce: 0 }, version: 0 };
         let log_end = run_with_vault(operator, vault, ReadLogEnd)?.unwrap_or(unknown);
         archive.probe().and_then(|()| archive.begin_anew(log_end)).with_context(|| cannot_write(&archive))?;
@@ -47,11 +50,17 @@ impl Without {
 /// restore can do without their bundles.
 pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
     let Some(planned) = &plan.archive else { return Ok(()) };
-    let archive = ArchiveAccess::new(planned, &vault.keys)?.open()?;
+    let archive = ArchiveAccess::new(planned, vault)?.open()?;
     match ArchiveDonor::open(archive, |call| call(), false, |_| {}) {
         Ok(donor) => donor.iter().for_each(|donor| vault.roster.follow(&donor.summary().ledger.view, false)),
         Err(error) => eprintln!("warning: the members were not compared with those in the archive: {error}"),
     }
+    Ok(())
+}
+
+/// Without a leader, the limit is taken from the last plan that was written here.
+pub fn keep_limited_archive(Operator { folder, plan, .. }: &Operator) -> Result<()> {
+    ensure!(plan.archive.is_some() || folder.archive()?.is_none_or(|last| last.at_risk.is_none()), NEEDED_BY_LIMIT);
     Ok(())
 }
 
@@ -86,7 +95,7 @@ impl Change {
             "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
              `archive = \"none\"` under [bank] to stop archiving."
         );
-        let access = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, &vault.keys)).transpose()?;
+        let access = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, vault)).transpose()?;
         let bundled =
             plan.nodes.iter().find_map(|node| ArchiveAccess::read(&operator.folder.bundle_path(node)).ok()?);
         let is_bundled = access.as_ref().zip(bundled).is_some_and(|(access, bundled)| access.calls_like(&bundled));
@@ -117,6 +126,7 @@ impl Change {
 
     /// `tallow bundles` commits nothing, and so cannot tell the old archive.
     pub fn refuse_move(&self, without: &Without) -> Result<()> {
+        ensure!(self.new.is_some() || self.old.at_risk.is_none(), NEEDED_BY_LIMIT);
         ensure!(
             self.old.named.is_none() || !self.must_leave(without),
             "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive"

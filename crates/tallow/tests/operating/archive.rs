@@ -8,7 +8,8 @@ use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
-use tallow_setup::BankFolder;
+use tallow_archive::ArchiveDonor;
+use tallow_setup::{ArchiveAccess, BankFolder, Plan};
 use tallow_wallet::{CoreSystem, Outcome};
 use tempfile::TempDir;
 
@@ -141,4 +142,36 @@ fn bases_keep_the_archive_bounded_and_verifying_finds_damage() {
     fs::write(&last, &fs::read(&last).unwrap()[..40]).unwrap();
     let found = verification(&bank);
     assert!(found["sound"] == false && last.ends_with(text(&found["damage"][0])), "{found}");
+}
+
+/// kb-4
+#[test]
+fn the_secrets_of_a_signer_do_not_yield_the_archives_key() {
+    let place = Place::new();
+    let bank = Bank::start(&[&place.flag()]);
+    let plan = Plan::read(&bank.dir().join("bank.toml")).unwrap();
+    let last_object = || {
+        let vault = BankFolder::new(bank.dir()).unwrap().vault(&plan).unwrap();
+        ArchiveAccess::new(plan.archive.as_ref().unwrap(), &vault).unwrap().open().unwrap().tip().unwrap().number
+    };
+    until("an archived object", || last_object() > 0);
+    _ = fs::remove_file(bank.dir().join("vault/archive-secret.json"));
+    assert_eq!(last_object(), 0);
+}
+
+#[test]
+#[ignore = "known bug: kb-4"]
+#[should_panic(expected = "a restore takes forged books")]
+fn a_thief_of_a_store_cannot_forge_the_archives_books() {
+    let place = Place::new();
+    let mut bank = Bank::start(&[&place.flag()]);
+    bank.run(&["apply"]);
+    bank.stop();
+    let archive = ArchiveAccess::read(&bank.dir().join("machines/a/a-store")).unwrap().unwrap().open().unwrap();
+    let tip = archive.tip().unwrap();
+    let mut books = archive.summary(&tip).unwrap().unwrap();
+    books.ledger.fees = 12345;
+    _ = archive.append(&tip, tip.state.clone(), Vec::new(), Some(books));
+    let donor = ArchiveDonor::open(archive, |call| call(), false, |_| {}).ok().flatten();
+    assert!(donor.is_none_or(|it| it.summary().ledger.fees != 12345), "a restore takes forged books");
 }

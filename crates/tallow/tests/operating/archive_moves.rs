@@ -83,3 +83,14 @@ fn a_store_whose_bundle_names_the_old_archive_raises_an_alarm() {
     tallow_setup::write_atomically(&path, &stale).unwrap();
     until("an alarm", || bank.status()["alarms"].to_string().contains("its bundle lacks the archive"));
 }
+
+#[test]
+fn no_bundle_names_a_place_that_apply_cannot_reach_or_lacks_the_archive_that_a_limit_needs() {
+    let place = Place::new();
+    let bank = limited_bank(&place, 0);
+    bank.edit_plan(|plan| plan.replace(&place.url(), &format!("{}/not/mounted", place.url())));
+    fail(bank.dir(), &["apply", "--patience=10s"], "cannot write to");
+    bank.edit_plan(|plan| plan.split("[archive]").next().unwrap().replace("[bank]\n", "[bank]\narchive = 'none'\n"));
+    fail(bank.dir(), &["bundles", "--without=archive"], "`at_risk` is set");
+    Paid::new(&bank.client(), bank.issue(1));
+}

@@ -353,3 +353,13 @@ fn a_leader_pauses_before_it_calls_a_bucket_again_that_lists_nothing() {
     assert!(bucket.calls() < 200, "{} calls", bucket.calls());
     assert!(alarms(&mut rig).contains("does not list"));
 }
+
+#[test]
+#[ignore = "known bug: kb-10"]
+#[should_panic(expected = "a replaced region cleared a payment")]
+fn a_region_clears_nothing_once_a_restore_has_taken_its_archive() {
+    let (mut rig, bucket) = bank(19);
+    rig.run(ms(1000));
+    bucket.archive().close(Generation { number: 1, nonce: 9 }).unwrap().unwrap();
+    assert!(!clears(&mut rig, 0, 1000), "a replaced region cleared a payment");
+}

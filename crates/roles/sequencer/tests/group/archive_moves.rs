@@ -103,3 +103,16 @@ fn only_an_operator_takes_up_an_archive_again_that_the_bank_left_for_none() {
     rig.run(ms(2000));
     assert!(is_archived(&mut rig, 500) == Some(true) && !archived_keys(&bucket).is_empty());
 }
+
+#[test]
+#[ignore = "known bug: kb-11"]
+#[should_panic(expected = "a restore takes the archive that was given up")]
+fn a_restore_refuses_an_archive_that_was_given_up_while_out_of_reach() {
+    let (mut rig, [old, new, _]) = places(5);
+    old.set_condition(Condition::Down);
+    begin_anew(&rig, &new);
+    assert!(clears_with(&mut rig, &new, 1));
+    old.set_condition(Condition::Sound);
+    rig.run(ms(15_000));
+    assert!(!loses(&old, 1), "a restore takes the archive that was given up");
+}

@@ -182,3 +182,14 @@ fn a_limit_that_is_lifted_amid_a_backlog_is_no_longer_stated_by_the_archive() {
         "the heir has committed 240 that the archive lacks"
     );
 }
+
+#[test]
+#[ignore = "known bug: kb-39"]
+#[should_panic(expected = "payments stopped below the limit")]
+fn a_new_leader_clears_up_to_the_limit_while_the_bucket_is_down() {
+    let (mut rig, bucket) = limited_bank(9, 1000);
+    let leader = rig.leader();
+    bucket.set_condition(Condition::Down);
+    rig.kill(leader);
+    assert!(clears(&mut rig, 0, 5000), "payments stopped below the limit");
+}
