@@ -152,3 +152,20 @@ fn without_its_archive_a_bank_is_paused_in_full_and_says_what_a_statement_waits_
     assert_eq!(bank.status()["paused"], serde_json::json!(["deposits", "payouts"]), "{pause:?}");
     assert!(String::from_utf8_lossy(&statement.stderr).contains("waiting for the archive"), "{statement:?}");
 }
+
+#[test]
+#[ignore = "known bug: kb-45"]
+#[should_panic(expected = "a quoted melt got no answer")]
+fn a_melt_that_was_quoted_before_its_limit_was_lowered_gets_an_answer() {
+    let bank = Bank::start(&[]);
+    let (client, asked) = (bank.client(), json!({ "amount": 64, "unit": "sat", "request": "DE01" }));
+    let quoted = client.post::<Value>("/v1/melt/quote/treasury", &asked).into_result().unwrap();
+    let melt = json!({ "quote": quoted["quote"], "inputs": [bank.issue(64)[0].to_input()] }).to_string();
+    bank.edit_plan(|plan| plan + "\n[limits]\npayout = 50\n");
+    run(&bank, "apply");
+    until("an answer", || {
+        let (status, body) = client.attempt("/v1/melt/treasury", Some(melt.as_bytes()), crate::bank::PATIENCE).unwrap();
+        assert!(!String::from_utf8(body).unwrap().contains(r#""reason":"limit""#), "a quoted melt got no answer");
+        status != 503
+    });
+}

@@ -104,3 +104,34 @@ fn a_thief_of_the_first_keys_cannot_guess_a_new_deposits_quote() {
     let stolen = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
     assert_ne!(stolen.nonce([1, 2]), Rig::new().tools.secrets.nonce([1, 2]));
 }
+
+#[test]
+#[ignore = "known bug: kb-25"]
+#[should_panic(expected = "what a robbed signer knew minted a deposit")]
+fn a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it() {
+    let mut rig = Rig::new();
+    // The thief has the keys, and the numbers that the signer gave its tasks.
+    let nonce = rig.tools.secrets.nonce([1, 2]);
+    let quote = MintQuote { version: api::QuoteVersion::V2, amount: 8, nonce, pubkey: None };
+    let asked = api::MintQuoteRequest { amount: 8, unit: rig.view.charter.unit.clone(), pubkey: None };
+    let Outcome::Treasury(answer) = rig.run(deposits::call(Call::NewMintQuote(asked))) else { panic!("no quote") };
+    let api::Answer::MintQuote(owners) = *answer else { panic!("no quote") };
+    let writes = traces::money(&owners.request, &rig.known()).collect();
+    rig.records.extend(Claim { writes, ..Claim::blank() }.into_records());
+    rig.reseed();
+    rig.revoke();
+    let outputs = vec![BlindedMessage { id: rig.keyset(rig.view.active_epoch().number), ..rig.output("loot", 8) }];
+    let minted = rig.run(deposits::call(Call::Mint(api::MintRequest { quote, outputs, signature: None })));
+    assert!(!matches!(minted, Outcome::Swapped(_)), "what a robbed signer knew minted a deposit");
+}
+
+#[test]
+#[ignore = "known bug: kb-26"]
+#[should_panic(expected = "an honest coin was refused")]
+fn an_honest_coin_outlives_a_revocation_without_its_blinding_factor() {
+    let mut rig = Rig::new();
+    rig.run(Operation::Swap(rig.swap("a", "b")));
+    rig.reseed();
+    rig.revoke();
+    assert!(matches!(rig.run(rig.swap_across("b", "c", false)), Outcome::Swapped(_)), "an honest coin was refused");
+}
