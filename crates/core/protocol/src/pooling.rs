@@ -63,6 +63,16 @@ pub struct Pooled {
     pub bequest: Bequest,
 }
 
+impl Pooled {
+    /// The origins whose records a history must have, if it has committed in this generation. The store stands at `head`.
+    ///
+    /// A later generation either took the tails from this store, or went on without them and may have refused them for good.
+    pub fn owed_to(&self, generation: Generation, head: Mark) -> impl Iterator<Item = Mark> {
+        let has_gone_on = generation > head.generation();
+        self.origins.iter().copied().filter(move |origin| !has_gone_on || !self.bequest.tails.contains(origin))
+    }
+}
+
 /// What the books of other histories say of their records. A source saves it, since the donors may be gone by the next run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bequest {
@@ -70,6 +80,8 @@ pub struct Bequest {
     pub epochs: Vec<Epoch>,
     /// Their payout feeds. A coin that was melted there stays spent, so its payout is owed.
     pub payouts: Vec<Payouts>,
+    /// The [origins](Pooled::origins) that stand for claims of logs' tails, which may never have committed.
+    pub tails: BTreeSet<Mark>,
 }
 
 /// A loss, as far as records go.

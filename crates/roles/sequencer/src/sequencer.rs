@@ -220,7 +220,8 @@ impl Sequencer {
             self.trimmer.reset();
         }
         for (from, inspect) in std::mem::take(&mut self.inspections) {
-            cx.reply(from, self.group.inspect(inspect)?);
+            let answer = self.group.inspect(inspect, cx)?;
+            cx.reply(from, answer);
         }
         self.shipper.check_fence(&mut self.group, cx.now);
         self.follow_leadership(cx);

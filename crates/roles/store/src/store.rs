@@ -156,7 +156,10 @@ impl Store {
         {
             cx.reply(
                 from,
-                Unpooled { generation: reply.lineage.generation, origins: replica.origins().copied().collect() },
+                Unpooled {
+                    generation: reply.lineage.generation,
+                    origins: replica.owed_to(reply.lineage.generation).collect(),
+                },
             );
         }
         match message {

@@ -317,4 +317,10 @@ impl RecordHoldings {
     pub fn origins(&self) -> impl Iterator<Item = Mark> {
         self.pooled.iter().flat_map(|pooled| pooled.origins.iter().copied()).chain([self.written])
     }
+
+    /// Those of them that this history [must have](Pooled::owed_to).
+    pub fn owed_to(&self, history: &crate::History) -> impl Iterator<Item = Mark> {
+        let (generation, head) = (history.settled_generation(), self.head());
+        self.pooled.iter().flat_map(move |pooled| pooled.owed_to(generation, head)).chain([self.written])
+    }
 }

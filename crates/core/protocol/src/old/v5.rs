@@ -192,7 +192,7 @@ pub fn pooled(reader: &mut impl Read) -> io::Result<Pooled> {
 }
 
 fn bequest(reader: &mut impl Read) -> io::Result<Bequest> {
-    Ok(Bequest { epochs: list(reader, epoch)?, payouts: list(reader, payouts)? })
+    Ok(Bequest { epochs: list(reader, epoch)?, payouts: list(reader, payouts)?, ..Bequest::default() })
 }
 
 /// Reads a list of [`Source`]s.

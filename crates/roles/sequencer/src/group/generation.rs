@@ -2,7 +2,8 @@
 //!
 //! A generation is chosen as a value is in Paxos. The fence is the promise, and entering is the acceptance. Nothing
 //! of the generation is served until an entry has committed in it, which takes a majority. So a recovery that is
-//! interrupted or raced either stands, or has left no trace outside the sequencers.
+//! interrupted or raced either stands, or has left no trace outside the sequencers. Until then the tail before the
+//! generation's first entry is applied only in memory: to the disk and to any other recovery it is still a tail.
 
 use super::library::RaftNode;
 use super::parts::generations::Entering;
@@ -19,9 +20,16 @@ use tallow_protocol::message::view::Seen;
 use tallow_protocol::{ChainHash, Generation, History, Lineage};
 
 impl Group {
-    pub fn inspect(&mut self, Inspect { id, fence, marks, wants_tail }: Inspect) -> Result<Inspected, Error> {
-        if let Some(fence) = fence {
+    pub fn inspect(
+        &mut self,
+        Inspect { id, fence, marks, wants_tail }: Inspect,
+        cx: &mut Context,
+    ) -> Result<Inspected, Error> {
+        if let Some(mut fence) = fence {
             self.raise_fence(fence.generation);
+            // A rival hears of this from nobody else, and no store would take its log under a lower incarnation.
+            fence.incarnations.retain(|node| node == self.id);
+            self.note_incarnations(&fence.incarnations, cx);
         }
         self.advance()?;
         // Some may be from nodes that this log does not list.
@@ -37,7 +45,7 @@ impl Group {
         let own = self.report();
         let may_prove = has_heard_all && !is_tail_forked;
         let is_proven = own.is_proven && may_prove;
-        let held = self.state.holdings(self.log(), end, wants_tail);
+        let held = self.settled().holdings(self.log(), end, wants_tail);
         let report = Report { last: held.report.last, history: held.report.history, is_proven, ..own };
         let marks = report.committed.iter().chain(&report.missing).copied().collect();
         let holdings = LogHoldings {
@@ -68,7 +76,7 @@ impl Group {
 
     /// Takes note that a recovery has read its log, so that it may follow into that generation.
     pub fn seal(&mut self, Seal { generation, head, .. }: Seal) {
-        if generation == self.generations.fence && head == self.state.mark() {
+        if generation == self.generations.fence && head == self.settled().mark() {
             self.generations.rivals.sealed = generation;
         }
     }
@@ -149,10 +157,18 @@ impl Group {
         Ok(())
     }
 
+    /// Goes back to its last known commit, as it leaves a generation that has not been seen to stand.
+    fn take_back_tail(&mut self) {
+        if let Some(settled) = self.generations.settled.take() {
+            self.state = settled;
+        }
+    }
+
     /// Writes the generation's first entry, unless a peer must send what comes before it.
     fn begin_generation(&mut self, Install { parent_id, parent, recovery, .. }: Install) -> Result<(), Error> {
         let head = parent.history.head();
         if recovery.sources.is_some() {
+            self.take_back_tail();
             // The recovery commits as much of the tail as leads to its parent.
             if self.log().hash(head.position) == Some(head.hash) && parent.history.covers(&self.state.mark()) {
                 let count = head.position.saturating_sub(self.state.position()) as usize;
@@ -165,7 +181,10 @@ impl Group {
             let former = self.state.as_former(self.log());
             self.state = State::new(parent_id, parent, recovery.voters.clone());
             self.node.log_mut().replace(former, &self.state, encode(&self.state).into());
-        } else if !self.can_go_on_from(parent_id, head.hash) {
+        } else if self.can_go_on_from(parent_id, head.hash) {
+            self.take_back_tail();
+            self.generations.settled = Some(self.state.clone());
+        } else {
             self.cut_back_to(&parent.history);
             return Ok(());
         }
@@ -178,7 +197,7 @@ impl Group {
     /// Whether it holds this entry, and has committed none after it. Appending there overwrites any that follow.
     fn can_go_on_from(&self, entry: LogId, hash: ChainHash) -> bool {
         let (log, LogId { term, position }) = (self.log(), entry);
-        self.state.position() <= position && log.term(position) == Some(term) && log.hash(position) == Some(hash)
+        self.settled().position() <= position && log.term(position) == Some(term) && log.hash(position) == Some(hash)
     }
 
     /// Drops the entries that are not part of this history. If a committed one is not, nothing can be kept.
@@ -190,13 +209,14 @@ impl Group {
         };
         let mut kept: Vec<_> =
             self.log().entries_after(self.state.position()).take_while(is_covered).cloned().collect();
-        let former = self.state.as_former(self.log());
+        let former = self.settled().as_former(self.log());
         if !history.covers(&self.state.mark()) {
             tracing::error!(position = self.state.position(), "setting aside a log that a recovery has left behind");
             (self.state, kept) = (State::genesis(&self.genesis), Vec::new());
         } else if self.state.position() + kept.len() as u64 == self.log().last().position {
             return;
         }
+        self.generations.settled = None;
         let log = self.node.log_mut();
         log.replace(former, &self.state, encode(&self.state).into());
         log.append(self.state.position(), kept);

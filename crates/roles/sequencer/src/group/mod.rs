@@ -83,7 +83,7 @@ pub(crate) struct Group {
 
 impl Group {
     pub fn new(config: &Config, recovered: Recovered, cx: &mut Context) -> Self {
-        let (id, Recovered { log, writer, state, promises, trust }) = (config.id, recovered);
+        let (id, Recovered { log, writer, state, settled, promises, trust }) = (config.id, recovered);
         Self {
             id,
             genesis: config.genesis.clone(),
@@ -98,7 +98,7 @@ impl Group {
             hold: None,
             pings: Pings::default(),
             rejoining: Rejoining::new(&promises, trust),
-            generations: Generations::new(&promises),
+            generations: Generations::new(&promises, settled),
             missing: Missing::new(promises.missing.clone(), promises.successors.clone()),
             old_marks: OldMarks::default(),
             forked_from: None,
@@ -114,9 +114,14 @@ impl Group {
         self.id
     }
 
-    /// As of the last entry known to be committed.
+    /// As of the last entry known to be committed, or of the first of a generation that it is beginning.
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    /// As of the last entry known to be committed, whatever becomes of its generation.
+    fn settled(&self) -> &State {
+        self.generations.settled.as_ref().unwrap_or(&self.state)
     }
 
     pub fn log(&self) -> &Log {

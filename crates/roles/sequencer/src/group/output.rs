@@ -43,7 +43,8 @@ impl Group {
             let (promised, batch, committed) = (self.promised(), self.output.batch, self.state.id);
             let (promises, bytes, prompt_since) =
                 (promised.0.clone(), self.log().unwritten_bytes(), self.clock.prompt());
-            let write = self.writer.start(self.node.log_mut(), &self.state, promised, &mut cx.random);
+            let settled = self.generations.settled.as_ref().unwrap_or(&self.state);
+            let write = self.writer.start(self.node.log_mut(), settled, promised, &mut cx.random);
             self.output.writing =
                 Some(Writing { batch, committed, promises, since: cx.now, prompt_since, bytes, outrun_at: None });
             cx.spawn(Job(Work::Write(Box::new(write))));
@@ -185,6 +186,7 @@ impl Group {
         if !ready.snapshot().is_empty() {
             let (encoded, former) = (ready.snapshot().data.clone(), self.state.as_former(self.log()));
             self.state = borsh::from_slice(&encoded).expect("the snapshot was decoded when it arrived");
+            self.generations.settled = None;
             tracing::info!(position = self.state.position(), "replacing the log with the leader's snapshot");
             self.node.log_mut().replace(former, &self.state, encoded);
         }
@@ -232,6 +234,7 @@ impl Group {
         while self.state.position() < self.node.committed().min(self.log().last().position) {
             let entry = self.node.log().entries_after(self.state.position()).next().expect("it is in the log");
             self.state.apply(entry)?;
+            self.generations.settled = None;
             self.output.applied_bytes += log::weight(entry) as u64;
             if matches!(entry.payload, Payload::Membership(_) | Payload::Recovery(_)) {
                 self.node.configure(&self.state.membership);

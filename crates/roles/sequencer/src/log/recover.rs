@@ -16,8 +16,8 @@ use crate::{Config, Error, encode};
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use tallow_disk::{Disk, Salvage, Sidestep, is_damage};
-use tallow_protocol::message::peer::LogId;
-use tallow_protocol::{Fingerprint, NodeId, Role, View, admits};
+use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
+use tallow_protocol::{Fingerprint, Generation, NodeId, Role, View, admits};
 
 /// Writes the log of one of a new bank's first sequencers.
 ///
@@ -52,6 +52,8 @@ pub(crate) struct Recovered {
     pub log: Log,
     pub writer: Writer,
     pub state: State,
+    /// The state as of the last known commit, if `state` is past that.
+    pub settled: Option<State>,
     pub promises: Promises,
     /// What the marker proves.
     pub trust: Trust,
@@ -98,6 +100,11 @@ pub(crate) fn recover(
     log.former.iter_mut().for_each(|former| former.do_without(|sequence| sequences.binary_search(&sequence).is_err()));
     log.former.retain(|former| former.held.after_min < former.held.history.head().position);
 
+    let (state, settled) = match begin_again(&log, &state, promises.lineage.generation)? {
+        Some(begun) => (begun, Some(state)),
+        None => (state, None),
+    };
+
     let is_anchored = state.ledger.timekeeping.anchors.iter().any(|it| (it.node, it.uptime.boot) == (config.id, boot));
     let is_younger = config.marker_created_at > state.ledger.view.time;
     let (marker, note) = Marker::open(memory, (config.genesis.charter.bank, config.id), is_anchored, is_younger)?;
@@ -124,11 +131,22 @@ pub(crate) fn recover(
     let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written };
 
     let sequence = sequences.last().map_or(1, |last| last + 1);
-    let tail = writer.roll(&mut log, &state, promises.clone(), sequence, random).run(ends[1], reach)?;
+    let committed = settled.as_ref().unwrap_or(&state);
+    let tail = writer.roll(&mut log, committed, promises.clone(), sequence, random).run(ends[1], reach)?;
     writer.marker.write(Note { synced: tail.end(), ..note })?;
     writer.handle_written(tail, &mut log);
     (log.written, log.unwritten_bytes) = (log.last().position, 0);
-    Ok(Recovered { log, writer, state, promises, trust })
+    Ok(Recovered { log, writer, state, settled, promises, trust })
+}
+
+/// The state as of the first entry of this generation, if that is in the log's tail.
+fn begin_again(log: &Log, committed: &State, generation: Generation) -> Result<Option<State>, Error> {
+    let tail = || log.entries_after(committed.position());
+    let is_first = |it: &LogEntry| matches!(&it.payload, Payload::Recovery(it) if it.term.generation == generation);
+    let Some(index) = tail().position(is_first) else { return Ok(None) };
+    let mut state = committed.clone();
+    tail().take(index + 1).try_for_each(|entry| state.apply(entry))?;
+    Ok(Some(state))
 }
 
 pub(super) fn sequences(disk: &dyn Disk) -> Result<Vec<u64>, Error> {

@@ -4,7 +4,7 @@ use crate::rig::*;
 use tallow_disk::SimDisk;
 use tallow_protocol::message::claim::Verdict;
 use tallow_protocol::message::recover::Seal;
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
+use tallow_protocol::message::recover::{Fence, Holdings, Inspect, Inspected, LogHoldings};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Generation, LastSeen, Lineage, Message, NodeId};
 
@@ -201,4 +201,60 @@ fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_a_voter_may_have_gone_b
             assert_eq!(rig.status(old).ledger.totals, rig.status(one).ledger.totals);
         }
     }
+}
+
+fn holdings(rig: &mut Rig, id: u32, fence: Option<Fence>) -> Box<LogHoldings> {
+    rig.post(CLIENT, id, Inspect { id: 77, fence, marks: Vec::new(), wants_tail: true });
+    let log = rig.receive(ms(100), |message| match message {
+        Message::Inspected(Inspected { id: 77, holdings: Holdings::Log(log), .. }) => Some(log.clone()),
+        _ => None,
+    });
+    log.expect("an answer")
+}
+
+/// bobbin-4
+#[test]
+fn a_recovery_that_is_abandoned_commits_no_claim_of_a_tail() {
+    for (restarts, has_proof) in [(0, true), (3, true), (0, false), (3, false)] {
+        let mut rig = Rig::new(1);
+        rig.commit(0..1);
+        rig.settle();
+        let [old, one, two] = rig.roles();
+        let committed = rig.status(old).committed;
+        rig.isolate(old);
+        rig.send_claim(old, committed, deposit(1, 1));
+        rig.run(ms(50));
+        rig.recover_into(&lineage(2, &[]), old, [old, old]);
+        rig.run(ms(100));
+        for _ in 0..restarts {
+            rig.cut_power(old);
+            rig.start(old);
+            rig.run(ms(100));
+        }
+        assert_eq!(rig.status(old).ledger.view.generation.number, 2);
+        let log = holdings(&mut rig, old, None);
+        assert!(log.has_unsettled_claims && log.written.position <= committed, "the claim passes for committed");
+
+        // The rig accepts an unknown loss whenever it overrules a generation.
+        rig.recover_into(&lineage(3, if has_proof { &[] } else { &[1] }), one, [one, two]);
+        rig.commit(2..3);
+        rig.cuts.clear();
+        rig.run(ms(10_000));
+        rig.commit(3..4);
+        assert_eq!(rig.status(old).stoppage.is_some_and(|it| it.contains("keeps spends")), !has_proof);
+    }
+}
+
+/// loom-1
+#[test]
+fn a_rival_takes_an_incarnation_that_the_stores_of_a_recovery_will_hear() {
+    let (mut rig, ..) = parted(1, 2);
+    rig.start(3);
+    rig.run(ms(100));
+    let mut fence = Fence { generation: lineage(3, &[]).generation, incarnations: Default::default() };
+    let leap = holdings(&mut rig, 3, None).incarnation.leaping(fence.generation, &mut fastrand::Rng::with_seed(1));
+    fence.incarnations.raise(NodeId(3), leap);
+    holdings(&mut rig, 3, Some(fence.clone()));
+    rig.run(ms(5000));
+    assert!(holdings(&mut rig, 3, Some(fence)).incarnation > leap, "no source can read its log");
 }

@@ -17,7 +17,7 @@ use tallow_protocol::{
 use tallow_store::{Config, Job, Store};
 
 const SIGNER: NodeId = NodeId(4);
-const OPERATOR: NodeId = NodeId(1000);
+pub const OPERATOR: NodeId = NodeId(1000);
 
 struct Process {
     store: Store,
@@ -324,7 +324,7 @@ impl Rig {
         self.read(store, self.new_read(self.log.end(), vec![lookup])).answers.remove(0)
     }
 
-    fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
+    pub fn send(&mut self, from: NodeId, to: NodeId, message: Message) {
         let blocked = self.cut_off.contains(&from) || self.cut_off.contains(&to) || self.deaf.contains(&(to, from));
         if self.random.u8(..100) >= self.loss_percent && !blocked {
             let mut at = self.now + self.random.u64(1..=2);

@@ -110,7 +110,8 @@ impl<'r, 'a> Reading<'r, 'a> {
         } else {
             let is_empty = held.written == Mark::default() && held.withdrawn.is_empty();
             let own = if is_empty { SlotSet::default() } else { held.touched.intersection(self.share) };
-            let (seal, origins) = ((head, held.read_for()), Vec::from_iter(held.origins()));
+            let (seal, origins) =
+                ((head, held.read_for()), Vec::from_iter(held.owed_to(&self.source.held.summary.history)));
             // No claim lies between two replicas of one generation that have the same books.
             let source = self.source.held;
             let is_level = *descends && self.source.descends && source.head().generation() == head.generation();

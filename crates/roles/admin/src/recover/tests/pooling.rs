@@ -2,6 +2,7 @@
 
 use super::*;
 use crate::LostKeyset;
+use crate::recover::plan::KeptTails;
 use tallow_protocol::{Epoch, EpochState, Lot, Pooled};
 
 impl Bank {
@@ -153,7 +154,7 @@ fn what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone() {
     let (mut bank, mut fork) = (Bank::new(20, 10), summary(2, 5, 9));
     fork.ledger.view.epochs[0].state = EpochState::Archived;
     let (slots, origins) = (fixture::view(2).placement.owned_by(NodeId(12)), [fork.history.head()].into());
-    let bequest = tallow_protocol::Bequest { epochs: fork.ledger.view.epochs, payouts: Vec::new() };
+    let bequest = tallow_protocol::Bequest { epochs: fork.ledger.view.epochs, ..Default::default() };
     bank.log(1, 10, 10);
     bank.store_of(12).pooled = Some(Pooled { slots, origins, bequest });
     assert_eq!((bank.verdict(), bank.lots()), ((10, Exposure::Unknown, vec![12, 13, 14, 15]), vec![]));
@@ -163,6 +164,31 @@ fn what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone() {
     bank.store(12, 4);
     bank.store_of(12).pooled = pooled;
     assert_eq!(bank.lots(), [(10, 12, None, 4)]);
+}
+
+/// loom-2
+#[test]
+fn a_tail_that_a_store_pooled_is_not_read_once_the_bank_has_gone_on_without_that_store() {
+    for is_tail in [true, false] {
+        let (mut bank, origin) = (Bank::new(20, 10), summary(2, 12, 12).history.head());
+        let mut stale = bank.store_of(12).clone();
+        let kept = KeptTails { origins: Vec::from_iter(is_tail.then_some(origin)), ..KeptTails::default() };
+        let bequest = crate::recover::plan::plan(&bank.inventory(&bank.known(&[])), Some(&kept)).unwrap().bequest;
+        stale.pooled = Some(Pooled { slots: stale.complete.clone(), origins: [origin].into(), bequest });
+        for id in 1..=3 {
+            let log = bank.log(id, 10, 10);
+            install(log, None);
+            log.settled = open_term(log);
+            log.report.committed = Some(log.settled);
+            log.ledger.apply_claim(&claim([write(Kind::Coin, 1, 101, 8), write(Kind::Output, 1, 102, 8)]));
+            let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
+            [10, 11, 13, 14, 15].into_iter().for_each(|id| bank.store_on(id, summary.clone()));
+        }
+        *bank.store_of(12) = stale;
+        assert_eq!(bank.lots().iter().any(|lot| lot.1 == 12), !is_tail, "a tail is pooled unjudged");
+        bank.store_on(15, summary(3, 5, 9));
+        assert_eq!(bank.lots().iter().any(|lot| lot.1 == 12), !is_tail, "a tail is pooled beside a fork");
+    }
 }
 
 /// pool-2

@@ -2,6 +2,7 @@
 
 use super::rivals::Rivals;
 use crate::log::Promises;
+use crate::state::State;
 use tallow_protocol::message::sequencer_admin::Install;
 use tallow_protocol::{Generation, History, Lineage};
 
@@ -13,11 +14,19 @@ pub(in crate::group) struct Generations {
     pub fence: Generation,
     pub entering: Option<Entering>,
     pub rivals: Rivals,
+    /// The state as of its last known commit, while it has applied the first entry of a generation that may be abandoned.
+    pub settled: Option<State>,
 }
 
 impl Generations {
-    pub fn new(promises: &Promises) -> Self {
-        Self { lineage: promises.lineage.clone(), fence: promises.fence, entering: None, rivals: Rivals::default() }
+    pub fn new(promises: &Promises, settled: Option<State>) -> Self {
+        Self {
+            lineage: promises.lineage.clone(),
+            fence: promises.fence,
+            entering: None,
+            rivals: Rivals::default(),
+            settled,
+        }
     }
 }
 
