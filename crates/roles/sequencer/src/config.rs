@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 use tallow_archive::Archive;
-use tallow_protocol::{NodeId, Timestamp, View};
+use tallow_protocol::{Member, NodeId, Timestamp, View};
 
 /// A sequencer's identity, sizes and patience. Only its identity and its archive affect safety.
 #[derive(Clone, Debug)]
@@ -11,6 +11,8 @@ pub struct Config {
     pub id: NodeId,
     /// The bank at position zero.
     pub genesis: View,
+    /// The members in its bundle. While it knows only the genesis it dials these addresses, since those may be another region's.
+    pub contacts: Vec<Member>,
     /// The archive that it starts with.
     pub archive: Option<Archive>,
     /// The `at_risk` that a new bank sets before its first payment.
@@ -40,6 +42,7 @@ impl Config {
         Self {
             id,
             genesis,
+            contacts: Vec::new(),
             archive: None,
             first_at_risk: None,
             segment_bytes: 32 << 20,

@@ -404,7 +404,10 @@ impl Sequencer {
             let ours = view.members.iter().filter(|member| newer.iter().all(|other| other.id != member.id));
             let listed = ours.chain(newer);
             let unlisted = self.backfillers.iter().filter(|store| listed.clone().all(|other| other.id != store.id));
-            cx.members = Some(listed.clone().chain(unlisted).cloned().collect());
+            let is_empty = view.edition().max(directory.edition()) == self.config.genesis.edition();
+            let contact = |id| self.config.contacts.iter().find(|contact| is_empty && contact.id == id);
+            let members = listed.clone().map(|member| contact(member.id).unwrap_or(member));
+            cx.members = Some(members.chain(unlisted).cloned().collect());
             let registry = &if newer.is_empty() { view } else { directory }.registry;
             (cx.access, cx.first_newcomer) = (Some(registry.access.clone()), Some(registry.first_newcomer()));
             cx.switch.clone_from(&view.controls.switch);

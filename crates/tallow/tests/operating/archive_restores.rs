@@ -388,6 +388,12 @@ fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_o
     fs::remove_dir_all(new.dir().join("data/c-store")).unwrap();
     new.start();
     succeed(new.dir(), &["status", "--wait=2min"]);
+    new.nodes.clear();
+    fs::remove_dir_all(new.dir().join("data")).unwrap();
+    new.memory = TempDir::new_in("/dev/shm").unwrap();
+    new.start();
+    restore(new.dir());
+    paid.still_stands(&new.urls());
 }
 
 /// lever-2, lever-17
