@@ -1,0 +1,11 @@
+# awning-10: an order whose expires_at plus lock_seconds is over a week away has a request that tallow wallet refuses
+
+**Found by** a tester of the merchant server and its pages (a model), at 32d1b9f9.
+
+**How it showed.** `PUT` an order that expires in 8 days, with `lock_seconds` of 60. `tallow wallet pay` of its request exits with 1: "its lock lasts over a week".
+
+**How bad.** Plain use; the OpenAPI file only says 'keep that near'. The invoice and the checkout work.
+
+**Cause.** The server bounds only lock_seconds, and the payer the whole lock.
+
+It is **open**.
