@@ -32,6 +32,9 @@ Restores refuse a new place until it holds the entry that names it. Before, its 
 
 Entries of 0.5.0 leave that position unset, so that their replay still matches the summaries of that release.
 
+Six runs on real processes made six random moves each, with `apply` killed, bundles half copied and sequencers restarted. In each, `verify-archive` then took only the last place,
+and a restore from it lost no spend.
+
 ## Costs
 
 - A leader with an old bundle archives nothing, where it used to write to the old place. Under `at_risk` each such leader holds payments for 3 s.
@@ -42,4 +45,5 @@ Entries of 0.5.0 leave that position unset, so that their replay still matches t
 
 - An offer that no leader took up stands while the log names no other archive, and for ever if most sequencers were down when it was made. A machine that kept that bundle can still move the bank
   there. Every other node then raises an alarm, but the earlier archive is not told, as in kb-11.
+- By the code, without `at_risk` the old place also goes untold if a sequencer with an even older bundle takes the lead in the quarter second after `MoveArchive`.
 - The first archive of a new bank is still begun by its leader, since `init` may run far from the bucket.
