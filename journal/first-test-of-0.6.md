@@ -54,8 +54,8 @@ reason (kc-3), and two of basket's runs failed the same check untraced. [Two lea
 
 These leads come from reading, or from one run:
 
-- **Recovery.** Since spool-2's fix, interrupted pooling can lose a melt's filing and change. trace-11 showed once with a lagging follower. A silent node that `--without` gave up stops the bank again when it returns. `Lot::with_feeds` should repeat spool-3 for a rival's
-  deposits. A generation of 2^32 - 1 panics `recover`. Raising an accepted loss does not wait for the archive. Lots are asked for again every 2 s, as in tomb-8. A page that takes 30 s ends a restore.
+- **Recovery.** trace-11 showed once with a lagging follower. A silent node that `--without` gave up stops the bank again when it returns.
+  A generation of 2^32 - 1 panics `recover`. Raising an accepted loss does not wait for the archive. Lots are asked for again every 2 s, as in tomb-8. A page that takes 30 s ends a restore.
 - **Stores.** One failed read of the manifest sets files aside. A bad index gives up its whole run. Damage is forgotten at a restart. Withdrawn runs and old log segments are not scrubbed.
   A removed `access` is not written again. `keep_name` may stop a node on a full disk.
 - **Archive.** All are [settled](bugs/leads-archive.md).

@@ -1,37 +1,23 @@
 # relic-19: After a loss in one range, a retry gets 200 while its coins stay unspent, or 11003 for its own outputs
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model). It is **open**, and is what is left of kb-22.
 
-**Rank:** 2. **Needs:** several faults (every log lost, and one range's stores restored), and an accepted loss
+**How it showed.** Every log was lost, and one of two ranges went back to backups. The retry of a swap of 16 coins got 200, and five of them were still unspent. Twelve retries of one coin got 11003 for their own outputs.
+All of those coins cleared again, within the accepted loss. A sale's name can be lost in the same way.
 
-**Promise:** docs/promises.md: "a retry gets the same bytes"; "no answer shows half of a spend". This is row kb-22.
+**Cause.** A retry is signed on one input's record, and writes none of the missing ones. An output's record does not name its spend.
 
-## Steps
+**Why 11003 cannot be fixed from today's records.** Take a swap of coin A for output X, of which only X's record is left. Take another bank, in which coin B paid for X, and only X's record is left. The two hold the same bytes.
+A swap of A for X must get 200 in the first, and 11003 in the second, where 200 would burn A. Telling them apart takes a tag of the spend in every output's record, which helps no record that is already written.
 
-1. With two stores in each zone, back up the stores. Make one swap of 16 coins, and 32 of one coin.
-2. Lose every log, restore the second range's stores, and accept the loss.
-3. Repeat each swap. Then spend its coins for other outputs.
+**Why the 200 is not mended.** The retry could claim its missing inputs. That was designed and not built, since the books may count them already or not at all, and nothing says which:
 
-## Expected
+| The claim | What goes wrong |
+|---|---|
+| The inputs alone | Their value is booked as fees, and the keyset's balance falls twice. |
+| With outputs that nobody can use | A retired keyset refuses those, and an empty one calls the claim an overdraft. A retry that gets 200 today would get 503 and raise an alarm. |
+| Outside the totals | The next loss's bound, which is worked out from totals, would miss these records. |
 
-A retry of which any record is left gets 200, and its coins are then spent.
+Nor would it protect the bank: whoever wants the coins twice spends them before the retry.
 
-## Got
-
-It showed in 3 runs of 3. In one, the large retry got 200, and 5 of its coins were `UNSPENT` afterwards. Twelve small retries got a final 11003, though the outputs were their own. All 17 coins then cleared again, five of them after a 200 that the recovered bank itself had given.
-
-## Cause
-
-crates/roles/signer/src/task/spend.rs:227 signs again on one input's record, and writes none of the missing ones. Line 255 refuses for an output's record, which cannot show whose it is.
-
-## Control
-
-No store is restored. Every retry gets 200, and every coin is spent.
-
-## A fix to try
-
-In a bank that has lost records, let a retry claim its absent keys before it is signed. To mend the second case too, an output's record needs a short tag of its spend.
-
-## Test
-
-`known-bugs/relic-19.py`.
+**Test.** `a_retry_makes_a_torn_swap_whole` is expected to fail.

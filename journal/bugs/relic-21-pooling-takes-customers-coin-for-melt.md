@@ -1,38 +1,13 @@
 # relic-21: Pooling takes a customer's coin for a melt whose payout is in no list, and the bank answers `PAID`
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model). It was part of kb-23.
 
-**Rank:** 2. **Needs:** several faults (a rival history of which only a middle range's store survives)
+**How it showed.** Of a rival history, only the store of a middle range was pooled. A third of its melted coins became spent, and their retries got `PAID`, but their payouts were in neither list.
 
-**Promise:** docs/treasury.md: "`PAID` means that the bank owes the payout". This is row kb-23.
+**Cause.** A payout is filed only in the first and last ranges. A retry has the whole quote, but filed nothing.
 
-## Steps
+**Fix.** In a recovered bank, no answer calls a quote paid until one of its [tabs](../tabs.md) is found. If there is none, the payout is first filed as doubtful.
 
-1. With three stores in each zone, stop zone c and make 24 melts.
-2. Lose zones a and b, but for the disk of a's middle store. Recover b and c.
-3. Start that store, and pool it.
-4. Repeat each melt whose coin is spent. Read the feed and the doubtful list.
+**Cost.** One more read for such an answer.
 
-## Expected
-
-Each melt that gets `PAID` is in one of the lists.
-
-## Got
-
-About a third of the coins become `SPENT`, and their retries get 200 and `PAID`. None of those payouts is in either list, even after the retries, in 3 runs of 3. `recover` counts 24 doubtful payouts and says to pay those that the list shows. It shows none.
-
-## Cause
-
-A payout's terms are filed only in the first and last ranges. crates/roles/admin/src/recover/plan/amend.rs:28 takes over the numbers without them. crates/roles/signer/src/task/spend.rs:227 answers a retry, which has the whole quote, and files nothing.
-
-## Control
-
-The first range's store survives too, and every such payout is listed.
-
-## A fix to try
-
-In a bank that has lost records, have a melt's retry file its payout if that is missing. The core system already matches by quote.
-
-## Test
-
-`known-bugs/relic-21.py`.
+**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once`, which tries every set of lost slots.

@@ -1,38 +1,20 @@
 # relic-22: A deposit number is given out twice, and after the recovery a reader still never sees the second deposit
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model). It is **open**, and is part of kb-23.
 
-**Rank:** 2. **Needs:** several faults (every disk restored, and a wrong `--disks-are-current`), with two copies of `treasury/`
+**How it showed.** Deposit A was read as number 1. Every disk was restored, an operator wrongly gave `--disks-are-current`, and deposit B got number 1. The reader's mark then stopped the bank.
+After the recovery the reader resumed after 1, and never met B. It was told that numbers were missing, and to compare with its own records.
 
-**Promise:** docs/treasury.md: "a number never changes its meaning". This is row kb-23.
+**Cause.** `unsure_deposits` renumbers only an uncommitted tail's deposits. No ledger says how many deposits there were when a term began.
 
-## Steps
+**Fixes that were weighed.** None was built.
 
-1. Back up every disk. From one `treasury/`, report deposit A, and read it as number 1.
-2. Restore the backups, and say `--disks-are-current`. From another `treasury/`, report deposit B.
-3. The first folder's mark now stops the bank. Accept the loss, report both deposits again, and run `resume-mints`.
-4. The reader resumes after 1.
+| Idea | What it lacks |
+|---|---|
+| Keep that count for each term, and renumber from the fork | A mark names one term. If the lost history had more elections than the restored one, it looks just like a plain restore, and shows no fork. |
+| Renumber all since the last `--disks-are-current` | Every later restore would renumber all deposits since the last power cut. |
+| Skip numbers at `--disks-are-current` | Readers would hear of missing numbers after each power cut. |
 
-## Expected
+The first would be complete if that flag also raised the term's number past any that a lost history could have reached. That is the fix to try.
 
-The reader meets B, under a new number if need be.
-
-## Got
-
-B keeps number 1. The reader is told that the numbers from 2 are missing, meets A again, and never meets B, in 3 runs of 3. Payouts have a doubtful list for this case, and deposits have none.
-
-## Cause
-
-crates/roles/admin/src/recover/choose/histories.rs:112 renumbers only the deposits of an uncommitted tail. Here the recovery has a mark that its history lacks, and so could tell that later deposits may have taken used numbers.
-
-## Control
-
-The loss is accepted before B is reported. B gets a new number, and the reader meets it.
-
-## A fix to try
-
-Keep the last deposit's number with each term's opening. At a loss, renumber every deposit since the last term that the lacked mark shares.
-
-## Test
-
-`known-bugs/relic-22.py`.
+**Test.** `a_reader_meets_a_deposit_whose_number_a_lost_history_had_used` is expected to fail.

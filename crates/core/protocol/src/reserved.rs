@@ -24,6 +24,9 @@ pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 /// Where pooling notes the records that it [cannot take](crate::displaced). Its outputs add up to what was honoured twice.
 pub const DISPLACED: EpochNumber = EpochNumber::MAX - 6;
 
+/// Where each melt notes its quote, beside each copy of its payout. It is like [`PAYOUT_FEED`].
+pub const TABS: EpochNumber = EpochNumber::MAX - 7;
+
 /// Where the names that last for ever are filed.
 pub const SALES: EpochNumber = EpochNumber::MAX - 2;
 
@@ -47,5 +50,5 @@ pub fn is_keyless(epoch: EpochNumber) -> bool {
 /// Whether the epoch's totals are amounts of money. The others only count records.
 #[inline]
 pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS | DISPLACED) && !is_sales(epoch)
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS | DISPLACED | TABS) && !is_sales(epoch)
 }

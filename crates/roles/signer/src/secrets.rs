@@ -156,6 +156,11 @@ impl Secrets {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&melt.0.0[..], b"change"].concat()).as_bytes()))
     }
 
+    /// The key under which a melt records that the payout of the quote with this digest is on file.
+    pub(crate) fn tab_key(&self, quote: &Digest) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&quote.0[..], b"tab"].concat()).as_bytes()))
+    }
+
     /// Turns a value that is unique into one that also cannot be guessed.
     pub(crate) fn nonce(&self, unique: [u64; 2]) -> Hex<16> {
         Hex(truncate(blake3::keyed_hash(&self.nonces, unique.map(u64::to_le_bytes).as_flattened()).as_bytes()))

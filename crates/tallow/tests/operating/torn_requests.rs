@@ -5,7 +5,10 @@ use crate::pooling::{await_alarms, recover, with_work_in_a_lost_zone};
 use crate::rig::Rig;
 use crate::treasury::{money, quote, report, text, try_mint};
 use crate::treasury_losses::{accept, deposit, listed};
+use serde_json::{Value, json};
+use tallow_cashu::Code;
 use tallow_cashu::token::Coin;
+use tallow_wallet::Outcome;
 
 /// spool-3
 #[test]
@@ -46,6 +49,66 @@ fn after_losing<T>(lost: &[usize], spend: impl Fn(&Bank, Vec<Coin>) -> T) -> (Ri
     accept(&rig, &["--accept-loss=10000", "--last-payout=0"]);
     rig.await_health();
     (rig, spends)
+}
+
+/// Returns the request.
+fn melt(bank: &Bank, coins: Vec<Coin>) -> Value {
+    let terms = json!({ "amount": coins[0].amount, "unit": "sat", "request": "Alice" });
+    let quote: Value = bank.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
+    let request = json!({ "quote": quote["quote"], "inputs": [coins[0].to_input()] });
+    send(bank, &request).into_result().unwrap();
+    request
+}
+
+fn send(bank: &Bank, melt: &Value) -> Outcome<Value> {
+    bank.client().post("/v1/melt/treasury", melt)
+}
+
+/// Repeats each melt twice, and counts the numbers that each quote then has in the two lists.
+fn filings_after_retries(bank: &Bank, melts: &[Value], may_refuse: bool) -> Vec<usize> {
+    for melt in melts.iter().chain(melts) {
+        match send(bank, melt) {
+            Outcome::Cleared(answer) => assert_eq!(answer["state"], "PAID"),
+            // Only its output in the books is left, which names no spend.
+            Outcome::Refused(refused) if may_refuse && refused.is(Code::QuotePaid) => {}
+            other => panic!("a melt that was confirmed gets {other:?}"),
+        }
+    }
+    let lists = [listed(bank, "payouts", 0), listed(bank, "doubtful", 1 << 62)].concat();
+    bank.run(&[
+        "treasury",
+        "acknowledge",
+        &lists.iter().flat_map(|it| it["number"].as_u64()).max().unwrap().to_string(),
+    ]);
+    let books = money(bank);
+    assert_eq!([&books["fees"], &books["deposits_owed"], &books["payouts_owed"]], [0, 0, 0], "{books}");
+    let numbers = |melt: &Value| {
+        let own = lists.iter().filter(|it| it["quote"] == melt["quote"]);
+        std::collections::BTreeSet::from_iter(own.map(|it| it["number"].as_u64())).len()
+    };
+    melts.iter().map(numbers).collect()
+}
+
+/// relic-24
+#[test]
+fn a_quote_whose_payout_is_on_file_takes_no_second_coin_and_is_filed_once() {
+    let (rig, melts) = after_losing(&[0, 1], melt);
+    let spares = rig.issue(255);
+    for melt in &melts {
+        let path = format!("/v1/melt/quote/treasury/{}", text(&melt["quote"]));
+        assert_eq!(rig.client().call::<Value>(&path, None).into_result().unwrap()["state"], "PAID");
+        let spare = spares.iter().find(|coin| melt["inputs"][0]["amount"] == coin.amount).unwrap();
+        let second = send(&rig, &json!({ "quote": melt["quote"], "inputs": [spare.to_input()] }));
+        assert!(matches!(&second, Outcome::Refused(it) if it.is(Code::QuotePaid)), "{second:?}");
+    }
+    assert_eq!(filings_after_retries(&rig, &melts, false), [1; 48]);
+}
+
+/// relic-21
+#[test]
+fn a_melt_whose_payout_is_lost_is_filed_once_by_its_retry() {
+    let (rig, melts) = after_losing(&[0, 2], melt);
+    assert_eq!(filings_after_retries(&rig, &melts, true), [1; 48]);
 }
 
 #[test]

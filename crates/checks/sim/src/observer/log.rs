@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, DEPOSIT_FEED, EpochNumber, Generation, Source, Totals};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Generation, Source, Totals, is_money};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 use tallow_runs::Tombstone;
 
@@ -359,8 +359,8 @@ impl Log {
         }
         self.ledger.apply_claim(claim);
         super::accounts::check_restrictions(claim, &self.ledger)?;
-        // A report that only lists its deposit again moves no money.
-        let is_booked = claim.writes.iter().any(|write| write.epoch != DEPOSIT_FEED);
+        // A claim that only lists a deposit or a payout again moves no money.
+        let is_booked = claim.writes.iter().any(|write| is_money(write.epoch));
         let times = u64::from(is_booked) + self.spends.get(&claim.spend).map_or(0, |earlier| earlier.times);
         self.spends.insert(claim.spend, Committed { position, at: now, times });
         Ok(())

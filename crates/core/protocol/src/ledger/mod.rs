@@ -14,7 +14,7 @@ mod timekeeping;
 use crate::{
     BOOKS, CANCELLED, CHANGE, Claim, Command, Correction, DEPOSIT_FEED, Daybook, Entry, Epoch, EpochNumber, EpochState,
     FeedGap, Fingerprint, HoldId, Kind, Loss, Mark, PAYOUT_FEED, PayoutStep, Payouts, Position, Recovery, Restriction,
-    Timekeeping, Timestamp, Totals, Turnover, VOUCHERS, View, Write, day_of, is_money, is_sales,
+    TABS, Timekeeping, Timestamp, Totals, Turnover, VOUCHERS, View, Write, day_of, is_money, is_sales,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
@@ -183,7 +183,7 @@ impl Ledger {
                 self.is_next_deposit(claim).then_some(()).ok_or(Objection::Misnumbered)?;
                 continue;
             }
-            if (write.epoch, write.kind) == (CHANGE, Kind::Coin) {
+            if matches!((write.epoch, write.kind), (CHANGE | TABS, Kind::Coin)) {
                 continue;
             }
             if write.epoch == PAYOUT_FEED {
@@ -223,12 +223,12 @@ impl Ledger {
         }
         match claim.payout.as_deref() {
             // A payout must be paid for by what its claim issues into the books.
-            Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }))
-                if booked(claim) != u128::from(amount) =>
-            {
-                Err(Objection::CreatesValue)
+            Some(
+                &PayoutStep::Add(amount) | &PayoutStep::Recount(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }),
+            ) if booked(claim) != u128::from(amount) => Err(Objection::CreatesValue),
+            Some(PayoutStep::Add(_) | PayoutStep::File | PayoutStep::Refile(_)) if !self.is_next_payout(claim) => {
+                Err(Objection::Misnumbered)
             }
-            Some(PayoutStep::Add(_) | PayoutStep::File) if !self.is_next_payout(claim) => Err(Objection::Misnumbered),
             _ if is_plain_swap => Ok(()),
             _ => Ok(self.check_limits(claim)?),
         }

@@ -75,12 +75,18 @@ pub fn lookup(slot: u16, number: u64) -> Lookup {
 }
 
 impl Ledger {
-    /// If the claim is a melt's, the same claim with its payout filed under the next number. `entry` is to hold it.
+    /// If the claim asks for it, the same claim with its payout filed under the next number. `entry` is to hold it.
     #[inline]
     pub fn file_payout(&self, claim: &Claim, entry: (Term, Position)) -> Option<Claim> {
-        let PayoutStep::Owe(quote) = claim.payout.as_deref()? else { return None };
-        let mut claim = Claim { payout: Some(Box::new(PayoutStep::Add(quote.amount))), ..claim.clone() };
-        claim.writes.extend(self.payout_writes(self.payouts.last + 1, quote, Some(self.view.time), Some(entry)));
+        let (quote, step, time, entry) = match claim.payout.as_deref()? {
+            PayoutStep::Owe(quote) => (quote, PayoutStep::Add(quote.amount), Some(self.view.time), Some(entry)),
+            // Nothing can be missing, so an earlier release filed it.
+            PayoutStep::Refile(_) if self.losses.is_empty() => return Some(Claim { payout: None, ..claim.clone() }),
+            step @ PayoutStep::Refile(quote) => (quote, step.clone(), None, None),
+            _ => return None,
+        };
+        let mut claim = Claim { payout: Some(Box::new(step)), ..claim.clone() };
+        claim.writes.extend(self.payout_writes(self.payouts.last + 1, quote, time, entry));
         Some(claim)
     }
 
@@ -114,6 +120,9 @@ impl Ledger {
         match (claim.payout.as_deref(), entry) {
             (Some(&PayoutStep::Add(amount)), Some(_)) if amount == quote.amount => {
                 writes == self.payout_writes(self.payouts.last + 1, &quote, Some(self.view.time), entry)
+            }
+            (Some(PayoutStep::Refile(quote)), _) => {
+                writes == self.payout_writes(self.payouts.last + 1, quote, None, None)
             }
             (Some(PayoutStep::File), _) => self.file_listed_payout(entry.unwrap_or_default()).as_ref() == Some(claim),
             _ => false,

@@ -127,6 +127,12 @@ impl Payouts {
                 self.note_rejected(number, amount);
             }
             PayoutStep::RejectedElsewhere { number, amount } => self.note_rejected(number, amount),
+            PayoutStep::Recount(amount) => self.total += u128::from(amount),
+            PayoutStep::Refile(_) => {
+                self.last += 1;
+                self.doubtful.own.insert(self.last);
+                self.doubtful.count += 1;
+            }
             PayoutStep::Owe(_) | PayoutStep::Forget(_) | PayoutStep::AcknowledgeListed(..) => {
                 crate::old::payouts::replay(self, step);
             }

@@ -13,7 +13,7 @@ impl Leader {
                 let step = PayoutStep::Acknowledge { through, settled: self.settled, sum };
                 Some(Claim { payout: Some(Box::new(step)), ..claim.clone() })
             }
-            Some(PayoutStep::Owe(_)) => self.ledger.file_payout(claim, next_entry(group)),
+            Some(PayoutStep::Owe(_) | PayoutStep::Refile(_)) => self.ledger.file_payout(claim, next_entry(group)),
             _ => self.ledger.number_deposit(claim),
         }
     }

@@ -18,7 +18,7 @@ use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, P
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, Write, is_sales};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, TABS, Write, is_sales};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Deal<'a> {
@@ -216,7 +216,9 @@ impl<'a> Deal<'a> {
     pub(super) fn output_taken(self, epoch: EpochNumber) -> Refusal {
         match self {
             _ if is_sales(epoch) => Refusal::new(Code::SaleCollected, "another spend has collected this sale"),
-            Self::Melt(_) if epoch == BOOKS => Refusal::new(Code::QuotePaid, "the quote is already paid"),
+            Self::Melt(_) if matches!(epoch, BOOKS | TABS) => {
+                Refusal::new(Code::QuotePaid, "the quote is already paid")
+            }
             // Wallets look for this very text, and then skip ahead in their derivation counters.
             _ => Refusal::new(Code::AlreadySigned, "outputs have already been signed"),
         }

@@ -9,6 +9,7 @@ mod deal;
 mod deposit;
 mod deposit_feed;
 mod deposit_sums;
+mod filing;
 mod mark;
 mod paging;
 mod payout_feed;
@@ -153,6 +154,8 @@ pub(crate) struct Task {
     /// Whether it has started again to be sure of a refusal. A refresh from before the refusal's grounds proves nothing,
     /// since a twin of this request may have committed in between.
     has_doubted: bool,
+    /// Every record that it has found was written by this position. It is `None` once a claim of its own has committed.
+    found_by: Option<Position>,
     state: State,
 }
 
@@ -172,6 +175,8 @@ enum State {
     Mark(mark::MarkExchange),
     DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
+    /// It has its answer, which says that a payout is owed.
+    Filing(Box<filing::Filing>),
     /// It signs its refusal.
     Refusing(Refusal),
 }
@@ -209,13 +214,16 @@ impl Task {
     pub fn start(operation: Arc<Operation>, unique: [u64; 2], known: &Known) -> (Self, Need) {
         let (mut task, _) = Self::start_after_refresh(operation, unique);
         let step = task.begin(known);
-        let need = task.settle(step);
+        let need = task.settle(step, known);
         (task, need)
     }
 
     /// The same, for an operation that is likely to need the leader.
     pub fn start_after_refresh(operation: Arc<Operation>, unique: [u64; 2]) -> (Self, Need) {
-        (Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing }, Need::TryRefresh)
+        (
+            Self { operation, unique, refreshed: None, has_doubted: false, found_by: None, state: State::Refreshing },
+            Need::TryRefresh,
+        )
     }
 
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
@@ -229,6 +237,11 @@ impl Task {
     /// Takes the answer to the last need, and gives the next.
     pub fn advance(&mut self, progress: Progress, known: &Known) -> Need {
         let setting = Setting { operation: &self.operation, known, refreshed: self.refreshed };
+        match &progress {
+            Progress::Read(reading) => self.found_by = self.found_by.max(Some(reading.found_by)),
+            Progress::Claimed(Claimed::Committed) => self.found_by = None,
+            _ => {}
+        }
         let step = match (&mut self.state, &*self.operation, progress) {
             (State::Refreshing, _, Progress::Refreshed(position)) => {
                 self.refreshed = Some(position);
@@ -239,6 +252,7 @@ impl Task {
                 let (code, detail) = (refusal.code.number().into(), refusal.detail.to_string());
                 Ok(treasury::reply(api::Answer::Refused(SignedRefusal { code, detail, signature: signatures[0] })))
             }
+            (State::Filing(filing), _, progress) => return filing.advance(progress),
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
             (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
                 task.advance(progress, report, known)
@@ -278,7 +292,7 @@ impl Task {
             (State::Sales(sales), Operation::Sales(request), progress) => sales.advance(progress, request),
             (_, _, progress) => unexpected(&progress),
         };
-        self.settle(step)
+        self.settle(step, known)
     }
 
     pub fn operation(&self) -> &Operation {
@@ -360,13 +374,21 @@ impl Task {
         Ok(need)
     }
 
-    fn settle(&mut self, step: Result<Need, Stop>) -> Need {
+    fn settle(&mut self, step: Result<Need, Stop>, known: &Known) -> Need {
         match step {
-            Ok(need) => need,
             Err(Stop::Unsure(_)) if !self.has_doubted => {
                 (self.state, self.has_doubted) = (State::Refreshing, true);
                 Need::Refresh
             }
+            Ok(Need::Reply(outcome)) | Err(Stop::Unsure(outcome))
+                if let Some((quote, found_by)) =
+                    filing::at_risk(&self.operation, &outcome, known).zip(self.found_by) =>
+            {
+                let (filing, need) = filing::Filing::start(quote, outcome, found_by, known);
+                self.state = State::Filing(filing.into());
+                need
+            }
+            Ok(need) => need,
             Err(Stop::Reply(Outcome::Refused(refusal)) | Stop::Unsure(Outcome::Refused(refusal)))
                 if let Operation::Treasury(call) = &*self.operation
                     && let Some(digest) = call.refusal_digest(refusal.code.number().into()) =>

@@ -7,7 +7,8 @@ use super::refund::{self, Holder};
 use super::survey::Survey;
 use super::traces::Traces;
 use super::{
-    Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, on_curve, sales, terms, unexpected, witnesses,
+    Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, filing, on_curve, sales, terms, unexpected,
+    witnesses,
 };
 use crate::compact::Few;
 use crate::keyring::KeyName;
@@ -18,7 +19,9 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write, displaced};
+use tallow_protocol::{
+    Claim, Epoch, EpochState, Kind, PayoutStep, Position, Provisos, TABS, Table, View, Write, displaced,
+};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -48,6 +51,8 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
+    /// Whether it is a melt whose payout is on file, though a loss has taken its inputs.
+    is_filed: bool,
     /// Present once rivals are found to hold its inputs, in a bank that may have pooled it all the same.
     displacement: Option<Box<Survey>>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
@@ -88,6 +93,7 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
+            is_filed: false,
             displacement: None,
             barred: None,
         };
@@ -191,6 +197,9 @@ impl Spend {
         self.claim.writes.extend(self.names.iter().zip(&self.points).enumerate().map(write));
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
+        if let Deal::Melt(melt) = deal {
+            self.claim.writes.extend(filing::tabs(&melt.quote, setting.known));
+        }
         // It comes last, so that a wallet hears of signed outputs first.
         for sale in deal.sale().into_iter().flat_map(SaleNames::iter) {
             let write = sales::write(&sale, setting.known);
@@ -274,6 +283,24 @@ impl Spend {
         if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
             return Ok(self.repeat(reading.found_by, deal));
         }
+        let is_found = |answer: &Answer| matches!(answer, Answer::Found(record) if record.epoch != TABS);
+        let is_own_tab =
+            |it: &Answer| matches!(it, Answer::Found(it) if (it.epoch, it.spend) == (TABS, Some(self.claim.spend)));
+        self.is_filed = outputs.iter().any(is_own_tab);
+        // If only its tabs are left, it clears again. Otherwise it cannot, and has its answer unless that needs its allotment.
+        if self.is_filed
+            && answers.iter().rev().take(if self.allotment.is_some() { 1 } else { usize::MAX }).any(is_found)
+        {
+            return Ok(self.repeat(reading.found_by, deal));
+        }
+        let others;
+        let outputs = if self.is_filed {
+            others =
+                Vec::from_iter(outputs.iter().filter(|it| is_found(it) || !matches!(it, Answer::Found(_))).cloned());
+            &others
+        } else {
+            outputs
+        };
         if records.clone().next().is_some() {
             if !setting.known.may_have_lost_records() {
                 return Err(deal.input_taken().into());
@@ -359,7 +386,7 @@ impl Spend {
             self.verified = Verified::Nothing;
         }
         match self.verified {
-            Verified::Everything => Ok(Need::Claim(self.absent_at, self.claim.clone())),
+            Verified::Everything => Ok(self.to_claim(deal)),
             _ => self.verify(deal, setting),
         }
     }
@@ -446,7 +473,16 @@ impl Spend {
             refund::check_holder(&melt.quote, allotment.holder, setting.known)?;
         }
         self.verified = Verified::Everything;
-        Ok(Need::Claim(self.absent_at, self.claim.clone()))
+        Ok(self.to_claim(deal))
+    }
+
+    fn to_claim(&self, deal: Deal) -> Need {
+        let mut claim = self.claim.clone();
+        if let (true, Deal::Melt(melt)) = (self.is_filed, deal) {
+            claim.writes.retain(|write| write.epoch != TABS);
+            claim.payout = Some(Box::new(PayoutStep::Recount(melt.quote.amount)));
+        }
+        Need::Claim(self.absent_at, claim)
     }
 
     /// Stops the node rather than sign what the committed claim did not pay for.

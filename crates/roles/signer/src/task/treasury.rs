@@ -62,7 +62,9 @@ impl Treasury {
                 // An amount of zero has no records to look up, and is never booked.
                 let payout = Booking { amount: quote.amount.max(1), ..Booking::payout(quote) };
                 let refund = Traces::lookups(&refund::request(quote, known), known);
-                survey(refund.into_iter().chain(payout.lookups(known)).collect())
+                let tabs = known.may_have_lost_records().then(|| super::filing::tabs(quote, known));
+                let tabs = tabs.iter().flatten().map(super::deal::lookup);
+                survey(refund.into_iter().chain(payout.lookups(known)).chain(tabs).collect())
             }
             // It is judged by the treasury keys as they are now.
             Call::Acknowledge(_) => Need::Refresh,

@@ -295,3 +295,22 @@ fn a_second_run_gives_a_melt_its_change_only_if_the_first_had_begun_to_pool_that
     let inputs = Vec::from_iter(records(&melt(103)).into_iter().filter(|it| it.kind != Kind::Output));
     assert_eq!([has_change(&inputs), has_change(&records(&melt(104)))], [true, false]);
 }
+
+#[test]
+fn a_second_run_files_a_melt_of_which_the_first_had_pooled_only_a_middle_range() {
+    let melt = |filing| {
+        let middle = [write(Kind::Coin, 1, 101, 8), write(Kind::Coin, CHANGE, 109, 1)];
+        let ends = [(tallow_protocol::TABS, 110), (tallow_protocol::PAYOUT_FEED, filing)];
+        let outputs = [write(Kind::Output, BOOKS, 102, 4), write(Kind::Output, 1, 103, 4)];
+        let writes = [middle, ends.map(|(epoch, key)| write(Kind::Coin, epoch, key, 1)), outputs].concat();
+        Claim { writes: writes.into(), ..spend(&[], 1) }
+    };
+    let mut bank = Bank::new(20, 10);
+    let last = Mark { term: Term { number: 2, nonce: 2, ..Term::default() }, position: 13, hash: [1; 16] };
+    bank.store_of(10).pooled = Some(tallow_protocol::Pooled { origins: [last].into(), ..Default::default() });
+    let pools = |stored: &[Record]| {
+        let verdict = verdict(&bank, vec![tail(2, claims(&[&melt(111)]))], stored);
+        [(TAIL_INPUTS, 111), (TAIL_OUTPUTS, 103)].map(|(lot, key)| keys(&verdict, lot).contains(&fixture::key(key)))
+    };
+    assert_eq!([pools(&records(&melt(111))[..2]), pools(&records(&melt(112)))], [[true; 2], [false; 2]]);
+}

@@ -1,4 +1,4 @@
-//! Deposits of which a recovery has lost some records.
+//! Deposits and melts of which a recovery has lost some records.
 
 use super::deposits::{is_cancelled, quote, recorded};
 use super::*;
@@ -62,6 +62,28 @@ fn any_record_of_a_mint_or_a_cancellation_keeps_the_deposit_closed() {
             }
         });
     }
+}
+
+/// relic-21, relic-24
+#[test]
+fn whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once() {
+    let melt = |rig: &mut Rig, coin: &str, blanks: [&str; 2]| {
+        let quote = MeltQuote::with_password(4, "x".into(), Hex([1; 16]));
+        let (inputs, outputs) = (vec![rig.coin(coin, 16)], Some(blanks.map(|it| rig.output(it, 0)).into()));
+        rig.run(super::deposits::call(Call::Melt(tallow_cashu::treasury::MeltRequest { quote, inputs, outputs })))
+    };
+    let is_tab = |record: &Record| record.epoch == tallow_protocol::TABS;
+    let tabs = |rig: &Rig| rig.records.iter().filter(|it| is_tab(it)).count();
+    let check = |rig: &mut Rig, is_filed| {
+        let expected = if is_filed { tabs(rig) } else { 2 };
+        assert!(!is_filed || code(melt(rig, "z", ["x", "y"])) == Code::QuotePaid);
+        let [first, _, last] = [["c", "b"], ["b", "c"], ["c", "b"]].map(|blanks| melt(rig, "a", blanks));
+        let is_paid = !matches!(&first, Outcome::Refused(it) if it.code == Code::AlreadySigned);
+        assert_eq!((first, tabs(rig)), (last, if is_paid || is_filed { expected } else { 0 }));
+        let keys = std::collections::BTreeSet::from_iter(rig.records.iter().map(|it| (it.key, it.shelf())));
+        assert_eq!(keys.len(), rig.records.len(), "a record is written twice");
+    };
+    after_each_loss(|rig| _ = melt(rig, "a", ["b", "c"]), is_tab, check);
 }
 
 /// treasury-13
