@@ -1,41 +1,16 @@
-# wrench-2: `rotate`, `apply` and `upgrade` give the nodes a revoked access key untried, and a bank with `at_risk` stops
+# wrench-2: commands gave the nodes a revoked access key
 
-**Found by** a tester of the operator's commands (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the operator's commands (a model).
 
-**Rank:** 3. **Needs:** a command
+**How it showed.** One folder replaced the bucket's access key. `rotate seed`, `apply` or `upgrade` from an older folder then gave the nodes the
+revoked one, and a bank with `at_risk` stopped.
 
-**Promise:** docs/operating.md: `upgrade` "refuses a `machines/` that is older than the bank"; `apply` does not undo "an archive that another folder
-has applied", and payments go on during it (O9).
+**Cause.** The archive's fingerprint omits the credentials. A key was tried only by `apply` and `bundles`, and only if that folder's own bundles lacked it.
 
-## Steps
+**Fix.** The check that all those commands share reads the archive's end, and refuses on a 401 or 403. `upgrade` does so with the bundles' key.
 
-At `at_risk = 0`, folder A replaces the bucket's access key by `apply`, and the old key is revoked. Folder B, a copy from before, runs
-`rotate seed` (or the argument `apply` or `upgrade`), and `machines/` is copied. These are steps 2 and 3 of "After a theft of signing keys".
+**Turned down.** Refusing on any error. A bucket that is down would then hold up `revoke`, and the `apply` that lifts `at_risk`.
 
-With `typo` there is one folder: the new key is mistyped in `s3-credentials`, and `rotate seed` comes next.
+**Cost.** Up to three calls to the bucket for each command, or their timeout. An old key still passes while the bucket is down, or no leader answers.
 
-## Got
-
-No command refuses. Sequencers and stores take up the dead key and get 403s, and no payment clears. The command waits for a leader. `status` names the cause.
-
-It showed in 4 of 4 runs, one each of `seed`, `apply`, `upgrade` and `typo`. The controls of `seed` and `typo` passed. The other forms and controls were not run.
-
-## Cause
-
-No fix caused it: those of lever-12, shift-5 and trail-6 leave it. Every check compares the fingerprint, which omits the credentials.
-
-- operate/apply.rs `open_vault` (`rotate`, `revoke`) never calls `prepare`.
-- archive_change.rs `prepare` skips the probe if *this folder's* bundles have the same key (`is_bundled`), as those of an old folder do.
-- upgrade.rs `check_bundles` does not probe.
-
-## Control
-
-If B has the new key, `rotate seed` ends and payments clear.
-
-## A fix to try
-
-Probe the access that the bundles will hold, in every command that ends in a copy, and refuse on a 403.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Test.** `no_command_gives_the_nodes_an_access_key_that_the_bucket_refuses`

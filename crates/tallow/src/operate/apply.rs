@@ -26,9 +26,9 @@ pub struct Options {
     /// How long to wait without progress, for example for a new machine to be started
     #[arg(long, default_value = "10min", value_parser = tallow_time::parse_duration)]
     patience: Duration,
-    // There is no gain to measure. It is off since an old plan could lift a limit unnoticed, so turn it on only to undo another
-    // operator's change. See journal/bugs/trail-6-an-old-plan-undid-a-remedy.md.
-    /// Also undo changes of the terms or the archive that were not made from this folder
+    // There is no gain to measure. It is off since an old plan could lift a limit unnoticed, so turn it on only to lift one, or to
+    // undo another operator's change. See journal/bugs/trail-6-an-old-plan-undid-a-remedy.md.
+    /// Also raise or remove limits, and undo changes of the terms or the archive that were not made from this folder
     #[arg(long)]
     overwrite: bool,
     #[command(flatten)]
@@ -49,9 +49,12 @@ pub fn run(options: Options) -> Result<()> {
     let (mut checked, view) = Checked::with_bank(&operator)?;
     refuse_strangers(&operator, &checked)?;
     let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
+    let settings = settings(plan, &view, &archive);
     if !options.overwrite {
-        drift::refuse(&settings(plan, &view, &archive), &checked.vault.roster.agreed)?;
+        drift::refuse(&settings, &checked.vault.roster.agreed)?;
+        drift::refuse_lifting(&settings)?;
     }
+    drift::forget_edited(&settings, &mut checked.vault.roster.agreed);
     let is_unwanted = |node: &&Member| checked.knew(node) && plan.node(&node.name).is_none();
     let call_off = view.registry.enrolled.iter().filter(is_unwanted);
     let enrol = Enrol {
@@ -140,7 +143,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     print("The bundles in machines/ and admin/ are up to date.")
 }
 
-/// Refuses what `apply --dry-run` would, as far as this folder and the bank's state let that be known.
+/// Refuses what `apply --dry-run` would, but for lifting a limit, as far as this folder and the bank's state let that be known.
 pub fn check(operator: &Operator) -> Result<()> {
     if !operator.folder.can_read_vault() {
         return vet_without_bank(operator);
@@ -187,6 +190,7 @@ pub(super) fn vet_with_bank(operator: &Operator, vault: &mut Vault, view: &View)
          use the newer bank.toml"
     );
     let archive = Change::work_out(operator, vault)?;
+    archive.try_access_key(&operator.plan)?;
     drift::forget_after_recovery(view, &mut vault.roster.agreed);
     drift::note(settings(&operator.plan, view, &archive), &mut vault.roster.agreed);
     Ok(archive)

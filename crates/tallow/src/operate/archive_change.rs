@@ -2,7 +2,7 @@
 //! names another, so that no restore from an old plan takes its end for the bank's.
 
 use super::Operator;
-use super::drift::Setting;
+use super::drift::{Setting, lifts};
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk};
@@ -68,13 +68,29 @@ pub fn keep_limited_archive(Operator { folder, plan, .. }: &Operator) -> Result<
 pub fn settings(bank: (Option<Fingerprint>, Option<u64>), plan: (Option<Fingerprint>, Option<u64>)) -> [Setting; 2] {
     fn setting<T: ToString>(key: &'static str, values: [Option<T>; 2]) -> Setting {
         let [in_bank, in_plan] = values.map(|value| value.map_or("none".into(), |it| it.to_string()));
-        Setting { key, in_bank, in_plan }
+        Setting { key, in_bank, in_plan, is_lifted: false }
     }
-    [setting("archive", [bank.0, plan.0]), setting("archive.at_risk", [bank.1, plan.1])]
+    [
+        setting("archive", [bank.0, plan.0]),
+        Setting { is_lifted: lifts(bank.1, plan.1), ..setting("archive.at_risk", [bank.1, plan.1]) },
+    ]
 }
 
 fn cannot_write(archive: &Archive) -> String {
     format!("cannot write to {}, so nothing was changed", archive.url())
+}
+
+/// Refuses an access key that the S3 server does, since the nodes would take it up from the bundles. It writes nothing.
+/// A server that is only down says nothing of the key, and must hold up no remedy.
+pub fn try_access_key(archive: &Archive, plan: &Plan) -> Result<()> {
+    if plan.archive.as_ref().is_some_and(|planned| planned.folder().is_none())
+        && let Err(tallow_archive::Error::Bucket(error)) = archive.tip()
+        && error.kind() == std::io::ErrorKind::PermissionDenied
+    {
+        let advice = "put a working access key in the `credentials` file, and run `tallow apply`";
+        return Err(error).with_context(|| format!("{}; {advice}", cannot_write(archive)));
+    }
+    Ok(())
 }
 
 /// From the archive that the bank has to the one in its plan.
@@ -143,6 +159,10 @@ impl Change {
              that was last applied"
         );
         Ok(())
+    }
+
+    pub fn try_access_key(&self, plan: &Plan) -> Result<()> {
+        self.new.iter().try_for_each(|archive| try_access_key(archive, plan))
     }
 
     pub fn settings(&self) -> [Setting; 2] {

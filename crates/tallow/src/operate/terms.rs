@@ -1,7 +1,7 @@
 //! Changes to a running bank's terms, and pauses.
 
 use super::Operator;
-use super::drift::Setting;
+use super::drift::{Setting, lifts};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, ensure};
 use std::path::Path;
@@ -55,32 +55,32 @@ pub fn span(seconds: u64) -> String {
     }
 }
 
-/// Each key of `bank.toml` that the terms hold, with its value.
+/// Each key of `bank.toml` that the terms hold, with its value, and its amount if it is a limit.
 fn settings(
     Terms { name, contacts, notice, fee_ppk, schedule, limits }: &Terms,
     unit: &str,
-) -> [(&'static str, String); 11] {
-    let limit = |limit: Option<u64>| limit.map_or("none".into(), |limit| amount::show(limit, unit));
+) -> [(&'static str, String, Option<u64>); 11] {
+    let limit = |key, limit: Option<u64>| (key, limit.map_or("none".into(), |it| amount::show(it, unit)), limit);
     let Schedule { active, spendable, retry_window } = *schedule;
     [
-        ("name", format!("{name:?}")),
-        ("contacts", format!("{contacts:?}")),
-        ("notice", notice.as_ref().map_or("none".into(), |notice| format!("{notice:?}"))),
-        ("fee_ppk", fee_ppk.to_string()),
-        ("epochs.active", span(active)),
-        ("epochs.spendable", span(spendable)),
-        ("epochs.retry_window", span(retry_window)),
-        ("limits.deposit", limit(limits.deposit)),
-        ("limits.payout", limit(limits.payout)),
-        ("limits.issue", limit(limits.issue)),
-        ("limits.outstanding", limit(limits.outstanding)),
+        ("name", format!("{name:?}"), None),
+        ("contacts", format!("{contacts:?}"), None),
+        ("notice", notice.as_ref().map_or("none".into(), |notice| format!("{notice:?}")), None),
+        ("fee_ppk", fee_ppk.to_string(), None),
+        ("epochs.active", span(active), None),
+        ("epochs.spendable", span(spendable), None),
+        ("epochs.retry_window", span(retry_window), None),
+        limit("limits.deposit", limits.deposit),
+        limit("limits.payout", limits.payout),
+        limit("limits.issue", limits.issue),
+        limit("limits.outstanding", limits.outstanding),
     ]
 }
 
 /// The terms, as the bank and the plan have them.
 pub(super) fn compare(plan: &Plan, bank: &Terms) -> impl Iterator<Item = Setting> + use<> {
     let pairs = settings(bank, &plan.unit).into_iter().zip(settings(&plan.terms, &plan.unit));
-    pairs.map(|((key, in_bank), (_, in_plan))| Setting { key, in_bank, in_plan })
+    pairs.map(|((key, in_bank, old), (_, in_plan, new))| Setting { key, in_bank, in_plan, is_lifted: lifts(old, new) })
 }
 
 /// Says what [`apply`] would change.

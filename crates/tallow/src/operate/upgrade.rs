@@ -76,8 +76,9 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
 fn check_bundles(operator @ Operator { folder, plan, .. }: &Operator, view: &View) -> Result<Vec<Member>> {
     let members = [&view.members[..], &view.registry.enrolled].concat();
     let archive = operator.run(ReadArchive)?.named;
+    let mut tried = None;
     for Member { name, id, role, .. } in &members {
-        let check = || {
+        let mut check = || {
             let bundle = Bundle::open(&folder.bundle_path(plan.node(name).context("it is not in bank.toml")?))?;
             ensure!(bundle.member.id == *id, "it is that of a removed node");
             let authorities = bundle.credentials()?.access().borrow().authorities.clone();
@@ -86,8 +87,13 @@ fn check_bundles(operator @ Operator { folder, plan, .. }: &Operator, view: &Vie
                 let seeds = bundle.signer_keys()?.seeds();
                 ensure!(view.needed_epochs().all(|epoch| seeds.contains(&epoch.seed)), "it lacks a seed");
             } else if *role != Role::Gateway && archive.is_some() {
-                let own = ArchiveAccess::read(&bundle.path)?.map(|access| access.open()).transpose()?;
-                ensure!(own.map(|own| own.fingerprint()) == archive, "it lacks the bank's archive");
+                let access = ArchiveAccess::read(&bundle.path)?.context("it lacks the bank's archive")?;
+                let own = access.open()?;
+                ensure!(Some(own.fingerprint()) == archive, "it lacks the bank's archive");
+                if !tried.as_ref().is_some_and(|tried| access.calls_like(tried)) {
+                    super::archive_change::try_access_key(&own, plan)?;
+                    tried = Some(access);
+                }
             }
             Ok(())
         };

@@ -2,6 +2,8 @@
 
 use crate::archive::verification;
 use crate::bank::{Bank, TALLOW, fail, free_ports, until};
+use crate::keys::copy_of;
+use crate::stale_folders::{COMMANDS, each_refuses, files_in};
 use crate::treasury::{quote, report, text};
 use rustix::process::Signal;
 use serde_json::json;
@@ -192,4 +194,26 @@ fn a_new_access_key_for_the_same_archive_is_tried_before_any_node_gets_it() {
     let path = bank.dir().join("credentials");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("not/so", "wrong")).unwrap();
     fail(bank.dir(), &["apply"], "cannot write to s3://bank/tallow, so nothing was changed");
+}
+
+/// wrench-2
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn no_command_gives_the_nodes_an_access_key_that_the_bucket_refuses() {
+    let (server, bank) = (Server::start(), Bank::start(&[]));
+    server.plan_for(&bank);
+    bank.run(&["apply"]);
+    bank.run(&["rotate", "seed"]);
+    let old = copy_of(&bank, &["vault", "admin", "machines"]);
+    fs::copy(bank.dir().join("credentials"), old.path().join("credentials")).unwrap();
+    for (path, bytes) in files_in(old.path()) {
+        if path.ends_with("credentials") || path.ends_with("archive.json") {
+            fs::write(path, String::from_utf8(bytes).unwrap().replace("not/so", "revoked")).unwrap();
+        }
+    }
+    each_refuses(&bank, old.path(), &COMMANDS);
+
+    // A bucket that is only down says nothing of the key, and must hold up no remedy.
+    drop(server);
+    bank.run(&["bundles"]);
 }

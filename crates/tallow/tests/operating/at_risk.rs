@@ -101,7 +101,8 @@ fn under_load_the_archive_is_moved_and_given_up() {
         bank.edit_plan(|plan| {
             plan.split("[archive]").next().unwrap().replace("[bank]\n", "[bank]\narchive = 'none'\n")
         });
-        assert!(bank.run(&["apply"]).contains("lift the limit"));
+        crate::bank::fail(bank.dir(), &["apply"], "archive.at_risk is now 0");
+        assert!(bank.run(&["apply", "--overwrite"]).contains("lift the limit"));
     });
     Paid::new(&bank.client(), bank.issue(1));
     bank.await_health();

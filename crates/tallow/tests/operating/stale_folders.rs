@@ -8,7 +8,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use tempfile::TempDir;
 
-const COMMANDS: [&[&str]; 8] = [
+pub const COMMANDS: [&[&str]; 8] = [
     &["apply"],
     &["bundles"],
     &["rotate", "seed"],
@@ -19,7 +19,7 @@ const COMMANDS: [&[&str]; 8] = [
     &["rotate", "certificates", "--at-once"],
 ];
 
-fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     match fs::read_dir(path) {
         Ok(entries) => entries.flat_map(|entry| files_in(&entry.unwrap().path())).collect(),
         Err(_) => fs::read(path).into_iter().map(|bytes| (path.into(), bytes)).collect(),
@@ -27,7 +27,7 @@ fn files_in(path: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
 }
 
 #[track_caller]
-fn each_refuses(bank: &Bank, folder: &Path, commands: &[&[&str]]) {
+pub fn each_refuses(bank: &Bank, folder: &Path, commands: &[&[&str]]) {
     let state = || (bank.run(&["changes"]), files_in(&folder.join("machines")));
     let before = state();
     for command in commands {
@@ -102,6 +102,24 @@ fn an_old_plan_lifts_no_limit_that_another_folder_has_set() {
     edit_plan(desk.path(), "dev = true", "dev = true\nnotice = \"Closed on Monday\"");
     fail(desk.path(), &["apply"], "limits.issue is now 100");
     assert!(succeed(desk.path(), &["apply", "--overwrite"]).contains("change limits.issue"));
+}
+
+/// wrench-1
+#[test]
+fn a_plan_that_was_sent_to_another_folder_undoes_nothing_that_was_applied_since() {
+    let bank = Bank::start(&[]);
+    let desk = copy_of(&bank, &["vault", "admin"]);
+    bank.edit_plan(|plan| plan.replace("fee_ppk = 0", "fee_ppk = 1") + "\n[limits]\nissue = 9000\n");
+    bank.run(&["apply"]);
+    fs::copy(bank.dir().join("bank.toml"), desk.path().join("bank.toml")).unwrap();
+    bank.edit_plan(|plan| plan.replace("fee_ppk = 1", "fee_ppk = 2").replace("issue = 9000", "issue = 100"));
+    bank.run(&["apply"]);
+    succeed(desk.path(), &["bundles"]);
+    fail(desk.path(), &["apply"], "fee_ppk is now 2, limits.issue is now 100");
+
+    // An old plan that is put back into the newest folder looks like an edit.
+    fs::copy(desk.path().join("bank.toml"), bank.dir().join("bank.toml")).unwrap();
+    fail(bank.dir(), &["apply"], "limits.issue is now 100");
 }
 
 /// relic-16

@@ -68,7 +68,7 @@ fn what_a_limit_holds_up_goes_through_once_it_is_raised() {
     assert_eq!(balance(&bank, "alice"), 500, "a refund is owed whatever is outstanding");
 
     bank.edit_plan(|plan| plan.replace(limits, ""));
-    run(&bank, "apply");
+    run(&bank, "apply --overwrite");
     await_info(&bank, "/nuts/5/methods/0", json!({ "method": "treasury", "unit": "sat" }));
     held.iter().for_each(|(command, _)| _ = run(&bank, command));
     assert_eq!(balance(&bank, "alice"), 500 + 101 - 51);
