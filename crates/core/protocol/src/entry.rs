@@ -30,8 +30,8 @@ pub enum Command {
         /// Whether to stop them.
         frozen: bool,
     },
-    /// Replaces the keys that may sign treasury notes.
-    TreasuryKeys(Vec<Point>),
+    /// Like [`Command::TreasuryKeys`], but forgets the replaced keys. Old logs have it.
+    TreasuryKeysUnrecorded(Vec<Point>),
     /// Replaces the list of members.
     Members(Vec<Member>),
     /// Replaces the placement of ranges.
@@ -86,8 +86,8 @@ pub enum Command {
     },
     /// Says who ordered the command in the next entry. The view stays as it is.
     Attribute(Box<Attribution>),
-    /// Replaces the keys that may only read the feeds.
-    FeedKeys(Vec<Point>),
+    /// Like [`Command::FeedKeys`], but forgets the replaced keys. Old logs have it.
+    FeedKeysUnrecorded(Vec<Point>),
     /// Replaces the list of named operators. One who is left out is revoked.
     Operators(Vec<NamedOperator>),
     /// Like [`Command::Switch`], but names no release. Old logs have it.
@@ -111,6 +111,16 @@ pub enum Command {
     RetireArchiveKeys(u32),
     /// Notes that a member holds committed spends which this history lacks. No payment clears until a recovery.
     Unpooled(crate::NodeId),
+    /// Replaces the keys that may sign treasury notes.
+    TreasuryKeys(Vec<Point>),
+    /// Replaces the keys that may only read the feeds.
+    FeedKeys(Vec<Point>),
+    /// From here on, an epoch opens frozen if the bank [is](crate::View::is_frozen). In old logs it does not, and nodes
+    /// replay those from different checkpoints.
+    InheritFreezes,
+    /// Notes that log time has passed all that a [lost history may have reached](crate::Ledger::may_lack_time). The view
+    /// stays as it is.
+    TimeRegained,
 }
 
 /// Who ordered a change.

@@ -85,6 +85,11 @@ impl Epoch {
         Schedule { active: self.ends_at - self.starts_at, spendable: self.expires_at - self.ends_at, retry_window }
     }
 
+    /// Whether the last two of these are frozen.
+    pub fn end_frozen(epochs: &[Self]) -> bool {
+        matches!(epochs, [.., active, next] if active.frozen && next.frozen)
+    }
+
     /// The stage that is due at `time`.
     pub(crate) fn state_due(&self, retry_window: u64, time: Timestamp) -> EpochState {
         let schedule = self.schedule(retry_window);

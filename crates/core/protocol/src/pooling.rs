@@ -82,6 +82,8 @@ pub struct Bequest {
     pub payouts: Vec<Payouts>,
     /// The [origins](Pooled::origins) that stand for claims of logs' tails, which may never have committed.
     pub tails: BTreeSet<Mark>,
+    /// Their keys, pauses and limits.
+    pub safeguards: Vec<crate::Safeguards>,
 }
 
 /// A loss, as far as records go.

@@ -161,6 +161,11 @@ impl View {
         &self.epochs[self.epochs.len() - 2]
     }
 
+    /// Whether the active epoch and the next are frozen. Whoever does that distrusts their seed, which every later epoch has too.
+    pub fn is_frozen(&self) -> bool {
+        crate::Epoch::end_frozen(&self.epochs)
+    }
+
     /// The epochs whose seeds a signer needs to be ready.
     pub fn needed_epochs(&self) -> impl Iterator<Item = &Epoch> {
         let active = self.active_epoch().seed;
@@ -190,6 +195,7 @@ impl View {
             Command::Audit
             | Command::Attribute(_)
             | Command::OpenDaybook
+            | Command::TimeRegained
             | Command::Timekeeping(_)
             | Command::FurthestTime(_)
             | Command::RaiseLoss(_)
@@ -212,8 +218,15 @@ impl View {
             Command::Freeze { epoch, frozen } => {
                 self.epochs.iter_mut().filter(|each| each.number == *epoch).for_each(|each| each.frozen = *frozen);
             }
-            Command::TreasuryKeys(keys) => self.treasury_keys.clone_from(keys),
-            Command::FeedKeys(keys) => self.controls.feed_keys.clone_from(keys),
+            Command::InheritFreezes => self.controls.inherits_freezes = true,
+            Command::TreasuryKeysUnrecorded(keys) => self.treasury_keys.clone_from(keys),
+            Command::FeedKeysUnrecorded(keys) => self.controls.feed_keys.clone_from(keys),
+            Command::TreasuryKeys(keys) => {
+                replace_keys(&mut self.treasury_keys, keys, &mut self.controls.replaced_keys)
+            }
+            Command::FeedKeys(keys) => {
+                replace_keys(&mut self.controls.feed_keys, keys, &mut self.controls.replaced_keys)
+            }
             Command::Operators(operators) => {
                 self.set_controls(Controls { operators: operators.clone(), ..self.controls.clone() })
             }
@@ -282,6 +295,7 @@ impl View {
             number += 1;
         }
         let ends_at = starts_at + schedule.active;
+        let frozen = self.controls.inherits_freezes && before.is_some() && self.is_frozen();
         self.epochs.push(Epoch {
             number,
             seed,
@@ -291,10 +305,15 @@ impl View {
             ends_at,
             expires_at: ends_at + schedule.spendable,
             state: EpochState::Issuing,
-            frozen: false,
+            frozen,
             revoked: false,
         });
     }
+}
+
+fn replace_keys(keys: &mut Vec<Point>, new: &[Point], replaced: &mut BTreeSet<Point>) {
+    replaced.extend(std::mem::replace(keys, new.into()));
+    replaced.retain(|key| !new.contains(key));
 }
 
 /// How far the numbers jump before an epoch that starts then, and that differs from the last in `novelty`.

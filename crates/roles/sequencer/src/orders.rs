@@ -108,9 +108,14 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::Rewind(_)
         | Command::FurthestTime(_)
         | Command::Timekeeping(_)
+        | Command::TimeRegained
         | Command::OpenDaybook => Err("only the voters' clocks move log time".into()),
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::RevokeKeepingFreezes(..) => Err("a revocation must end the freezes of its keysets".into()),
+        Command::TreasuryKeysUnrecorded(_) | Command::FeedKeysUnrecorded(_) => {
+            Err("a replaced key must be recorded".into())
+        }
+        Command::InheritFreezes => Err("only the leader extends a freeze".into()),
         Command::ReseedInOrder(_) => Err("a new seed needs numbers of its own".into()),
         Command::Reseed(seed) if !view.has_numbers_for(*seed) => Err("the bank has had too many seeds".into()),
         Command::SetTerms(_) if changes_keysets(command, view) && !view.has_numbers_for_terms() => {

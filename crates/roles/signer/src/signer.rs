@@ -222,8 +222,7 @@ impl Signer {
                 let marks = &self.follower.marks;
                 let is_synced = self.seen.is_synced(&marks.kept);
                 let view = self.follower.synced.then(|| Box::new(self.follower.view.clone()));
-                let former_keys = self.follower.former_keys.clone();
-                let holdings = view.map_or(Holdings::Nothing, |view| Holdings::View { view, former_keys });
+                let holdings = view.map_or(Holdings::Nothing, Holdings::View);
                 cx.reply(from, Inspected { id, seen: marks.seen(), is_synced, holdings });
             }
             _ => {}

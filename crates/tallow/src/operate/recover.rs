@@ -49,6 +49,7 @@ pub struct Options {
     ///
     /// Payments wait while a store on another history is read whole. The spends that only that node has are then lost, and
     /// it refills from its peers. `--without archive` does the same for an archive that is lost or out of reach.
+    /// `--without SEED` gives up any coins of a seed that only the signers know of.
     #[arg(long, value_name = "NODE")]
     without: Vec<String>,
     // There is no gain to measure. It is off since the coins that were spent in those objects can then be spent again, so
@@ -97,7 +98,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
     let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current };
     let mut recover = prepare(&operator, role, options, &store_backup)?;
     let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
-    nodes.into_iter().for_each(|name| recover.do_without(name));
+    for name in nodes {
+        match name.parse() {
+            Ok(seed) if operator.plan.node(&name).is_none() => recover.do_without_seed(seed),
+            _ => recover.do_without(name),
+        }
+    }
     let trouble = Trouble::default();
     // Only the vault has the archive's key. The leader compares its log with the archive too, but not if the bucket is down.
     ensure!(

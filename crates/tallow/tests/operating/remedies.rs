@@ -81,6 +81,26 @@ fn a_recovery_revives_no_operator_who_came_and_went_after_the_backups() {
     fail(desk.path(), &["freeze", "1"], "your certificate was refused");
 }
 
+/// relic-10
+#[test]
+fn a_recovery_from_an_older_folder_stops_at_a_seed_that_only_the_signers_have() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.await_health();
+    let old = copy_of(&rig, &["admin", "vault"]);
+    rig.run(&["rotate", "seed"]);
+    let coins = rig.issue(8);
+    let seed = BankFolder::new(rig.dir()).unwrap().known_view().unwrap().active_epoch().seed.to_string();
+    rig.restore(&backup);
+    until("every node to answer", || {
+        let output = tallow(old.path(), &["recover", "--accept-loss=8", "--dry-run", "--without", &seed]);
+        output.status.success() && !String::from_utf8_lossy(&output.stdout).contains("Not answering")
+    });
+    fail(old.path(), &["recover", "--accept-loss=8"], &seed);
+    until("the recovery", || tallow(rig.dir(), &["recover", "--accept-loss=8"]).status.success());
+    crate::bank::Paid::new(&rig.client(), coins);
+}
+
 /// lever-9
 #[test]
 fn a_freeze_of_every_epoch_covers_those_that_open_later() {

@@ -343,7 +343,7 @@ impl Observer {
                 };
                 let is_alarming = |objection| match objection {
                     Objection::MintsHeld => !may_hold,
-                    Objection::HadExpired => !self.tree.has_noted_furthest_time(),
+                    Objection::HadExpired => !self.tree.has_noted_furthest_time() && self.ordered_losses.is_empty(),
                     Objection::Restricted(_) => false,
                     _ => true,
                 };

@@ -78,6 +78,9 @@ impl World {
         // A real roster also has the members whose machines were never started.
         members.extend(self.log().view().members.iter().filter(|it| !self.nodes.contains_key(&it.id)).cloned());
         let (mut recover, mut inquiry) = (Recover::new(options, &members), Inquiry::new(self.now));
+        // Signers here hold spare seeds, and no other folder exists that could know more of them.
+        (0..self.seeds)
+            .for_each(|it| recover.do_without_seed(tallow_signer::seed_fingerprint(&self.setup.coin_seed(it))));
         for (node, folder, shelved) in if gives_folders { self.folders_of_removed() } else { Vec::new() } {
             self.coverage.hit("recover: a removed node's folder is given");
             inquiry.folders.push((node, folder.holdings(), shelved));

@@ -42,8 +42,8 @@ pub enum Objection {
     /// An operator has accepted a loss, and has not yet said that the core system has repeated its cancellations.
     #[error("mints wait for `tallow resume-mints`")]
     MintsHeld,
-    /// Log time has gone back since its sale expired, and a copy of the request may have been refused for good.
-    #[error("its sale had expired before log time went back")]
+    /// Log time has gone back since its sale or keyset may have ended, and a copy of the request may have been refused for good.
+    #[error("its sale or keyset may have ended before log time went back")]
     HadExpired,
     /// It meets a limit or a pause.
     #[error(transparent)]
@@ -93,6 +93,8 @@ pub struct Ledger {
     pub changes: crate::Changes,
     /// The days that it has closed, from the first midnight under a release that keeps them.
     pub daybook: Option<Daybook>,
+    /// The generation of the latest [`Command::TimeRegained`].
+    pub time_regained_in: crate::Generation,
 }
 
 impl Ledger {
@@ -119,6 +121,7 @@ impl Ledger {
             at_risk: None,
             changes: Default::default(),
             daybook: None,
+            time_regained_in: Default::default(),
         }
     }
 
@@ -312,6 +315,7 @@ impl Ledger {
         self.changes.apply(position, self.view.time, command);
         match command {
             Command::Timekeeping(timekeeping) => self.timekeeping.clone_from(timekeeping),
+            Command::TimeRegained => self.time_regained_in = self.view.generation,
             Command::OpenDaybook => self.daybook = Some(self.daybook_or_new()),
             &Command::FurthestTime(time) => {
                 // Only an operator lowers it.

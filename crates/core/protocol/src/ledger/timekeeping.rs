@@ -1,8 +1,23 @@
 //! What the ledger says of log time.
 
-use crate::{Ledger, OutageEstimate, format_time};
+use crate::{Claim, Epoch, Ledger, OutageEstimate, Timestamp, format_time};
 
 impl Ledger {
+    /// Whether a history that is lost may have reached a later log time than this one has.
+    pub fn may_lack_time(&self) -> bool {
+        self.given_up_before() > self.time_regained_in
+    }
+
+    /// Whether the request behind this claim would be refused for good, if log time were this late.
+    pub fn would_refuse_at(&self, time: Timestamp, claim: &Claim) -> bool {
+        let aged = |it: &Epoch| Epoch { state: it.state_due(self.view.terms.schedule.retry_window, time), ..*it };
+        claim.is_late(time) && !claim.is_by_treasury()
+            || claim
+                .writes
+                .iter()
+                .any(|write| self.view.epoch(write.epoch).is_some_and(|it| aged(it).refuses(write, claim)))
+    }
+
     /// When the last entry in this ledger was written, in words for an operator.
     ///
     /// That is not its log time if an earlier outage had not been made up for by then.

@@ -8,7 +8,6 @@ use crate::{Pooled, Position, Record, Records, SlotSet, Source, Summary, Totals,
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::Point;
 
 /// Asks a node what it holds. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -171,12 +170,7 @@ pub enum Holdings {
     /// A store's records.
     Records(Box<RecordHoldings>),
     /// The view that a signer has in memory.
-    View {
-        /// The view.
-        view: Box<View>,
-        /// The lists of treasury keys that it has seen replaced.
-        former_keys: Vec<Vec<Point>>,
-    },
+    View(Box<View>),
     /// A signer that has had no view since it started keeps nothing.
     Nothing,
 }

@@ -57,6 +57,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         at_risk: read(reader)?,
         changes: read(reader)?,
         daybook: read(reader)?,
+        time_regained_in: Default::default(),
     })
 }
 
@@ -99,9 +100,7 @@ fn controls(reader: &mut impl Read) -> io::Result<Controls> {
         feed_keys: read(reader)?,
         operators: read(reader)?,
         switch: read::<Option<crate::ListedSwitch>>(reader)?.map(Into::into),
-        lost_seeds: Vec::new(),
-        archive_key_min: 0,
-        removed_operators: Default::default(),
+        ..Controls::default()
     })
 }
 

@@ -24,6 +24,8 @@ impl Subject {
             | Command::FurthestTime(_)
             | Command::Timekeeping(_)
             | Command::OpenDaybook
+            | Command::InheritFreezes
+            | Command::TimeRegained
             | Command::Audit => None,
             Command::Overdrawn(_) | Command::Unpooled(_) | Command::Attribute(_) => None,
             // It names the sum to reach, so a second copy changes nothing.

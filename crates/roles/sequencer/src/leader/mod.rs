@@ -152,6 +152,7 @@ impl Leader {
         self.file_listed_payouts(group);
         let (mut chunk, mut round) = (std::mem::take(&mut self.chunk), None);
         let (mut overdrawn, committed_max) = (BTreeSet::new(), group.committed_max());
+        let lost_time = self.ledger.may_lack_time().then_some(self.pace.reachable);
         // An older mark is compared only later or never, and its store may be on another version of this very term.
         self.read_min = self.read_min.max(group.log().first_hashed());
         for (from, Claims { first_tag, claims, deputy, .. }) in arrived {
@@ -175,7 +176,8 @@ impl Leader {
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
                     let is_late = claim.is_late(self.view().time);
-                    let had_expired = claim.is_late(self.furthest_time()) && !claim.is_by_treasury();
+                    let had_expired = claim.is_late(self.furthest_time()) && !claim.is_by_treasury()
+                        || lost_time.is_some_and(|time| self.ledger.would_refuse_at(time, claim));
                     let verdict = match verdict {
                         _ if is_late && verdict != Verdict::NotLeader => Verdict::ReadAgain(last),
                         Verdict::Committed if had_expired => Verdict::Alarm(Objection::HadExpired),
@@ -296,16 +298,8 @@ impl Leader {
 
     /// Moves log time on if that is due.
     pub fn tick(&mut self, group: &mut Group, cx: &Context) {
-        let known = self.ledger.view.epochs.len();
         for command in self.pace.tick(&self.ledger, group, cx) {
             self.command(command, None, group);
-        }
-        // Whoever freezes both the active epoch and the next distrusts their seed, which every later epoch has too.
-        let (before, opened) = self.ledger.view.epochs.split_at(known);
-        if before.iter().rev().take(2).all(|epoch| epoch.frozen) {
-            for epoch in Vec::from_iter(opened.iter().map(|epoch| epoch.number)) {
-                self.command(Command::Freeze { epoch, frozen: true }, None, group);
-            }
         }
     }
 

@@ -50,11 +50,13 @@ fn seconds(millis: i64) -> Timestamp {
 pub(super) struct Pace {
     ticked_at: Duration,
     look_at: Duration,
+    /// How far log time could have got by now in a history that had no outage. It is anywhere until the clocks are heard.
+    pub reachable: Timestamp,
 }
 
 impl Pace {
     pub fn new(now: Duration) -> Self {
-        Self { ticked_at: now, look_at: now }
+        Self { ticked_at: now, look_at: now, reachable: Timestamp::MAX }
     }
 
     /// The commands to append now to a log that ends in this state.
@@ -67,7 +69,10 @@ impl Pace {
             let Judgement { timekeeping, limit, .. } = judge(ledger, &readings);
             // Locks are dated from the present, not from log time, so one slow clock only opens them late.
             let limit = limit.min(readings.wall_earliest());
-            let next = agreed(group, cx).unwrap_or(0).min(seconds(limit)).min(step_end(&ledger.view));
+            let due = agreed(group, cx).unwrap_or(0).min(seconds(limit));
+            let next = due.min(step_end(&ledger.view));
+            self.reachable = if timekeeping.outage.is_some() { seconds(readings.wall_max()) } else { due };
+            let is_regained = ledger.may_lack_time() && timekeeping.outage.is_none() && due <= time;
             // A log time that was never measured gets no benefit of the doubt.
             let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
             // Log time is never ahead of the anchors at any position, since that would pass for a reboot.
@@ -80,8 +85,11 @@ impl Pace {
                 }
             } else if next > time && waited >= STEP_PERIOD {
                 commands.extend(ledger.lacks_daybook_at(next).then_some(Command::OpenDaybook));
+                let is_freeze_new = ledger.view.is_frozen() && !ledger.view.controls.inherits_freezes;
+                commands.extend(is_freeze_new.then_some(Command::InheritFreezes));
                 commands.push(Command::Time(next));
             }
+            commands.extend(is_regained.then_some(Command::TimeRegained));
         }
         // An idle tick is a little late, so that it does not come just before the clocks turn.
         if commands.is_empty() && (waited > TICK + TICK / 4 || group.has_new_peer()) {

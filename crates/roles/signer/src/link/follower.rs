@@ -46,8 +46,6 @@ pub(crate) struct Follower {
     genesis: Option<View>,
     /// Whether a sequencer that lacks one of our marks has answered with a log of our generation.
     has_met_laggard: bool,
-    /// The lists of treasury keys that it has seen replaced.
-    pub former_keys: Vec<Vec<tallow_cashu::Point>>,
     /// Whether the bank was created in format version 1.
     pub is_v1_bank: bool,
     pub v2_feed: RefCell<V2Feed>,
@@ -82,7 +80,6 @@ impl Follower {
             synced: false,
             genesis: None,
             has_met_laggard: false,
-            former_keys: Vec::new(),
             v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
@@ -255,8 +252,7 @@ impl Follower {
             if view.generation != self.view.generation {
                 self.position = 0;
             }
-            let former = std::mem::replace(&mut self.view, *view).treasury_keys;
-            self.former_keys.extend((former != self.view.treasury_keys).then_some(former));
+            self.view = *view;
             self.marks.follow(&self.view, from);
         }
         self.prompted |= self.view.generation != self.marks.generation();

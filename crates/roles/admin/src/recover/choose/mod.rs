@@ -8,7 +8,7 @@ mod views;
 
 pub(super) use histories::{Rival, rivals};
 pub(super) use proof::Proof;
-pub(super) use views::{later_keys, later_views};
+pub(super) use views::{later_views, successor};
 
 use super::survey::{Holder, Inventory, Silent, awaited};
 use std::collections::{BTreeMap, BTreeSet};
@@ -106,7 +106,7 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let (unfinished, finished): (Vec<Loss>, Vec<Loss>) =
         lead.ledger.losses.iter().cloned().partition(|loss| loss.generation > committed);
     let parent = summary_of(inventory, lead);
-    let later = later_views(inventory, lead).first().map_or(&lead.ledger.view, |(view, _)| *view).clone();
+    let later = later_views(inventory, lead).first().copied().unwrap_or(&lead.ledger.view).clone();
 
     // A recovery leaves at most one log behind. Two may have gone back to before it, and committed more since.
     let left_behind = inventory.sequencers().filter_map(|(_, log)| log.report.committed);

@@ -2,33 +2,24 @@
 
 use crate::recover::survey::{Holder, Inventory};
 use std::cmp::Reverse;
-use tallow_cashu::Point;
 use tallow_protocol::{Mark, View};
 
-type FormerKeys<'a> = &'a [Vec<Point>];
-
-/// The treasury's keys, less any that may have been replaced.
+/// The latest of the [`later_views`] that no donor shows to be a fork's, or else the lead's.
 ///
-/// A signer may be on a fork that never saw this copy's keys, so its own are surely later only if it has seen those
-/// replaced, and surely earlier only if they are the bank's first. Otherwise either list may be a thief's.
-pub(in crate::recover) fn later_keys<'a>(inventory: &Inventory<'a>, lead: Holder<'a>) -> Vec<Point> {
-    let (own, views) = (&lead.ledger.view, later_views(inventory, lead));
-    let is_sure = |former: Option<FormerKeys>| former.is_none_or(|former| former.contains(&own.treasury_keys));
-    let sure = views.iter().find(|(_, former)| is_sure(*former)).map_or(own, |(view, _)| *view);
-    let is_in_doubt = |(view, former): &&(&View, Option<FormerKeys>)| {
-        view.edition() > sure.edition() && former.is_some_and(|former| !former.is_empty())
+/// Marks alone cannot tell a later term of the lead's history from a fork that left it before its last change.
+pub(in crate::recover) fn successor<'a>(inventory: &Inventory<'a>, lead: Holder<'a>) -> &'a View {
+    let own = &lead.ledger.view;
+    let changed_in = |copy: &Holder| copy.history.term_at(own.version);
+    let is_fork = |copy: &Holder| changed_in(copy).zip(changed_in(&lead)).is_some_and(|(its, own)| its != own);
+    let is_forks = |view: &View| {
+        let mut forks = inventory.donors().filter(is_fork).map(|copy| &copy.ledger.view);
+        forks.any(|it| (&it.terms, &it.controls) == (&view.terms, &view.controls))
     };
-    let mut keys = sure.treasury_keys.clone();
-    views.iter().filter(is_in_doubt).for_each(|(view, _)| keys.retain(|key| view.treasury_keys.contains(key)));
-    keys
+    later_views(inventory, lead).into_iter().find(|view| !is_forks(view)).unwrap_or(own)
 }
 
-/// Every view that the operator's folder or any node has and that follows on from the lead's, the latest first.
-/// A signer's comes with the keys that it has seen replaced.
-pub(in crate::recover) fn later_views<'a>(
-    inventory: &Inventory<'a>,
-    lead: Holder<'a>,
-) -> Vec<(&'a View, Option<FormerKeys<'a>>)> {
+/// Every view that the operator's folder or any node has and that may follow on from the lead's, the latest first.
+pub(in crate::recover) fn later_views<'a>(inventory: &Inventory<'a>, lead: Holder<'a>) -> Vec<&'a View> {
     let own = &lead.ledger.view;
     let changed_in = lead.history.term_at(own.version);
     let knows_own = |copy: &Holder| changed_in.is_some() && copy.history.term_at(own.version) == changed_in;
@@ -37,13 +28,10 @@ pub(in crate::recover) fn later_views<'a>(
         Some(term) if mark.term == term => mark.position >= own.version,
         term => term.is_some_and(|it| (mark.generation(), mark.term.number) > (it.generation, it.number)),
     };
-    let signers = inventory.signers().filter(|(_, (marks, _))| marks.iter().any(is_past));
-    let signers = signers.map(|(view, (_, former_keys))| (view, Some(former_keys)));
+    let signers = inventory.signers().filter(|(_, marks)| marks.iter().any(is_past)).map(|(view, _)| view);
     let views = inventory.donors().filter(knows_own).map(|copy| &copy.ledger.view).chain(inventory.own_view);
-    let mut views: Vec<_> = views.map(|view| (view, None)).chain(signers).collect();
-    views.retain(|(view, _)| {
-        view.edition() > own.edition() && inventory.lineage(view.generation).includes(own.generation)
-    });
-    views.sort_by_key(|(view, _)| Reverse(view.edition()));
+    let mut views: Vec<_> = views.chain(signers).collect();
+    views.retain(|view| view.edition() > own.edition() && inventory.lineage(view.generation).includes(own.generation));
+    views.sort_by_key(|view| Reverse(view.edition()));
     views
 }

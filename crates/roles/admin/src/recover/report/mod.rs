@@ -10,7 +10,7 @@ use super::survey::{Known, Silent};
 use crate::{LostPayouts, Raised};
 use serde::Serialize;
 use tallow_protocol::message::sequencer_admin::Status;
-use tallow_protocol::{Generation, NodeId, Role, Totals};
+use tallow_protocol::{EpochState, Generation, NodeId, Role, Totals, View};
 
 /// How a recovery ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -44,6 +44,12 @@ pub struct RivalHistory {
 /// The names of those that only `bank.toml` has.
 pub(super) fn unlisted(silent: &[Silent]) -> Vec<String> {
     silent.iter().filter(|node| node.id.is_none()).map(|node| node.name.clone()).collect()
+}
+
+fn in_force(view: &View) -> Vec<String> {
+    let frozen = view.epochs.iter().filter(|epoch| epoch.frozen && epoch.state <= EpochState::Retired);
+    let paused = view.paused.iter().map(|service| format!("{} are paused", service.name()));
+    frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)).chain(paused).collect()
 }
 
 /// What `tallow recover` found and did.
@@ -80,6 +86,8 @@ pub struct RecoveryReport {
     pub may_be_power_cut: bool,
     /// The operator's changes that the history lacks, and that are made again.
     pub changes_kept: Vec<String>,
+    /// The freezes and pauses with which the bank goes on, from whichever history.
+    pub in_force: Vec<String>,
     /// The nodes that did not answer.
     pub silent: Vec<String>,
     /// Those of them that only `bank.toml` names.
@@ -192,6 +200,7 @@ impl RecoveryReport {
                 && plan.missed.is_empty(),
             may_be_restored: choice.doubts.contains(&Doubt::Outage),
             changes_kept: describe(&choice.parent.ledger.view, view),
+            in_force: in_force(view),
             unlisted: unlisted(&choice.silent),
             unrecorded: Totals::spent_in(&plan.unrecorded),
             missed: names(&mut plan.missed.iter()),
@@ -251,6 +260,7 @@ impl RecoveryReport {
             may_be_restored: false,
             may_be_power_cut: false,
             changes_kept: Vec::new(),
+            in_force: in_force(&status.ledger.view),
             silent: Vec::new(),
             unlisted: Vec::new(),
             unrecorded: 0,

@@ -156,6 +156,7 @@ impl RecoveryReport {
         let rest = [
             (has_holders && !is_done).then(|| "A recovery keeps their records too. Payments wait while a store on another history is read whole, unless you give it up with `--without NODE`.".into()),
             (!self.changes_kept.is_empty()).then(|| format!("It lacks these changes, which a recovery keeps: {}.", self.changes_kept.join("; "))),
+            about(&self.in_force, |all| format!("Until `tallow unfreeze` or `tallow resume`, {all}.")),
             about(&self.silent, |names| format!("Not answering: {names}{}.", describe_unlisted(&self.unlisted))),
             about(&self.refilling, |names| format!("To be refilled from their peers while payments go on: {names}.")),
             about(&self.removed_used, |names| format!("It takes what {names} hold, though they have been removed. First cut off any that was stolen.")).filter(|_| !is_done),

@@ -34,7 +34,7 @@ impl Commits {
             Holdings::Log(log) if log.settled.generation() > log.report.history.settled_generation() => return,
             Holdings::Log(log) => (log.settled, &log.report.history, &log.ledger),
             Holdings::Records(held) => (held.head(), &held.summary.history, &held.summary.ledger),
-            Holdings::View { .. } | Holdings::Nothing => return,
+            Holdings::View(_) | Holdings::Nothing => return,
         };
         self.note(commit);
         self.outlines.insert(from, (commit, outline.clone(), ledger.losses.clone()));

@@ -70,7 +70,7 @@ impl Known {
         let (view, refused) = match &answer.holdings {
             Holdings::Log(log) => (&log.ledger.view, None),
             Holdings::Records(held) => (&held.summary.ledger.view, Some(&held.refused)),
-            Holdings::View { view, .. } => return self.learn_view(view),
+            Holdings::View(view) => return self.learn_view(view),
             Holdings::Nothing => return,
         };
         self.learn_view(view);

@@ -531,11 +531,7 @@ fn a_freeze_a_seed_and_a_key_that_only_a_running_signer_knows_of_are_kept() {
     let commands =
         [Command::Freeze { epoch: 1, frozen: true }, Command::Reseed(Hex([7; 16])), Command::TreasuryKeys(Vec::new())];
     (11..).zip(&commands).for_each(|(position, command)| later.apply(position, command));
-    bank.answer(
-        4,
-        vec![summary(1, 20, 13).history.head()],
-        Holdings::View { view: Box::new(later.clone()), former_keys: vec![fixture::view(2).treasury_keys] },
-    );
+    bank.answer(4, vec![summary(1, 20, 13).history.head()], Holdings::View(Box::new(later.clone())));
     assert_eq!(View { version: later.version, ..view_after(&bank.plan().unwrap()) }, later);
 }
 
@@ -549,35 +545,30 @@ fn a_fork_that_never_saw_the_new_key_does_not_bring_back_the_old() {
     bank.answer(
         4,
         vec![fork.history.head().next(Some(Term { number: 9, ..Term::default() }), [9; 16])],
-        Holdings::View { view: Box::new(fork.ledger.view.clone()), former_keys: Vec::new() },
+        Holdings::View(Box::new(fork.ledger.view.clone())),
     );
     bank.store_on(15, fork);
     assert_eq!(view_after(&bank.plan().unwrap()).treasury_keys, []);
 }
 
-/// roll-3: a signer that has restarted has seen only the bank's first key replaced. Its own may be the successor of the
-/// backups' key, or if it is on a fork, the one before.
+/// roll-3: a signer's key may be the successor of the backups' key, or if it is on a fork, the one before.
 #[test]
 fn no_key_comes_back_that_a_restarted_signer_may_have_seen_replaced() {
-    let [first, second, third] = [fixture::view(2).treasury_keys, vec![Hex([2; 33])], vec![Hex([3; 33])]];
-    let keys_after = |signers_keys: &Vec<_>, former_keys| {
+    let [second, third] = [vec![Hex([62; 33])], vec![Hex([63; 33])]];
+    let keys_after = |rotate: fn(Vec<_>) -> Command, signers_keys: &[&Vec<_>]| {
         let (mut bank, mut own) = (Bank::new(20, 10), summary(1, 20, 10));
-        own.ledger.view.apply(10, &Command::TreasuryKeys(second.clone()));
+        let mut view = Box::new(View { version: 11, ..own.ledger.view.clone() });
+        own.ledger.view.apply(10, &rotate(second.clone()));
         (10..=15).for_each(|id| bank.store_on(id, own.clone()));
-        let mut view = Box::new(own.ledger.view);
-        view.apply(11, &Command::TreasuryKeys(signers_keys.clone()));
-        let holdings = Holdings::View { view, former_keys };
-        bank.answer(4, vec![summary(1, 20, 11).history.head()], holdings);
+        signers_keys.iter().for_each(|keys| view.apply(11, &rotate(keys.to_vec())));
+        bank.answer(4, vec![summary(1, 20, 11).history.head()], Holdings::View(view));
         view_after(&bank.plan().unwrap()).treasury_keys
     };
-    assert_eq!(
-        keys_after(&third, vec![first.clone(), second.clone()]),
-        third,
-        "a signer that saw both rotations counts"
-    );
-    assert_eq!(keys_after(&third, vec![first.clone()]), [], "a key that may have been replaced is back");
-    assert_eq!(keys_after(&second, vec![first.clone()]), second, "they agree");
-    assert_eq!(keys_after(&first, Vec::new()), second, "the first key is older than any other");
+    assert_eq!(keys_after(Command::TreasuryKeys, &[&second, &third]), third, "a view of both rotations counts");
+    assert_eq!(keys_after(Command::TreasuryKeys, &[&third]), [], "a key that may have been replaced is back");
+    assert_eq!(keys_after(Command::TreasuryKeys, &[&second]), second, "they agree");
+    assert_eq!(keys_after(Command::TreasuryKeys, &[]), second, "the first key is older than any other");
+    assert_eq!(keys_after(Command::TreasuryKeysUnrecorded, &[&second, &third]), [], "nothing shows their order");
 }
 
 #[test]
@@ -587,7 +578,7 @@ fn a_fork_with_a_higher_version_hides_no_freeze_that_another_signer_knows_of() {
         let mut view = Box::new(fixture::view(2));
         view.apply(version, &Command::Freeze { epoch, frozen: true });
         let mark = summary(1, 20, 10).history.head().next(Some(Term { number: id, ..Term::default() }), [9; 16]);
-        bank.answer(id as u32, vec![mark], Holdings::View { view, former_keys: Vec::new() });
+        bank.answer(id as u32, vec![mark], Holdings::View(view));
     }
     assert!(view_after(&bank.plan().unwrap()).epochs.iter().all(|epoch| epoch.frozen));
 }

@@ -5,6 +5,7 @@ mod choices;
 mod endings;
 mod pooling;
 mod proof;
+mod safeguards;
 mod sources;
 mod tails;
 

@@ -33,7 +33,7 @@ fn bank_on(disks: [Disk; 3]) -> Bank {
         }
     }
     for id in 4..=6 {
-        let holdings = Holdings::View { view: Box::new(fixture::view(2)), former_keys: Vec::new() };
+        let holdings = Holdings::View(Box::new(fixture::view(2)));
         bank.answer(id, vec![summary(1, 5, 20).history.head()], holdings);
     }
     bank
