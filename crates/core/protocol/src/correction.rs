@@ -42,6 +42,18 @@ mod tests {
         ledger
     }
 
+    /// relic-15
+    #[test]
+    fn a_hold_that_recorded_no_floor_is_corrected_by_no_more_than_its_loss_left_unrecorded() {
+        for deposited in [16, 0] {
+            let mut ledger = Ledger { deposit_floor: None, ..doubled(1, 0) };
+            ledger.losses[0].unrecorded.entry(BOOKS).or_default().issued = 8;
+            let correction = ledger.correction_to(DepositSums { deposited, cancelled: 8, rejected: 0 });
+            ledger.apply_command(3, &Command::CorrectDeposits(correction.expect("it is corrected").into()));
+            assert_eq!(ledger.deposits_owed(), 8);
+        }
+    }
+
     /// treasury-known-edge-12, treasury-19
     #[test]
     fn what_was_counted_twice_is_taken_off_once_and_never_holds_an_honest_mint() {

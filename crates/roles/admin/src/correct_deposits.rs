@@ -38,7 +38,7 @@ impl Procedure for CorrectDeposits {
         let Some((_, leader)) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
         let ledger = &leader.ledger;
         // Under a new hold, the core system has yet to send everything again.
-        if ledger.deposit_floor.is_none() || ledger.mint_hold.is_some() {
+        if ledger.deposits_at_least().is_none() || ledger.mint_hold.is_some() {
             return Ok(Step::Done(()));
         }
         self.pass.take_if(|pass| !pass.fits(ledger));

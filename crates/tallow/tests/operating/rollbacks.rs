@@ -3,6 +3,8 @@
 use crate::archive::{Place, await_archived};
 use crate::bank::{Paid, copy_folder, tallow, until, verdict, within};
 use crate::rig::Rig;
+use crate::treasury_commands::{melt, try_melt};
+use crate::treasury_losses::{accept, listed};
 use rustix::process::Signal;
 use std::fs;
 use std::time::Duration;
@@ -88,18 +90,38 @@ fn images_from_before_new_certificates_do_not_shut_out_the_nodes_that_remember()
 /// fork-known-3: the copy of the marker vouched for the copy of the disk.
 #[test]
 fn a_disk_that_comes_back_with_its_memory_folder_waits_for_the_zone_that_knows() {
-    old_disk_and_memory_wait(false);
+    old_disk_and_memory_wait(false, false, WATCH);
 }
 
 /// fork-known-3: nothing but the archive can tell an image from a pause.
 #[test]
 fn a_machine_that_is_resumed_from_an_image_waits_for_the_zone_that_knows() {
-    old_disk_and_memory_wait(true);
+    old_disk_and_memory_wait(true, true, WATCH);
 }
 
-fn old_disk_and_memory_wait(is_whole_machine: bool) {
+#[test]
+#[ignore = "known bug: kb-9"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn without_an_archive_a_machine_that_is_resumed_from_an_image_waits_too() {
+    old_disk_and_memory_wait(true, false, crate::bank::PATIENCE);
+}
+
+#[test]
+#[ignore = "known bug: kb-8"]
+#[should_panic(expected = "a spent coin cleared again")]
+fn backups_that_an_operator_wrongly_calls_current_free_no_coin() {
+    let mut rig = Rig::new(&[]);
+    let coins = rig.issue(1);
+    let (desk, backup) = (crate::keys::copy_of(&rig, &["admin"]), rig.back_up("all"));
+    Paid::new(&rig.client(), coins.clone());
+    rig.restore(&backup);
+    within(crate::bank::PATIENCE, || tallow(desk.path(), &["recover", "--disks-are-current"]).status.success());
+    assert_ne!(verdict(&rig.client(), &coins, crate::bank::PATIENCE), Some(200), "a spent coin cleared again");
+}
+
+fn old_disk_and_memory_wait(is_whole_machine: bool, has_archive: bool, watch: Duration) {
     let place = Place::new();
-    let mut rig = if is_whole_machine { Rig::new(&[&place.flag()]) } else { Rig::new(&[]) };
+    let mut rig = if has_archive { Rig::new(&[&place.flag()]) } else { Rig::new(&[]) };
     let (coins, image) = (rig.issue(1), TempDir::new().unwrap());
     let memory = rig.node("b-sequencer").memory_dir.unwrap();
     // Every sequencer then holds the coin, and zone c misses its spend.
@@ -110,7 +132,7 @@ fn old_disk_and_memory_wait(is_whole_machine: bool) {
     copy_folder(&memory, image.path());
     rig.start("b");
     let paid = Paid::new(&rig.client_of("a"), coins);
-    if is_whole_machine {
+    if has_archive {
         await_archived(&rig);
     }
 
@@ -129,7 +151,20 @@ fn old_disk_and_memory_wait(is_whole_machine: bool) {
         fs::set_permissions(&memory, std::os::unix::fs::PermissionsExt::from_mode(0o700)).unwrap();
     }
     rig.start("b c");
-    stays_spent(&rig, "b", &paid);
+    assert_ne!(verdict(&rig.client_of("b"), &paid.spent, watch), Some(200), "a spent coin cleared again");
+}
+
+#[test]
+#[ignore = "known bug: kb-17"]
+#[should_panic(expected = "a coin was paid out twice")]
+fn without_an_archive_a_lost_melt_is_not_paid_again() {
+    let mut rig = Rig::new(&[]);
+    let (coins, backup) = (rig.issue(8), rig.back_up("all"));
+    melt(&rig, &coins, "DE01");
+    until("the payout", || listed(&rig, "payouts", 0).len() == 1);
+    rig.restore(&backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=1"]);
+    assert!(try_melt(&rig.client(), &coins, "DE02").into_result().is_err(), "a coin was paid out twice");
 }
 
 /// fork-known-4

@@ -20,12 +20,23 @@ impl Ledger {
         }
     }
 
+    /// The least that the sums of deposits can be, if a loss may have made the books miscount them.
+    ///
+    /// Release 0.4.0 recorded no floor. But only what a loss left in the books and on no store can be counted twice.
+    pub fn deposits_at_least(&self) -> Option<DepositSums> {
+        self.deposit_floor.or_else(|| {
+            let lost = |epoch| self.losses.iter().filter_map(|it| it.unrecorded.get(&epoch)).map(|it| it.issued).sum();
+            let twice = DepositSums { deposited: lost(BOOKS), cancelled: lost(CANCELLED), rejected: lost(BOOKS) };
+            (twice != DepositSums::default()).then(|| self.counted_deposits().zip(twice, u128::saturating_sub))
+        })
+    }
+
     /// The correction that brings these books to what the feed listed at the same position, if they may have one.
     ///
     /// It goes no lower than the books were at the loss, in case the core system has not sent everything again.
     pub fn correction_to(&self, listed: DepositSums) -> Option<Correction> {
-        let (floor, counted) = (self.deposit_floor?, self.counted_deposits());
-        let right = listed.zip(floor, u128::max);
+        let (floor, counted) = (self.deposit_floor.unwrap_or_default(), self.counted_deposits());
+        let right = listed.zip(self.deposits_at_least()?, u128::max);
         // Pooled records that the books lack are for the recount to add.
         let right = if self.awaits_recount() { right.zip(counted, u128::min) } else { right };
         Some(Correction { floor, counted, right })

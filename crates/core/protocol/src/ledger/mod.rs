@@ -331,7 +331,7 @@ impl Ledger {
                 self.hold_mints(hold);
             }
             Command::RaiseBooks(raise) => self.apply_raise(raise),
-            Command::CorrectDeposits(correction) if self.deposit_floor == Some(correction.floor) => {
+            Command::CorrectDeposits(correction) if self.deposit_floor.unwrap_or_default() == correction.floor => {
                 self.correction = **correction;
             }
             Command::SetArchive(archive) => {

@@ -122,6 +122,7 @@ impl Group {
             _ if self.is_fenced() => Some(Stoppage::Recovering),
             (Standing::Waiting(Obstacle::HistoryLost(mark)), _) => Some(Stoppage::HistoryLost(*mark)),
             (Standing::Waiting(Obstacle::Damaged(nodes)), _) => Some(Stoppage::Damaged(nodes)),
+            (Standing::Waiting(Obstacle::Unreported(nodes)), _) => Some(Stoppage::Silent(nodes)),
             (_, Some(mark)) => Some(Stoppage::HistoryLost(mark)),
             (Standing::Waiting(Obstacle::Silent(nodes)), None) => Some(Stoppage::Silent(nodes)),
             (Standing::Follower | Standing::Learner, None) => self.holder_of_rival().map(Stoppage::Forked),

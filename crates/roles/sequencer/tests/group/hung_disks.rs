@@ -43,10 +43,8 @@ fn a_follower_whose_disk_hangs_holds_back_no_trimming_and_returns_with_its_disk(
     rig.commit(400..401);
 }
 
-/// Its peers report their logs only once they have synced its new incarnation.
+/// blink-3: its peers report their logs only once they have synced its new incarnation.
 #[test]
-#[ignore = "known bug: blink-3"]
-#[should_panic(expected = "history lost: position ")]
 fn a_follower_that_restarts_beside_slow_disks_calls_no_history_lost() {
     let mut rig = Rig::new(1);
     let [leader, holder, follower] = rig.roles();

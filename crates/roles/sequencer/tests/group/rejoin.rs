@@ -429,6 +429,29 @@ fn a_recovery_is_not_offered_a_tail_that_a_mark_contradicts() {
     assert_eq!(seems_to_hold, Some(false));
 }
 
+/// sim-53000568
+#[test]
+fn a_tail_that_a_mark_contradicts_sets_no_floor() {
+    let mut rig = Rig::new(15);
+    let [leader, one, two] = rig.roles();
+    rig.commit(0..1);
+    rig.settle();
+    rig.isolate(leader);
+    let status = rig.status(leader);
+    for n in 1..4 {
+        rig.send_claim(leader, status.committed, deposit(1, n));
+        rig.run(ms(10));
+    }
+    // An image of the leader has committed another entry in the place of the first.
+    rig.observers.get_mut(&4).unwrap().marks = vec![status.mark.unwrap().mark.next(None, [7; 16])];
+    [one, two].into_iter().for_each(|id| rig.cut_power(id));
+    rig.cuts.clear();
+    [one, two].into_iter().for_each(|id| rig.start(id));
+    rig.run(ms(10_000));
+    let stoppages = VOTERS.map(|id| rig.status(id).stoppage.unwrap_or_default());
+    assert!(stoppages.iter().all(|it| it.starts_with("history lost")), "the false tail passes: {stoppages:?}");
+}
+
 #[test]
 fn a_recovery_is_told_of_a_fork_that_only_a_node_out_of_our_reach_has_seen() {
     let mut rig = Rig::new(15);

@@ -239,6 +239,15 @@ fn bank_with_a_foreign_keyset() -> (Bank, Epoch) {
     (bank, epoch)
 }
 
+#[test]
+#[ignore = "known bug: kb-7"]
+#[should_panic(expected = "a keyset's coins are stranded")]
+fn two_keysets_with_one_number_are_both_kept() {
+    let (bank, epoch) = bank_with_a_foreign_keyset();
+    let view = bank.plan().unwrap().view();
+    assert!(view.epochs.iter().any(|it| it.seed == epoch.seed), "a keyset's coins are stranded");
+}
+
 /// pool-4
 #[test]
 fn a_keyset_that_cannot_be_kept_is_named_with_its_coins() {

@@ -106,6 +106,11 @@ impl Missing {
         if self.is_lasting { self.marks() } else { Vec::new() }
     }
 
+    /// Whether one of them is another entry of the same term and position.
+    pub fn contradicts(&self, own: &Mark) -> bool {
+        self.marks.get(&own.term).is_some_and(|mark| mark.position == own.position && mark.hash != own.hash)
+    }
+
     /// Whether a log that ends here could hold them all.
     pub fn allows(&self, last: LogId) -> bool {
         self.marks.values().all(|mark| last.position >= mark.position && last.term >= mark.term.number)

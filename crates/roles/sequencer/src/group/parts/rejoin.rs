@@ -37,9 +37,11 @@ pub(in crate::group) enum Phase {
 pub(crate) enum Obstacle {
     /// These voters have not reported, or these stores and signers have not answered the roll call.
     Silent(Vec<NodeId>),
+    /// The logs that have been reported lack a commit, and these voters may have it.
+    Unreported(Vec<NodeId>),
     /// These voters all know that they lost entries, and no log reaches as far as two of them did.
     Damaged(Vec<NodeId>),
-    /// This entry is committed, and the logs that have been reported lack it.
+    /// This entry is committed, and every voter's log lacks it.
     HistoryLost(Mark),
     /// Every disk may be a backup.
     Unvouched,
@@ -89,8 +91,8 @@ pub(in crate::group) fn assess(
     if heard().filter(|(voter, report)| *voter != id && report.is_proven).count() + 1 >= voters.len() {
         return Ok(admission);
     }
+    let silent: Vec<NodeId> = voters.iter().copied().filter(|voter| !reports.contains_key(voter)).collect();
     if !has_marker {
-        let silent: Vec<NodeId> = voters.iter().copied().filter(|voter| !reports.contains_key(voter)).collect();
         if !silent.is_empty() {
             return Err(Obstacle::Silent(silent));
         }
@@ -106,7 +108,7 @@ pub(in crate::group) fn assess(
         !reports[&id].lineage.overrules(mark.generation()) && !logs().any(|report| report.history.covers(mark))
     };
     if let Some(mark) = roll.map_err(Obstacle::Silent)?.into_iter().filter(is_lost).max() {
-        return Err(Obstacle::HistoryLost(mark));
+        return Err(if silent.is_empty() { Obstacle::HistoryLost(mark) } else { Obstacle::Unreported(silent) });
     }
     let is_new_bank = reports.values().all(|report| report.last.position == 0);
     if is_vouched_for || is_new_bank { Ok(admission) } else { Err(Obstacle::Unvouched) }
@@ -178,7 +180,7 @@ mod tests {
         let reports = [(1, report(5, None)), (2, proven(9))];
         assert_eq!(judge(1, true, &reports, None), Err(Obstacle::Silent(nodes(&[10]))));
         assert_eq!(judge(1, true, &reports, Some(9)), Ok(9));
-        assert_eq!(judge(1, true, &reports, Some(10)), Err(Obstacle::HistoryLost(mark(10))));
+        assert_eq!(judge(1, true, &reports, Some(10)), Err(Obstacle::Unreported(nodes(&[3]))));
     }
 
     #[test]
