@@ -42,7 +42,7 @@ So no record yet vouches for refunds or rollovers under the fixes.
 
 | Seed | Commit | State |
 |---|---|---|
-| `53000568` | `6da1c039` | Open. A sequencer's false tail sets the others' floor, and it cannot stand itself. Try ignoring a tail that its own `missing` marks contradict. |
+| `53000568` | `6da1c039` | [Fixed](bugs/sim-53000568-a-false-tail-sets-the-floor.md). |
 | `53340098 --disaster region-lost` | `6da1c039` | Open, in the simulator: it keeps revocations outside the disk, and never clears them. |
 | `44 --at-risk` | An uncommitted build, before `86a1907a` | `FalseReport` of `Doubt::Abandoned`: two logs had entered a generation that never committed, and all had markers. Not traced, but it reads like the next. |
 | `159 --at-risk` | `39d40fbd` | Fixed: [sim-41350066](bugs/sim-41350066-an-interruption-loses-the-proof.md) |

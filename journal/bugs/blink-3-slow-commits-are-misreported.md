@@ -1,9 +1,9 @@
 # blink-3: nodes and commands misreport a bank whose syncs take seconds
 
-**Open.** This is what [blink-1](blink-1-history-lost-in-a-stall.md) and [blink-2](blink-2-no-leader-while-commits-lag.md) left. Nothing is lost, and each ends by itself.
+**The first part is fixed, and the rest is open.** This is what [blink-1](blink-1-history-lost-in-a-stall.md) and [blink-2](blink-2-no-leader-while-commits-lag.md) left. Nothing is lost, and each ends by itself.
 
-- **A restarting sequencer says "history lost"** until its peers have synced its incarnation and reported their logs. `status` corrects that only if one of those peers answers it and has no stoppage.
-  The sequencer should say that it waits for the voters that have not reported. That changes the rules for rejoining, which blink-1 left alone.
+- **A restarting sequencer said "history lost"** until its peers had synced its incarnation and reported their logs. While any voter has not reported, it now says
+  that it waits for that one. It stays out just as before, so the only cost is that a true loss is named later if a voter is down.
   Test: `a_follower_that_restarts_beside_slow_disks_calls_no_history_lost`.
 - **`/ready` gave 200 for about 10 s** while no payment cleared within 5 s. A signer is ready while it hears from a leader, whether or not that commits.
 - **Other commands say "waiting for a leader"** while they wait for one to commit what its log held.

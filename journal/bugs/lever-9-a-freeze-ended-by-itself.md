@@ -2,15 +2,15 @@
 
 **Found by** a tester of the operator's tools (a model).
 
-**How it showed.** If the freeze outlasted an epoch before `rotate seed`, a new keyset of the stolen seed opened unfrozen, and money was issued under
-it.
+**How it showed.** If the freeze outlasted an epoch before `rotate seed`, a new keyset of the stolen seed opened unfrozen, and money was issued under it.
 
-**Cause.** Every epoch opens unfrozen.
+**Cause.** Every epoch opened unfrozen.
 
-**Fix.** If the active epoch and the next are frozen, the leader appends a freeze for each epoch that it opens.
+**First fix.** The leader appended a freeze after each epoch that it opened. A leader that died between the two entries left it unfrozen.
 
-**Turned down.** Inheriting the freeze in the view would change what the entries of old logs do, and nodes replay those from different checkpoints.
+**Fix.** The view opens an epoch frozen if the active one and the next are. That must not change what old logs do, since nodes replay those from different
+checkpoints. So it begins with the command `InheritFreezes`, which the leader appends before it first moves the time of a frozen bank.
 
-**Cost.** A leader that dies between those two entries leaves the new epoch unfrozen, which `status` shows an epoch before it is active.
+**Cost.** A command and a flag in format 6.
 
-**Test.** `a_freeze_of_every_epoch_covers_those_that_open_later`
+**Tests.** `a_freeze_of_every_epoch_covers_those_that_open_later`, `no_entry_of_a_frozen_bank_leaves_an_epoch_unfrozen`

@@ -1,38 +1,19 @@
-# relic-10: A recovery from an older `admin/` kills every coin of a new seed for good, though each signer has that seed
+# relic-10: a recovery from an older folder killed the coins of a new seed
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model).
 
-**Rank:** 2. **Needs:** several faults (every disk restored), an accepted loss, and two operators' folders
+**How it showed.** The seed was rotated after the backups. An operator with an older folder accepted the loss, and the new keyset's coins got a final 12001.
 
-**Promise:** docs/promises.md: "No coin is burned". docs/recovery.md: the coins that lost spends issued "can be spent". This is row kb-24.
+**Cause.** Keysets are learnt only from views, and a signer forgets its view when it restarts. Nothing compared the signers' seeds with the result.
 
-## Steps
+**Fix.** Before an unknown loss, `recover` refuses a signer's seed that is newer than every seed of the view. `--without SEED` gives it up.
 
-1. In a bank with no archive, back up every disk. A second operator has a copy of `admin/`.
-2. The vault's holder runs `rotate seed`, and copies the bundles. A customer gets a coin of the new keyset.
-3. Restore the backups. The second operator runs `recover --accept-loss 64`.
-4. Spend the coin. Then have the vault's holder run `recover`, `recover --accept-loss 64` and `rotate seed`, and spend it again.
+**Turned down.** Deriving the keysets from the seed. Their ids also cover the second of the rotation and the terms of that time, which only a view has.
 
-## Expected
+**Cost.** After an interrupted `rotate seed`, such a recovery needs that flag until another rotation has finished.
 
-`recover` refuses, since the signers have a seed that no log names. Or the coin gets a 503, and clears once the newer folder has been used.
+**What remains of kb-24.** A freeze, revocation or seed that no node and no folder in reach has is still lost. `recover` then gets exactly the answers that
+it would get if the change had never been made, so it cannot keep it. It tells the operator to repeat recent changes. The expired keyset of kb-24 is relic-5.
 
-## Got
-
-The coin gets a final 12001 both times, in 3 runs of 3. The newer folder, which lists its keyset, is told "There is nothing to recover". Running `rotate` again, as the manual says, makes a third seed.
-
-## Cause
-
-crates/roles/admin/src/recover/choose/views.rs:40 learns keysets only from views, and a signer forgets its view when it restarts. Nothing compares the signers' seeds with the result. crates/roles/admin/src/recover/mod.rs:261 returns for a running bank before it looks at the folder's view.
-
-## Control
-
-The vault's holder runs step 3. The keyset is kept, and the coin clears.
-
-## A fix to try
-
-Have `recover` stop at a seed that a signer has and no view names. Let it add a folder's keysets to a running bank, and give an unknown keyset a 503 meanwhile.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Test.** `a_recovery_from_an_older_folder_stops_at_a_seed_that_only_the_signers_have`. The tester's script gives the older folder no vault, which a recovery
+now needs, so it no longer reaches the bug. The test gives it one.

@@ -1,37 +1,19 @@
-# relic-11: Pooling a returned zone keeps its spends, but not its new treasury key, its pause or its removal of an operator
+# relic-11: pooling kept the spends of a zone, but not its remedies
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model).
 
-**Rank:** 2. **Needs:** several faults (one zone lags, one is silent, one loses its disks), with two operators' folders
+**How it showed.** A zone that knew of a new treasury key, a pause and a removed operator was pooled after a recovery. The old key issued, a melt cleared,
+and the operator froze a keyset.
 
-**Promise:** docs/recovery.md: changes "are kept, as far as `admin/` or any node in reach knows of them". This goes beyond row kb-24, since a node in reach does remember.
+**Cause.** Only keysets and payouts were taken from a history that did not follow on from the lead's.
 
-## Steps
+**Fix.** Each history's [safeguards](../../crates/core/protocol/src/safeguards.rs) are merged toward the stricter side. Sources save them with the bequest, in case the
+donor is gone by the next run. A pooled freeze of every epoch covers the lead's later epochs of that seed. The report names each freeze and pause that is in force.
 
-1. Stop zone c. Run `rotate treasury`, `pause payouts` and `operators remove eve`, and swap a coin.
-2. Stop zone a, and empty zone b's disks. From another operator's folder, recover b and c with `--accept-loss 0`.
-3. Start zone a, and run that command again, which pools it.
+**Turned down.** Merging only what each side changed since they parted. Nobody keeps the view of that moment.
 
-## Expected
+**Cost.** A field of the bequest in format 6. A pause or limit that only one side lifted holds again. The fee and schedule have no stricter side, and stay the lead's.
+So does `at_risk`, which belongs to one history's archive.
 
-The three changes hold again, as the swap does.
-
-## Got
-
-The coin is `SPENT`. But a note of the replaced key for 1,048,576 clears, a melt clears, and eve freezes a keyset, in 3 runs of 3. `recover` names none of the three, and gives only its usual advice to repeat recent commands.
-
-## Cause
-
-crates/roles/admin/src/recover/choose/views.rs:45 keeps only views with a higher edition than the lead's, and an earlier generation's never is. crates/roles/admin/src/recover/plan/amend.rs:24 takes only keysets and payouts from other histories. By reading, terms, the feed key and the receipt key of a `revoke` are lost likewise (lines 92 to 97).
-
-## Control
-
-Zone a returns before any recovery. The note gets 400, the melt 503, and eve is refused.
-
-## A fix to try
-
-Merge every restriction of each pooled history: pauses, revoked certificates, replaced keys and receipt keys. If each side has replaced the treasury's key, let neither work.
-
-## Test
-
-`known-bugs/relic-11.py`.
+**Tests.** `every_safeguard_of_a_pooled_history_is_kept_though_its_holder_is_lost_between_two_runs`,
+`a_pooled_freeze_of_every_epoch_covers_those_that_the_lead_has_opened_since`

@@ -1,37 +1,15 @@
-# relic-15: After an upgrade during a hold of 0.4.0, `resume-mints` leaves the deposits owed too high, and the audit passes
+# relic-15: a hold of 0.4.0 left the deposits owed too high
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model).
 
-**Rank:** 4. **Needs:** several faults (all logs lost and one range restored, under 0.4.0), then an upgrade
+**How it showed.** Release 0.4.0 accepted a loss in one range, and the bank was upgraded. After every report was sent again, `resume-mints` left 2,560 owed in place of 2,048.
 
-**Promise:** CHANGELOG.md: `resume-mints` "corrects the totals of deposits". This is row kb-33.
+**Cause.** The correction needed a floor, and that release recorded none.
 
-## Steps
+**Fix.** Without one, the floor is the totals less what the losses left unrecorded, since nothing else can be counted twice.
 
-1. Under 0.4.0 (`TALLOW_040`), with two stores in each zone, back up the stores and report 32 deposits of 64.
-2. Lose every log, restore the first range's stores, and accept the loss.
-3. Upgrade. Send every report again, and run `resume-mints` and `audit`.
+**Turned down.** No floor at all. A core system that had not sent everything again would then lower the figure without limit.
 
-## Expected
+**Cost.** None.
 
-`deposits_owed` is 2,048.
-
-## Got
-
-It is higher, such as 2,560, in 3 runs of 3. `resume-mints` exits with 0, and does not say that it corrected nothing. The audit passes. A bank that 0.1.0 created, and whose hold this release made, also ended at 2,560, in 1 run of 1 by hand.
-
-## Cause
-
-crates/roles/admin/src/correct_deposits.rs:41 does nothing if the ledger has no `deposit_floor`, and 0.4.0 recorded none.
-
-## Control
-
-This release makes the hold, and `deposits_owed` is 2,048.
-
-## A fix to try
-
-Correct such a hold with no floor. A correction that lowers the figure already leaves the limit on mints alone.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Test.** `a_hold_that_recorded_no_floor_is_corrected_by_no_more_than_its_loss_left_unrecorded`. The tester's script needs the program of 0.4.0, and was not run again.

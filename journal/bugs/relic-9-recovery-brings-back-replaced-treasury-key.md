@@ -1,38 +1,22 @@
-# relic-9: A recovery brings back a replaced treasury key and ends the new one, if `admin/` has followed a fork
+# relic-9: a recovery brought back a replaced treasury key
 
-**Found by** a tester of recovery (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of recovery (a model).
 
-**Rank:** 2. **Needs:** several faults (every disk restored, and a wrong `--disks-are-current`), with two operators' folders
+**How it showed.** The leading history had replaced the key. The operator's folder had followed a fork to a higher position. After `recover` the old key
+issued money, and the new one did not. This is also the last part of kb-31, whose others were [relic-8](relic-8-one-word-vouches-for-a-later-restore.md)
+and [close-1](close-1-a-paused-resume-mints.md).
 
-**Promise:** docs/security.md: the remedy for a stolen `treasury/` is "Rotate the treasury key". This is row kb-31.
+**Cause.** A higher position passed for a later time, which means nothing across a fork.
 
-## Steps
+**Fix.** The view records every replaced key of the treasury and the feeds. A recovery drops each key that any view has seen replaced. If the rest differ,
+none works. That needs no order, so the signers' own memory of former keys is deleted. Terms and operators are not taken from a view that a donor
+shows to be a fork's.
 
-1. Back up every disk, and copy the operator's folder.
-2. Run `rotate treasury`, swap a coin, and keep the sequencers' folders.
-3. Restore the backups. From the copied folder, say `--disks-are-current`, and later run `pause payouts` and `resume payouts`.
-4. From there, give the kept folders to `recover --accept-loss 0`.
+**Turned down.** Checking the folder's mark as a signer's is checked: a fork with a higher term passes. Intersecting the lists with no record: every
+pooling after a rotation would leave no key. Recording under the old commands: nodes replay those from different checkpoints, and would differ.
 
-## Expected
+**Cost.** Two commands in format 6, and 33 bytes of the view for each rotation. A rotation by 0.5.0 has no record, so a restore from before one now leaves no key
+until `rotate treasury`, and says so.
 
-The history that replaced the key leads, so the old key stays dead.
-
-## Got
-
-That history does lead. But `recover` says that it "lacks these changes, which a recovery keeps: the treasury's key is replaced". A note of the replaced key for 1,048,576 then gets 200, and one of the new key 400, in 3 runs of 3.
-
-## Cause
-
-crates/roles/admin/src/recover/choose/views.rs:42 checks that a donor knows the lead's last change, and adds the view of `admin/` unchecked. Line 45 takes its higher position for a later time, though it is on another fork. Line 16 counts it as sure. crates/roles/admin/src/recover/plan/amend.rs:92 takes terms, operators and the feed key from the same view.
-
-## Control
-
-Step 3 has no `pause` or `resume`, so the fork's view is the lower. The replaced key gets 400, and the new one 200.
-
-## A fix to try
-
-Use the folder's view only if its mark follows the lead's last change. Keep replaced keys in the ledger, and let no amendment name one.
-
-## Test
-
-`known-bugs/relic-9.py`.
+**Tests.** `a_folder_that_has_followed_a_fork_undoes_nothing_of_the_lead`, `if_each_history_has_replaced_a_key_then_neither_new_one_works`. The test of roll-3
+keeps its four cases, with the record in the place of the signer's memory.
