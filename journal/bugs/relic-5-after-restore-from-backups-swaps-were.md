@@ -12,7 +12,9 @@ time has caught up, the leader logs `TimeRegained`, which ends the rule.
 **Turned down.** Setting `furthest_time` by the operator's clock: one slow clock would reopen the hole, and the daybook goes by that field. Keeping no
 state: every later power cut of that bank would then hold payments up too.
 
+**Wrong at first.** A new leader read the clocks only at its first tick, so its first claims got a 503. An older test of rivals showed that.
+
 **Cost.** A command and a field of the ledger in format 6. If the backup is older than the active keyset's life, nothing clears until the time is confirmed
-or made up. Claims also wait until a new leader has heard a quorum's clocks. Clocks that the backup already disputed are not believed.
+or made up. Clocks that the backup already disputed are not believed.
 
 **Test.** `after_an_unknown_loss_nothing_clears_that_the_lost_history_may_have_refused_as_late`

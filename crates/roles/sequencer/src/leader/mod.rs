@@ -103,7 +103,7 @@ impl Leader {
             uncommitted_bytes_max: config.uncommitted_bytes_max,
             barriers: Barriers::default(),
             settled: 0,
-            pace: Pace::new(cx.now),
+            pace: Pace::new(group, cx),
             conflicts: Conflicts::new(group.state().view().version),
             crowding: Crowding::new(cx.now),
         }

@@ -55,8 +55,9 @@ pub(super) struct Pace {
 }
 
 impl Pace {
-    pub fn new(now: Duration) -> Self {
-        Self { ticked_at: now, look_at: now, reachable: Timestamp::MAX }
+    pub fn new(group: &Group, cx: &Context) -> Self {
+        let reachable = read(group, cx).map_or(Timestamp::MAX, |readings| seconds(readings.wall_max()));
+        Self { ticked_at: cx.now, look_at: cx.now, reachable }
     }
 
     /// The commands to append now to a log that ends in this state.
