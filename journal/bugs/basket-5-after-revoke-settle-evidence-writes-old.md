@@ -1,31 +1,14 @@
-# basket-5: After `revoke`, `settle --evidence` writes old receipts that the bank's present key does not verify, so an honest payer has no proof
+# basket-5: after `revoke`, evidence had receipts of the stolen key
 
-**Found by** a tester of the clients (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the clients (a model).
 
-**Rank:** 4. **Needs:** a command (`tallow revoke`)
+**How it showed.** A payer saw its token collected, and the bank then revoked its keys. `settle --evidence` wrote a file that the newest key did not verify, and `keys` printed the stolen one.
 
-**Promise:** docs/wallets.md, Disputes: the payer's evidence refutes "I never got it", and "Receipts are given until the keyset is archived". docs/books.md: "verify against the newest key".
+**Cause.** A payment kept its first receipts for ever. So did a merchant's refund.
 
-## Steps
-1. Pay a locked invoice, which the shop collects. Run `balance`.
-2. `rotate seed` and `revoke`.
-3. Run `balance`, `rescan` and `settle INVOICE --evidence FILE`. Verify that with the newest key.
+**Fix.** Both fetch the receipts anew when evidence is asked for, and keep an old one only if the bank gives none for that spend. `keys` prints
+the newest key that the wallet has met. A refused token is forgotten once reported, so its receipts were fresh already.
 
-## Expected
-`went to the payee`.
+**Cost.** Evidence needs the bank. Without an answer, `settle` writes the old receipts and gives 4, and the server gives 503.
 
-## Got
-`a receipt is not signed by this bank`. The file is signed only by the stolen key, which is also the one that `wallet keys` still prints for the third party. It showed in every run, at least two, at ba67b18d.
-
-## Cause
-`Ending::Taken` keeps the first receipts for ever, and `Shop::evidence` (crates/clients/wallet/src/orders/shop.rs) returns them. By reading, so do a refused token and a merchant's refund.
-
-## Control
-Without the `balance` of step 1, the receipts are fetched after the revocation, and verify.
-
-## A fix to try
-Fetch receipts anew when evidence is asked for. Have `keys` print the newest key.
-
-## Test
-
-`known-bugs/basket-5.py`.
+**Test.** `evidence_that_is_asked_for_after_a_revocation_has_the_new_key`.

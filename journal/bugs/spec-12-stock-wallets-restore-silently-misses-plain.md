@@ -1,35 +1,13 @@
-# spec-12: A stock wallet's restore silently misses the plain coins of an uncollected `send --order`
+# spec-12: other wallets' restores miss the uncollected tokens of `pay` and `send --order`
 
-**Found by** a tester of stock wallets and standards (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of stock wallets and standards (a model). It is **open**.
 
-**Rank:** 4. **Needs:** one ordinary fault (the wallet and its token are lost)
+**How it shows.** A wallet with 1,000 runs `send 900 --order gift`, and is lost with the token. cdk-cli restores 100. `tallow wallet restore` finds it all.
 
-**Promise:** docs/wallets.md: "Plain coins come from the seed and a counter, as in NUT-13, so other wallets restore them too."
+**Cause.** Such a token's secrets follow from its id, so that every copy makes the same token again. Other wallets look only on NUT-13's counters.
 
-## Steps
+**Weighed,** and not built: counters, with the first in the sealed note. A swap's counters need not be consecutive, since refused ones are used again. The note is lost when
+its input's keyset is archived, or a proxy drops it, and today a plain token is found without it. A copy would then take the payee's coins for its own and spend
+them, which is worse than money that the words still find.
 
-A wallet with 1,000 runs `send 900 --order gift-1`. Nobody collects the token. Give the words to cdk-cli, and run `restore`. The script needs the wallets of `interop/install`.
-
-## Expected
-
-1,000.
-
-## Got
-
-100, with no sign of more. The 900 expire unless the words are also given to `tallow wallet`. It showed in 2 runs of 2. Nutshell missed such a token too, in one run.
-
-## Cause
-
-`crates/clients/wallet/src/orders/paying.rs:222` takes the plain coins of every named payment, refund and withdrawal from `Tallow_Token_v1` (`seed.rs:112`), and not from counters.
-
-## Control
-
-Without `--order`, cdk-cli finds 1,000.
-
-## A fix to try
-
-Put plain tokens on counters, and keep their first counter in the sealed note.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Marked test.** `the_coins_of_a_named_token_are_where_other_wallets_restore_them`.

@@ -1,41 +1,23 @@
-# trail-19: Without `--order`, `receive` says "do not ship again" of a sale that never gave 0, or gives 0 twice
+# trail-19, trail-20, kc-5, kc-6: without `--order`, a repeat can report a sale twice or never, or pay twice
 
-**Found by** a tester of old leads (a model). It is **open**, and this is that tester's report.
+**Found by** the project's own reading, and shown by a tester of old leads (a model). One case is fixed, and the others are **open**.
 
-**Rank:** 2. **Needs:** one ordinary fault (a kill), or a lost reply and an old folder
+| Case | Showed | Now |
+|---|---|---|
+| `receive` loses its reply, and a backup goes on | 4, then 5 | Fixed |
+| `receive` is killed as it exits | No status, then 5 | Open |
+| A snapshot from during `receive` is put back | 0 twice | Open |
+| `send`, `withdraw` or `issue` is killed as it exits | The repeat makes a second | Open |
 
-**Promise:** docs/wallets.md: "a token gives 0 once and then 5".
+**The backup.** It knows that it is a copy, and cannot know whether its original reported the token. It said 5, "do not ship again". It now says
+`untraced`, with status 1, each time. A copy whose original did report says that too, which is the cost.
+Test: `a_backup_does_not_say_that_a_token_was_reported_if_it_cannot_know`.
 
-## Steps
+**No fix exists for the others.** A run that is killed after its last write leaves the same folder and bank as one that exits with 0. The next
+command has the same arguments in both cases, and must do opposite things. [A snapshot](snapshot-1-a-snapshot-reports-a-sale-again.md) is likewise the same as a power cut. Only the caller can tell them apart, by an id.
 
-Row kc-5.
+**Weighed.** Demanding `--order`, or refusing a `send` while an equal token is out, turns the wrong answer into a refusal. Each breaks programs that
+follow the manual of 0.5.0 and meet no fault, such as `tallow issue 100 | tallow wallet receive`, or two gifts of one amount.
 
-Three shops each receive a token, and run the same command again.
-
-1. One is killed as it exits.
-2. One loses the reply, is backed up, and goes on from the backup.
-3. One loses the request, has a snapshot taken, finishes, and goes back.
-
-## Expected
-
-One 0 each, or a status which says that it cannot tell.
-
-## Got
-
-The statuses are: killed, 5; then 4, 5; then 4, 0, 0. So two customers get nothing, and one gets the goods twice. It showed in 3 of 3 runs.
-
-## Cause
-
-`crates/clients/wallet/src/cli/unreported.rs` decides between 0 and 5 by a local list, which cannot change in one step with the exit.
-
-## Control
-
-With no fault, each gives 0 and then 5.
-
-## A fix to try
-
-The journal shows that nothing mends the first and third without an id. So require `--order` unless a person is at the terminal. A backup knows that it is one, and can say `untraced` in place of 5.
-
-## Test
-
-`known-bugs/trail-19.py`.
+**Marked tests.** `a_token_without_an_id_gives_0_though_its_first_run_is_killed_as_it_exits`,
+`a_payment_without_an_id_is_made_once_though_its_first_run_is_killed_as_it_exits`.

@@ -1,39 +1,17 @@
-# trail-21: After a restore has lost a `revoke` and its seed, a wallet that met its key cannot settle a payment that was collected
+# trail-21, kc-17: a wallet that had met a lost revocation's key could settle nothing
 
-**Found by** a tester of old leads (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of old leads (a model).
 
-**Rank:** 3. **Needs:** several faults (a revocation, then a restore of the disks and the vault from before it)
+**How it showed.** A restore lost a `revoke` and its seed, and the operator revoked again. A wallet that had met the first key then rejected every receipt.
+Only a restore from its words helped, which loses its history, and nothing said so.
 
-**Promise:** docs/books.md, of `revoke`: "Run it again after a recovery that has lost it: until then, wallets that have met its key accept no receipt".
+**Cause.** The wallet kept the latest successor for ever.
 
-## Steps
+**It cannot follow by itself.** The bank's second successor and one that a thief makes are both signed by the same stolen key.
 
-Row kc-17.
+**Fix.** `gateways`, by which the owner of a wallet or a merchant's server says whom to trust, forgets the successor. The next receipt gives the new one.
+The doubt about a receipt names that command. We did not use `rescan`, which people run for other reasons.
 
-1. Back up a bank. Run `rotate seed` and `revoke`. Ann pays an invoice and settles it.
-2. Put the backup back, and run both commands again.
-3. Ann runs `rescan` and `gateways`. She pays another invoice, which the shop collects, and settles it.
+**Cost.** After any `gateways`, the wallet is like a new one: it believes the first key until it meets a receipt with a successor.
 
-## Expected
-
-`taken`.
-
-## Got
-
-Status 4: `a receipt from the bank does not verify`. Nothing tells her to restore from the words. The case of four rotations was not run. It showed in 3 of 3 runs.
-
-## Cause
-
-`crates/clients/wallet/src/orders/recoup.rs:66-73` keeps the latest successor for ever, and no command resets it.
-
-## Control
-
-Without the restore, the same commands end in `taken`.
-
-## A fix to try
-
-Let `gateways` pin the bank's present chain, and say so when a receipt verifies only against an earlier key. Or let `revoke` take a lost key's file.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Test.** `a_wallet_can_settle_after_the_bank_has_lost_a_receipt_key_and_made_another`.

@@ -1,6 +1,15 @@
-# withdraw-6: a backup calls a refunded withdrawal refused
+# withdraw-6: a backup called a refunded withdrawal refused
 
-**Open.** A wallet withdraws, the payout is rejected, and the wallet mints the refund. A backup from before that then reports the withdrawal
-as `refused`, where `back` is right. The [outside test](../fourth-test-of-0.5.md) saw it 14 times at `1391a630`, always with the right balance.
+**Found by** the [outside test](../fourth-test-of-0.5.md), 14 times, always with the right balance.
 
-**Likely cause,** not traced: the bank refuses the backup's second mint of the refund, and the order ends with that refusal.
+**How it showed.** A wallet minted the refund of a rejected payout. A backup from before that reported `refused`, where `back` is right.
+
+**Cause.** The bank says only that a quote is minted. The wallet had printed the quote, so a stranger might have done that.
+Our first guess, a refused second mint, was wrong.
+
+**Fix.** A withdrawal with `--order` shows its quote to nobody, since the same command gives a restored wallet the refund. So whoever minted it had the seed.
+One without an id, or of 0.5.0, has shown its quote, and its copy still says that either may have minted it.
+
+**Cost.** `withdraw --order --json` has no `refund`.
+
+**Test.** `a_backup_knows_that_its_lost_self_took_a_rejected_payout_back`.

@@ -1,10 +1,10 @@
 //! Posting a payment to the URL that its request names (NUT-18).
 
-use crate::client::tls_config;
+use crate::client::{roots, tls_config};
 use crate::route::{self, Route};
 use crate::{ClientError, attempt_limit, backoff, seeded};
+use std::path::Path;
 use std::time::{Duration, Instant};
-use ureq::tls::RootCerts;
 
 /// So much of a payee's reply is passed on.
 const REPLY_CHARS_MAX: usize = 200;
@@ -30,15 +30,18 @@ pub struct Payee {
 }
 
 impl Payee {
-    /// It is reached through the same proxies as a bank, and its certificate must be from the public web.
+    /// It is reached through the same proxies as a bank. Its certificate must be from an authority in `SSL_CERT_FILE`,
+    /// or from the public web if that is not set.
     pub fn new(url: &str) -> Result<Self, ClientError> {
         let bad = || ClientError::Url(url.into());
         let uri: ureq::http::Uri = url.parse().map_err(|_| bad())?;
         let origin = format!("{}://{}", uri.scheme_str().ok_or_else(bad)?, uri.authority().ok_or_else(bad)?);
+        let authority =
+            std::env::var_os("SSL_CERT_FILE").filter(|it| !it.is_empty() && uri.scheme_str() == Some("https"));
         let mut route = Route::new(
             &origin,
             &Route::parse(&origin).ok_or_else(bad)?,
-            tls_config(RootCerts::WebPki),
+            tls_config(roots(authority.as_deref().map(Path::new))?),
             &route::from_process,
         )?;
         // The bank's own authority must not be able to pose as any payee.

@@ -40,7 +40,7 @@ pub(crate) fn certificate_fault(error: &ureq::Error, takes_authority: bool) -> O
              if by `openssl req -x509`"
         }
         CertificateError::UnknownIssuer if !takes_authority => {
-            "a payee must serve the whole chain of a certificate from the public web"
+            "a payee must serve its whole chain, and a private authority must be in the file that SSL_CERT_FILE names"
         }
         CertificateError::UnknownIssuer => {
             "serve its whole chain, or name a private authority: by `--ca`, and by `authority` in bank.toml"

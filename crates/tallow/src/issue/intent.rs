@@ -9,8 +9,8 @@ use sha2::{Digest as _, Sha256};
 use std::cell::LazyCell;
 use std::time::{Duration, Instant};
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Digest, Hex, SaleId};
-use tallow_client::{Failure, Keyset, Swap};
+use tallow_cashu::{Code, Digest, Hex, RestoreRequest, Sale, SaleId, SaleState, SalesRequest};
+use tallow_client::{Answer, Call, Failure, Keyset, Outcome, Swap};
 use tallow_curve::schnorr::SecretKey;
 
 /// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
@@ -54,15 +54,32 @@ impl Intent<'_> {
         }
     }
 
-    /// Looks for the swap that has the name, which may be of an earlier keyset.
+    /// Looks for the swap that has the name, which may be of an earlier keyset. It sends none, since the gateway that has
+    /// just refused one may refuse all.
     fn search(&self) -> Result<Option<(Attempt, Vec<Coin>)>, Failure> {
         for info in self.treasury.ask(|core| core.client.keysets())? {
             let keyset = self.treasury.ask(|core| core.client.keyset(info.clone()))?;
-            if let Some(made) = self.repeat(self.attempt_in(keyset))? {
-                return Ok(Some(made));
+            let (swap, keyset) = self.attempt_in(keyset);
+            let call = Call::Restore(RestoreRequest { outputs: swap.request().outputs });
+            if let Answer::Restore(found) = self.read(&call)?
+                && !found.signatures.is_empty()
+            {
+                let coins = swap.finish(&keyset, &found.signatures).map_err(|bad| Failure::Unknown(bad.to_string()))?;
+                return Ok(Some(((swap, keyset), coins)));
             }
         }
-        Ok(None)
+        match self.read(&Call::Sales(SalesRequest { sales: vec![Sale::lasting(self.name)] }))? {
+            Answer::Sales(states) if states == [SaleState::Used] => Ok(None),
+            _ => Err(Failure::Unknown("a gateway says that the money is made, and the bank's records do not".into())),
+        }
+    }
+
+    /// The bank has no cause to refuse these calls.
+    fn read(&self, call: &Call) -> Result<Answer, Failure> {
+        self.treasury.ask(|core| match core.client.perform(call) {
+            Outcome::Refused(refusal) => Outcome::Unknown(refusal.to_string()),
+            outcome => outcome,
+        })
     }
 
     /// `None` if the swap is refused.

@@ -46,6 +46,17 @@ impl Issued {
         self.coins.iter().map(|coin| coin.amount).sum()
     }
 
+    fn unspent(&self, treasury: &Treasury) -> Result<Vec<Coin>, Failure> {
+        let ys = self.coins.iter().map(|coin| serial(&coin.secret)).collect();
+        let request = StatusRequest { ys, keyset: self.coins.first().map(|coin| coin.id), receipts: false };
+        let states = match treasury.ask(|core| core.client.status(&request)) {
+            // A recovery has undone its keyset.
+            Err(Failure::Refused(refused)) if refused.is(Code::KeysetUnknown) => vec![None; self.coins.len()],
+            states => states?,
+        };
+        Ok(self.coins.iter().zip(states).filter(|(_, spent)| spent.is_none()).map(|it| it.0.clone()).collect())
+    }
+
     fn into_token(self, treasury: &Treasury) -> Token {
         Token { mint: treasury.url().into(), unit: self.unit, memo: None, coins: self.coins }
     }
@@ -135,16 +146,9 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
     }
     tokens.sort_by_key(|(issued, _)| (issued.time, issued.nanos));
     for (mut issued, path) in tokens {
-        let (amount, ys) = (issued.amount(), issued.coins.iter().map(|coin| serial(&coin.secret)).collect());
+        let amount = issued.amount();
         let id = issued.coins.first().with_context(|| format!("{} has no coins", path.display()))?.id;
-        let request = StatusRequest { ys, keyset: Some(id), receipts: false };
-        let states = match treasury.ask(|core| core.client.status(&request)) {
-            // A recovery has undone its keyset.
-            Err(Failure::Refused(refused)) if refused.is(Code::KeysetUnknown) => vec![None; issued.coins.len()],
-            states => states?,
-        };
-        issued.coins =
-            issued.coins.into_iter().zip(states).filter(|(_, spent)| spent.is_none()).map(|it| it.0).collect();
+        issued.coins = issued.unspent(&treasury)?;
         let is_collected = issued.coins.is_empty();
         // If its own run could not print it, the next run for that amount must not print it once more. No other token needs a
         // turn, which a reader that has paused would keep from every run.

@@ -4,10 +4,10 @@
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
 use super::intent::{Attempt, Intent, explain};
-use super::{Issued, has_expired, keep, read, take_turn};
+use super::{AGAIN, Issued, has_expired, keep, read, take_turn};
 use crate::terminal::print;
 use crate::treasury_mark::Treasury;
-use anyhow::Result;
+use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use std::path::Path;
 use std::process::ExitCode;
@@ -55,6 +55,16 @@ pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
         return Ok(EXIT_REFUSED.into());
     };
     crate::setup::withdraw_permits(folder);
+    if let Some(coin) = issued.coins.first()
+        && treasury.ask(|core| has_expired(core.client, coin.id)).context(AGAIN)?
+    {
+        let lost: u64 = issued.unspent(&treasury)?.iter().map(|coin| coin.amount).sum();
+        if lost > 0 {
+            eprintln!("refused for good: this order's token has expired, with {} not collected", show(lost, &unit));
+            return Ok(EXIT_REFUSED.into());
+        }
+        eprintln!("this order's token was collected before it expired");
+    }
     print(issued.into_token(&treasury)).map(|()| ExitCode::SUCCESS)
 }
 

@@ -74,9 +74,8 @@ fn a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token() {
 }
 
 /// trail-32
+/// trail-32
 #[test]
-#[ignore = "known bug: trail-32"]
-#[should_panic(expected = "an expired token was issued without a word")]
 fn a_repeated_issue_says_that_its_token_has_expired() {
     let market = Market::start(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);
     let issue = ["issue", "--dir=bank", "70", "--order=prize"];
@@ -85,6 +84,8 @@ fn a_repeated_issue_says_that_its_token_has_expired() {
         let keysets = market.client.keysets().into_result().unwrap();
         keysets.iter().any(|it| it.expired && it.id.as_bytes().starts_with(keyset.as_bytes()))
     });
-    let remarks = String::from_utf8(market.tallow(&issue).stderr).unwrap();
+    let output = market.tallow(&issue);
+    assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
+    let remarks = String::from_utf8(output.stderr).unwrap();
     assert!(remarks.contains("expired"), "an expired token was issued without a word");
 }

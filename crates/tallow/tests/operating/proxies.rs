@@ -204,3 +204,15 @@ fn an_issue_that_has_cleared_makes_no_more_money_whatever_a_proxy_says_of_it() {
     let token = bank.run(&["issue", "8"]);
     assert_eq!((bank.run(&["issue", "--uncollected"]), &money(&bank)["outstanding"]), (token, &json!(8)));
 }
+
+/// satchel-8
+#[test]
+fn an_order_is_not_refused_because_a_proxy_says_that_its_name_is_used() {
+    let bank = Bank::start(&[]);
+    put_in_front(&bank, |path, reply| match path {
+        "/v1/swap" => (400, json!({ "code": 90002, "detail": "" }).to_string().into()),
+        _ => reply,
+    });
+    let token = bank.run(&["issue", "8", "--order=1"]);
+    assert_eq!((bank.run(&["issue", "--uncollected"]), &money(&bank)["outstanding"]), (token, &json!(8)));
+}

@@ -16,6 +16,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 use tallow_cashu::Hex;
 use tallow_cashu::limits::BODY_BYTES_MAX;
+use tallow_cashu::request::{PaymentRequest, Transport};
 use tallow_wallet::{Client, Output, Swap, random, serial};
 use tokio_tungstenite::tungstenite;
 
@@ -61,6 +62,24 @@ fn a_certificate_that_wallets_refuse_is_an_alarm() {
     bank.restart(&[]);
     let status = crate::bank::tallow(bank.dir(), &["status"]);
     assert!(!status.status.success() && String::from_utf8_lossy(&status.stdout).contains("CA:FALSE"), "{status:?}");
+}
+
+/// spec-20. A gateway plays the payee, so any answer to the post shows that its certificate was accepted.
+#[test]
+fn a_payees_authority_is_the_machines_and_not_the_banks() {
+    let bank = bank_with_tls(&[]);
+    let url = bank.gateways()[0].replace("http:", "https:");
+    bank.run(&["wallet", "init", "--url", &url, "--ca=public.pem"]);
+    bank.run(&["wallet", "receive", &bank.run(&["issue", "21"])]);
+    let (unit, transports) = (Some("sat".into()), vec![Transport::post(&url, Vec::new())]);
+    let request = PaymentRequest { amount: Some(21), unit, transports, ..PaymentRequest::default() }.to_string();
+    for (file, remark) in [("", "SSL_CERT_FILE"), ("public.pem", "the payee")] {
+        until("the payee's certificate to be judged", || {
+            let mut pay = Command::new(crate::bank::TALLOW);
+            pay.current_dir(bank.dir()).args(["wallet", "pay", &request, "--patience=1s"]).env("SSL_CERT_FILE", file);
+            String::from_utf8_lossy(&pay.output().unwrap().stderr).contains(remark)
+        });
+    }
 }
 
 /// A proxy in front of a bank's gateways.

@@ -4,21 +4,15 @@ use crate::town::{Town, copy_folder};
 use crate::user::User;
 use serde_json::json;
 use std::fs;
-use std::process::Command;
 
 /// wallet-known-7
 #[test]
 fn a_sale_is_reported_though_its_command_is_killed_as_it_exits() {
     let town = Town::start(&[]);
-    let (source, library) = (town.path("die.c"), town.path("die.so"));
-    fs::write(&source, "#include <signal.h>\n__attribute__((destructor)) static void die(void) { raise(SIGKILL); }")
-        .unwrap();
-    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
     let (payer, shop) = (town.user("payer"), town.user("shop"));
     let receive = ["receive", &payer.ok(&["pay", &shop.ok(&["invoice", "21", "--order=7"])]), "--order=7"];
 
-    let killed = shop.command(&receive).env("LD_PRELOAD", library).output().unwrap();
-    assert!(killed.status.code().is_none() && killed.stdout.starts_with(b"cleared"), "{killed:?}");
+    assert!(town.kill_at_exit(&mut shop.command(&receive)).starts_with("cleared"));
     assert_eq!([(); 2].map(|()| shop.ok(&receive)), ["cleared: 21 sat"; 2]);
     assert_eq!(shop.once(&receive[..2]).status, 5);
 }

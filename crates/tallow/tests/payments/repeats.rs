@@ -2,9 +2,10 @@
 
 use crate::statuses::Customer;
 use crate::town::Town;
-use crate::user::Reply;
+use crate::user::{Reply, User};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::{Duration, Instant};
 
 /// Runs a command until it has sent a request to `lost`, which gets no answer.
 fn interrupt(customer: &Customer, lost: &'static str, arguments: &[&str]) {
@@ -99,8 +100,77 @@ fn settling_a_melted_withdrawal_says_what_became_of_it() {
     let withdraw = ["withdraw", "80", "account", "--order=rent"];
     interrupt(&ann, "/v1/melt/treasury", &withdraw);
     let melted = town.restored("ann").json(&withdraw);
+    assert!(melted["refund"].is_null(), "a copy could no longer tell who took the refund");
     let settle = || ann.user.json(&["settle", melted["id"].as_str().unwrap()]);
     assert_eq!([&settle(), &settle()], [&melted; 2]);
     town.operate(&["treasury", "reject", "1"]);
     assert_eq!(settle()["state"], "back");
+}
+
+/// trail-18
+#[test]
+fn a_token_can_be_given_an_order_until_it_is_reported() {
+    let town = Town::start(&[]);
+    let (shop, [first, second]) = (Customer::new(&town, "shop"), [(); 2].map(|()| town.issue(21)));
+    let status = |arguments: &[&str]| shop.user.once(&[&["receive"], arguments].concat()).status;
+    interrupt(&shop, "/v1/swap", &["receive", &first]);
+    assert_eq!([status(&[&first, "--order=1"]), status(&[&first, "--order=2"]), status(&[&first])], [0, 3, 5]);
+    interrupt(&shop, "/v1/swap", &["receive", &second]);
+    assert_eq!(shop.user.ok(&["balance"]), "42 sat");
+    assert_eq!([status(&[&second, "--order=1"]), status(&[&second]), status(&[&second, "--order=2"])], [3, 0, 3]);
+}
+
+/// trail-19
+#[test]
+fn a_backup_does_not_say_that_a_token_was_reported_if_it_cannot_know() {
+    let town = Town::start(&[]);
+    let (shop, token, backup) = (Customer::new(&town, "shop"), town.issue(21), User::new(town.path("backup")));
+    interrupt(&shop, "/v1/swap", &["receive", &token]);
+    shop.user.ok(&["backup", backup.folder.to_str().unwrap()]);
+    shop.user.ok(&["balance"]);
+    for reply in [(); 2].map(|()| backup.once(&["receive", &token])) {
+        assert!(reply.status == 1 && reply.out.starts_with("untraced"), "{reply:?}");
+    }
+}
+
+#[test]
+#[ignore = "known bug: trail-19, kc-5"]
+#[should_panic(expected = "a sale never gave 0")]
+fn a_token_without_an_id_gives_0_though_its_first_run_is_killed_as_it_exits() {
+    let town = Town::start(&[]);
+    let (shop, token) = (town.user("shop"), town.issue(21));
+    town.kill_at_exit(&mut shop.command(&["receive", &token]));
+    assert_ne!(shop.once(&["receive", &token]).status, 5, "a sale never gave 0");
+}
+
+#[test]
+#[ignore = "known bug: trail-20, kc-6"]
+#[should_panic(expected = "the money was sent twice")]
+fn a_payment_without_an_id_is_made_once_though_its_first_run_is_killed_as_it_exits() {
+    let town = Town::start(&[]);
+    let ann = town.user("ann");
+    town.kill_at_exit(&mut ann.command(&["send", "30"]));
+    ann.once(&["send", "30"]);
+    assert_ne!(ann.json(&["balance"])["available"], 40, "the money was sent twice");
+}
+
+/// basket-5
+#[test]
+fn evidence_that_is_asked_for_after_a_revocation_has_the_new_key() {
+    let town = Town::start(&[]);
+    let (ann, shop, file) = (town.user("ann"), town.user("shop"), town.path("evidence").display().to_string());
+    let invoice = shop.ok(&["invoice", "21", "--lock=10m"]);
+    shop.ok(&["receive", &ann.ok(&["pay", &invoice])]);
+    ann.ok(&["settle", &invoice]);
+    let stolen = ann.json(&["keys"])["bank"].take();
+    town.rotate_seed();
+    town.operate(&["revoke"]);
+    // A signer may hear of it later than the operator.
+    let began = Instant::now();
+    while ann.json(&["keys"])["bank"] == stolen {
+        assert!(began.elapsed() < Duration::from_secs(60), "the wallet shows the stolen key");
+        ann.ok(&["settle", &invoice, "--evidence", &file]);
+    }
+    let verdict = ann.ok(&["verify", &file, "--bank-key", ann.json(&["keys"])["bank"].as_str().unwrap()]);
+    assert!(verdict.contains("21 went to the payee"), "{verdict}");
 }

@@ -258,7 +258,8 @@ fn a_backup_from_during_a_sale_is_noticed_when_it_is_written_over_the_folder() {
     assert_eq!(shop.user.once(&["receive", &token]).status, 0);
     shop.set(|_| None);
     copy(&town.path("backup"), &shop.user.folder);
-    assert_eq!(shop.user.once(&["receive", &token]).status, 5);
+    let again = shop.user.once(&["receive", &token]);
+    assert!(again.status == 1 && again.out.starts_with("untraced"), "{again:?}");
 }
 
 /// purse-3

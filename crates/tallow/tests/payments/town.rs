@@ -74,6 +74,19 @@ impl Town {
         }
     }
 
+    /// Runs a command that is killed as it exits, and returns what it printed.
+    pub fn kill_at_exit(&self, command: &mut Command) -> String {
+        let (source, library) = (self.path("die.c"), self.path("die.so"));
+        let text = "#include <signal.h>\n__attribute__((destructor)) static void die(void) { raise(SIGKILL); }";
+        std::fs::write(&source, text).unwrap();
+        assert!(
+            Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success()
+        );
+        let killed = command.env("LD_PRELOAD", library).output().unwrap();
+        assert!(killed.status.code().is_none(), "{killed:?}");
+        String::from_utf8(killed.stdout).unwrap().trim().into()
+    }
+
     pub fn restore(&self, name: &str, more: &[&str]) -> Reply {
         let words = self.path(&format!("{name}.words")).display().to_string();
         User::new(self.path(&format!("{name}-restored")))

@@ -56,6 +56,7 @@ pub async fn of_refund(refund: Refund) -> Reply<Response> {
     let this = refund.clone();
     let check = move |shop: &mut Shop| {
         let key = this.key(shop);
+        shop.renew_evidence(key)?;
         Ok(shop.check(key).map(|()| key)?)
     };
     let look = |shop: &mut Shop, key| match payment(shop, key)? {

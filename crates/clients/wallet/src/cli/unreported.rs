@@ -6,6 +6,15 @@ use std::collections::BTreeSet;
 
 const REMARK: &str = "unreported";
 
+fn doubt_row(key: Key) -> String {
+    format!("unreported in a copy {}", key.id())
+}
+
+/// Whether the folder was copied before a token was reported, so that nothing can tell whether the original reported it.
+pub fn is_in_doubt(shop: &mut Shop, key: Key) -> Result<bool, Error> {
+    Ok(shop.remark(&doubt_row(key))? == Some(()))
+}
+
 pub fn has(shop: &mut Shop, key: Key) -> Result<bool, Error> {
     Ok(all(shop)?.contains(&key))
 }
@@ -17,6 +26,7 @@ pub fn add(shop: &mut Shop, keys: impl IntoIterator<Item = Key>) -> Result<(), E
 }
 
 pub fn remove(shop: &mut Shop, key: Key) -> Result<(), Error> {
+    shop.remove_remark(&doubt_row(key))?;
     let mut all = all(shop)?;
     if all.remove(&key) { shop.set_remark(REMARK, &all) } else { Ok(()) }
 }
@@ -56,6 +66,9 @@ fn payments(shop: &mut Shop) -> Result<Vec<Key>, Error> {
 pub fn drop_ended(shop: &mut Shop) -> Result<(), Error> {
     let mut open = BTreeSet::new();
     for key in all(shop)? {
+        if matches!(key, Key::In(_)) {
+            shop.set_remark(&doubt_row(key), &())?;
+        }
         open.extend((shop.standing(key)? == Some(Standing::Working)).then_some(key));
     }
     shop.set_remark(REMARK, &open)

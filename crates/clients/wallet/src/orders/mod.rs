@@ -12,6 +12,7 @@
 //! 4. Only a saved swap holds counters, and it waits rather than leave a gap that a restore would not cross.
 //! 5. The words restore everything. A token that is not on counters is derived from its [`Note`], which the bank keeps.
 
+mod adopting;
 mod batch;
 mod bills;
 mod counters;

@@ -4,7 +4,8 @@
 
 use super::purse::key_of;
 use super::question::{Heard, Pause, Question, Step};
-use super::{Payment, Shop, Task};
+use super::shop::Job;
+use super::{Ending, Error, Key, Order, Payment, Shop, Task};
 use crate::Output;
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Backing, Point, Proof, Spent};
@@ -62,8 +63,37 @@ impl Shop<'_> {
     }
 
     /// The latest of the bank's keys for receipts that it has met. Any earlier one is a thief's.
-    pub(super) fn receipt_key(&self) -> Point {
+    pub fn receipt_key(&self) -> Point {
         self.memory.stored.successor.unwrap_or(self.settings().receipt_key)
+    }
+
+    /// Has the bank asked again for the receipts of a payment that was taken, since their key may have been revoked. The
+    /// payment is [working](super::Standing::Working) meanwhile.
+    pub fn renew_evidence(&mut self, key: Key) -> Result<(), Error> {
+        if !self.memory.jobs.contains_key(&key)
+            && let Some(order @ Order { ending: Some(Ending::Taken { .. }), .. }) = self.order(key)?
+        {
+            self.memory.start(key, order.clone(), Some(order));
+        }
+        Ok(())
+    }
+
+    /// A receipt stays if the bank no longer gives one for that spend.
+    pub(super) fn renew_receipts(&self, job: &mut Job, heard: &Heard) -> Step<Option<Ending>> {
+        let mut coins = job.payment().token.clone();
+        coins.retain(|coin| {
+            self.keysets().0.get(&coin.id).is_some_and(|entry| !entry.is_gone() && !entry.is_withheld())
+        });
+        let fresh = heard.look(&coins, true)?.receipts();
+        if let Some(Ending::Taken { spends, .. }) = &mut job.order.ending {
+            for old in spends {
+                fresh
+                    .iter()
+                    .find(|new| new.receipt.digest() == old.receipt.digest())
+                    .inspect(|new| old.clone_from(new));
+            }
+        }
+        Ok(job.order.ending.clone())
     }
 
     /// Follows the keys in receipts that have been checked against [`Self::receipt_key`].

@@ -29,7 +29,10 @@ impl Shop<'_> {
             None => vec![self.seed().identity()],
         };
         // A mark tells the invoice, but not the order. Some locks leave no room for one, and archived coins have lost theirs.
-        let is_signed = look.was_signed_by(&[self.marker(receive).key()], &lock_keys);
+        // A token that an order has adopted bears the mark of none.
+        let of_none = receive.is_named.then(|| self.seed().mark_key(receive.bare_key().id(), 0));
+        let mark_keys = Vec::from_iter([self.marker(receive).key()].into_iter().chain(of_none));
+        let is_signed = look.was_signed_by(&mark_keys, &lock_keys);
         let may_lack_mark = look.receipts().is_empty() || receive.coins.iter().all(|coin| is_condition(&coin.secret));
         let is_own = look.unspent.is_empty()
             && (is_signed && !receive.is_named || (is_signed || may_lack_mark) && heard.is_used(name.as_slice())?);

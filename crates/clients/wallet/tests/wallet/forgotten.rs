@@ -98,9 +98,8 @@ fn a_keyset_that_the_bank_has_given_up_holds_up_no_other_coin() {
     assert_eq!(user.available(), 900);
 }
 
+/// withdraw-6
 #[test]
-#[ignore = "known bug: withdraw-6"]
-#[should_panic(expected = "its own refund was called refused")]
 fn a_backup_knows_that_its_lost_self_took_a_rejected_payout_back() {
     let (mut bank, mut lost, _) = world(0);
     let withdraw = |shop: &mut Shop| shop.withdraw(Some(&name("w")), 60, "here");

@@ -125,3 +125,25 @@ fn a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan
     [LIFE * 6 / 10, LIFE + 2].into_iter().for_each(|time| beside_a_scan(time, &mut bank, &mut shop));
     assert_eq!(shop.available(), 21, "a token expired behind a scan");
 }
+
+#[test]
+#[ignore = "known bug: kc-20"]
+#[should_panic(expected = "a good token was refused")]
+fn an_old_invoice_can_be_paid_once_its_keyset_has_stopped_issuing() {
+    let mut bank = Bank::new(0);
+    let old = old_invoice(&mut bank);
+    bank.now += 1;
+    bank.rotate();
+    let mut shop = importing(&bank, &old, Leaks::None);
+    assert_eq!(sell(&mut bank, &mut shop, &old.0), cleared(21), "a good token was refused");
+}
+
+#[test]
+#[ignore = "known bug: kc-18"]
+#[should_panic(expected = "a past payee can take a coin")]
+fn old_words_that_have_the_mark_by_chance_use_no_counter_that_a_payee_has_seen() {
+    let mut bank = Bank::new(0);
+    let seen = old_invoice(&mut bank).1.remove(0);
+    User::restore(&mut bank, 2, Origin::Current, 300).fund(&mut bank, 21);
+    assert_eq!(bank.signed_for(&seen.secret, seen.r.0), 0, "a past payee can take a coin");
+}

@@ -12,6 +12,7 @@ mod hostile;
 mod large_locks;
 mod late;
 mod legacy;
+mod limits;
 mod locks;
 mod offers;
 mod orders;

@@ -113,15 +113,26 @@ fn two_tokens_whose_memo_only_looks_like_an_invoices_both_clear() {
     assert_eq!(shop.receive(&mut bank, &tokens[1]).unwrap(), cleared(50), "a good token was refused for its memo");
 }
 
+/// trail-18
 #[test]
-#[ignore = "known bug: trail-18"]
-#[should_panic(expected = "the order was not paid")]
 fn a_token_whose_first_reply_was_lost_can_still_be_given_an_order() {
     let (mut bank, _, mut shop) = world(0);
     let token = bank.issue(21);
     shop.wallet.receive(&token).unwrap();
     let swap = shop.next_swap(&mut bank);
     let _lost = bank.answer(&swap.call);
-    let ending = closed(shop.order(&mut bank, |shop| shop.receive(&token, For::Order(&name("1")))).unwrap());
-    assert!(matches!(ending, Ending::Cleared { .. }), "the order was not paid");
+    let (disk, second) = (shop.copy_of_disk(), bank.issue(21));
+    let is_paid = |user: &mut User, bank: &mut Bank, token: &Token, order: &str| {
+        let give = |shop: &mut Shop| {
+            let key = shop.receive(token, For::Order(&name(order)))?;
+            shop.adopt(key).map(|()| key)
+        };
+        matches!(closed(user.order(bank, give).unwrap()), Ending::Cleared { .. })
+    };
+    assert!(is_paid(&mut shop, &mut bank, &token, "1"), "the order was not paid");
+    for mut user in super::copies::successors(&mut bank, &disk, 2).into_iter().chain([shop]) {
+        let tries = [(&token, "2"), (&second, "1"), (&token, "1")];
+        assert_eq!(tries.map(|(token, order)| is_paid(&mut user, &mut bank, token, order)), [false, false, true]);
+        assert_eq!(user.available(), 21);
+    }
 }

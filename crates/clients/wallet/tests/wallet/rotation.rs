@@ -202,9 +202,8 @@ fn a_wallet_is_not_short_of_a_fee_that_the_bank_has_dropped() {
     assert!(matches!(&sent, Standing::Handed(token) if token.amount() == all.into()), "{sent:?}");
 }
 
+/// trail-21
 #[test]
-#[ignore = "known bug: trail-21"]
-#[should_panic(expected = "the payment cannot be settled")]
 fn a_wallet_can_settle_after_the_bank_has_lost_a_receipt_key_and_made_another() {
     let (mut bank, mut payer, mut payee) = world(0);
     let key = |byte| tallow_curve::schnorr::SecretKey::new(&[byte; 32]).unwrap();
@@ -212,7 +211,7 @@ fn a_wallet_can_settle_after_the_bank_has_lost_a_receipt_key_and_made_another() 
         let next = Hex(key(byte).public());
         let signature = Hex(key(1).sign(&tallow_cashu::Successor::digest(&next).0));
         (bank.receipts, bank.successors) = (key(byte), vec![tallow_cashu::Successor { key: next, signature }]);
-        payer.wallet.rescan(300).unwrap();
+        payer.wallet.read(|shop| shop.set_mint("bank"));
         let (payment, token) = payer.send(&mut bank, 21);
         payee.receive(&mut bank, &token).unwrap();
         payer.wallet.settle(payment).unwrap();

@@ -110,7 +110,7 @@ fn a_destination_that_the_bank_would_refuse_starts_nothing() {
 fn a_refund_is_reported_only_by_the_wallet_that_mints_it() {
     for is_stranger_first in [true, false] {
         let (mut bank, mut owner, mut stranger) = world(0);
-        let key = owner.wallet.shop(withdraw(60, "here")).unwrap();
+        let key = owner.wallet.shop(|shop| shop.withdraw(None, 60, "here")).unwrap();
         owner.work(&mut bank).unwrap();
         let Task::Pay(payment) = owner.wallet.task(key) else { panic!("no withdrawal") };
         let refund = payment.payout.unwrap().refund.unwrap();

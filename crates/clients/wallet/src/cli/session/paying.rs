@@ -109,6 +109,14 @@ impl Session {
 
     fn settle_found(&mut self, key: Key, wait: Duration, evidence: Option<&Path>) -> Result<ExitCode> {
         self.online.wait_for_payee(key, wait)?;
+        // If the bank never answers again, the receipts that it gave are all there is.
+        if let Some((path, known)) = evidence.zip(self.online.shop(|shop| shop.evidence(key))?) {
+            self.online.shop(|shop| shop.renew_evidence(key))?;
+            if self.online.finish(key)? == Standing::Working {
+                crate::cli::evidence::save(path, &known)?;
+                return self.not_known_yet("the file has earlier receipts, whose key the bank may have revoked since");
+            }
+        }
         self.order(
             |shop| shop.settle(key),
             |session, ()| match session.online.finish(key)? {

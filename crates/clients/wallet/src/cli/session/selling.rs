@@ -4,7 +4,7 @@ use super::{Session, check_memo};
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_ALREADY_RECEIVED, EXIT_REFUSED, describe, unreported};
-use crate::orders::{Ending, For, Key, OrderId, Reason, Shop, Standing, Task};
+use crate::orders::{Ending, For, Key, Order, OrderId, Reason, Shop, Standing, Task};
 use crate::{Id, Invoice};
 use anyhow::{Result, bail};
 use std::path::Path;
@@ -59,6 +59,12 @@ impl Session {
                 (Some(order), Some(invoice)) => For::Both(order, invoice),
             };
             let key = shop.receive_expecting(token, sale, expected)?;
+            if let Some(first) = shop.adoptable(key)?
+                && unreported::has(shop, first)?
+            {
+                shop.adopt(key)?;
+                unreported::remove(shop, first)?;
+            }
             let is_open = shop.standing(key)? == Some(Standing::Working);
             unreported::add(shop, is_open.then_some(key)).map(|()| key)
         };
@@ -85,6 +91,16 @@ impl Session {
                 if !is_repeat && self.online.shop(|shop| Ok(shop.has_coins_to_move()))? {
                     return self.not_known_yet("the coins are in this folder, and need a second swap to be safe");
                 }
+                if is_repeat
+                    && order.is_none()
+                    && !is_anothers
+                    && self.online.shop(|shop| unreported::is_in_doubt(shop, key))?
+                {
+                    let reason =
+                        "the money is in this wallet, which is a copy and cannot tell whether its original reported it";
+                    let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Untraced, None)? };
+                    return self.format.print(format!("untraced: {reason}"), &json).map(|()| ExitCode::FAILURE);
+                }
                 self.report_sale(key, &ending, order, is_repeat)?;
                 if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
             }
@@ -102,6 +118,9 @@ impl Session {
         // This comes last, so that a run which died before it had reported is not taken for one that had. The new stamp makes
         // a backup from during the command differ from the folder.
         self.folder.stamp(&mut self.online.wallet, |shop| {
+            if let Some(Order { task: Task::Receive(it), ending: Some(Ending::Refused(_)), .. }) = shop.order(key)? {
+                unreported::add(shop, it.adopts)?;
+            }
             // Strangers could fill the disk with refused tokens, and the bank gives the same refusal again.
             shop.forget(key)?;
             if is_anothers && shop.is_saved(key)? { Ok(()) } else { unreported::remove(shop, key) }

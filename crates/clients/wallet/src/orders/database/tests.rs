@@ -222,3 +222,31 @@ fn a_database_of_the_former_version_keeps_its_rows_and_its_log_and_gets_the_new_
         assert_eq!(opened.rows(1).list::<u8>(Table::Orders, &[], 9).unwrap(), [1, 2]);
     }
 }
+
+#[test]
+#[ignore = "known bug: kc-16"]
+#[should_panic(expected = "an old row was believed")]
+fn a_write_that_the_disk_confirmed_and_dropped_is_noticed() {
+    let disk = SimDisk::new(0);
+    let mut database = Database::draft(&*disk.mount()).unwrap();
+    Database::publish(&*disk.mount()).unwrap();
+    let image = || disk.mount().open(FILE).unwrap().salvage(u64::MAX).unwrap().bytes;
+    for value in 0..20 {
+        let before = image();
+        database.rows(1).put(Table::Orders, b"a", &value).and_then(|()| database.commit()).unwrap();
+        drop(database);
+        let after = image();
+        for start in (PAGES_START..before.len().min(after.len())).step_by(STORED_PAGE) {
+            let (mut bytes, copy, page) = (after.clone(), SimDisk::new(1), start..start + STORED_PAGE);
+            if before[page.clone()] != after[page.clone()] {
+                bytes[page.clone()].copy_from_slice(&before[page]);
+                copy.mount().replace(FILE, &bytes).unwrap();
+                let read = || Database::open(&*copy.mount()).and_then(|mut it| it.rows(1).get(Table::Orders, b"a"));
+                // redb panics at some pages of the wrong kind.
+                let read = std::panic::catch_unwind(std::panic::AssertUnwindSafe(read));
+                assert!(!matches!(read, Ok(Ok(row)) if row != Some(value)), "an old row was believed");
+            }
+        }
+        database = Database::open(&*disk.mount()).unwrap();
+    }
+}
