@@ -26,7 +26,8 @@ With the same flood sent straight to one gateway over TLS, no payment takes over
 
 ## What is fixed
 A coin's secret and witness now get memory only as their bytes come, 2 KiB at a time. Those are a swap's only strings, and an honest one still takes one allocation.
-`a_length_with_nothing_behind_it_costs_no_memory` failed before that.
+`a_length_with_nothing_behind_it_costs_no_memory` failed before that. The tester's script stops in its set-up, since the proxy's key has moved. A copy with the new folder
+no longer shows the bug: in one run on a very busy machine, the median payment took 12 ms on a kept connection and 38 on new ones.
 
 ## What is open
 Without the list, wallets cannot be told apart. To refuse `proxy = true` without `trusted_proxies` would stop plans that 0.5.0 allowed. A limit on each address's requests in the
