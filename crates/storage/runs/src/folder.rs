@@ -1,6 +1,7 @@
 //! The engine's files: how they are named, and how to start again without them.
 
 use crate::format::{MANIFEST, RunId};
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -56,6 +57,18 @@ pub(crate) fn set_aside_if(disk: &dyn Disk, is_chosen: impl Fn(&str) -> bool) ->
         disk.rename(name, &aside).or_else(|error| if is_lost(&error) { disk.remove(name) } else { Err(error) })?;
     }
     disk.sync_names()
+}
+
+/// Takes back those of these runs that are missing and were set aside, and says whether there were any.
+pub(crate) fn take_back(disk: &dyn Disk, runs: impl Iterator<Item = RunId>) -> io::Result<bool> {
+    let (names, mut has_any) = (BTreeSet::from_iter(disk.list()?), false);
+    for name in runs.map(RunId::file_name).filter(|name| !names.contains(name)) {
+        match disk.rename(&format!("{ASIDE}{name}"), &name) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound || is_damage(&error) => {}
+            result => result.map(|()| has_any = true)?,
+        }
+    }
+    if has_any { disk.sync_names().map(|()| true) } else { Ok(false) }
 }
 
 /// Deletes the files that [`set_aside`] kept.

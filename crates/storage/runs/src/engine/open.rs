@@ -5,7 +5,7 @@ use super::part::Part;
 use super::report::Counters;
 use super::shelves::Shelves;
 use super::{Engine, upkeep};
-use crate::folder::{Folder, set_aside_if};
+use crate::folder::{Folder, set_aside_if, take_back};
 use crate::format::{Manifest, Run, RunId, Summary};
 use crate::memtable::Memtable;
 use crate::{Config, Error};
@@ -32,6 +32,7 @@ impl Engine {
         let mut summaries: Vec<_> = parts.iter().chain(&withdrawn).map(|(summary, _)| *summary).collect();
         summaries.sort_by_key(|summary| (summary.index.bytes, summary.id));
         summaries.dedup_by_key(|summary| summary.id);
+        let was_set_aside = take_back(&*disk, summaries.iter().map(|summary| summary.id))?;
         let mut fits = within(config.open_bytes / INDEXES_DIVISOR);
         let summaries: Vec<_> = summaries.into_iter().map(|summary| (summary, fits(summary.index.bytes))).collect();
         let runs = map_on_threads(config.open_threads, &summaries, |&(summary, is_loaded)| {
@@ -52,7 +53,7 @@ impl Engine {
         let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
         let is_unlisted = |name: &str| RunId::of_file(name).is_some_and(|id| shelves.run(id).is_none());
         let folder = Folder::new(disk.clone(), next_run.after_jump(config.number_jump));
-        if losses.is_empty() {
+        if losses.is_empty() && !was_set_aside {
             let unlisted = disk.list()?.into_iter().filter(|name| is_unlisted(name));
             unlisted.filter_map(|name| RunId::of_file(&name)).try_for_each(|id| folder.remove_run(id))?;
         } else {

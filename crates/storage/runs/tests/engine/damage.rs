@@ -157,6 +157,18 @@ fn the_manifest_survives_one_bad_copy_but_not_two() {
     assert_eq!(rig.disk.mount().list().unwrap(), ["manifest"]);
 }
 
+/// winch-4
+#[test]
+fn a_manifest_that_is_put_back_finds_the_runs_that_were_set_aside() {
+    let mut rig = stocked(4);
+    tallow_runs::set_aside(&*rig.disk.mount()).unwrap();
+    assert_eq!(Engine::open(rig.disk.mount(), rig.config).unwrap().note(), None);
+    rig.disk.mount().rename("aside-manifest", "manifest").unwrap();
+    rig.reopen().unwrap();
+    assert_eq!(rig.engine.damaged(), []);
+    rig.check(Slots::ALL);
+}
+
 #[test]
 fn a_full_disk_is_an_error_and_loses_nothing_saved() {
     let mut rig = stocked(5);
