@@ -2,9 +2,9 @@
 
 use crate::plan::Zone;
 use crate::{Error, Procedure, Progress, Step, Survey, members};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::store_admin::StoreStatus;
-use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, SlotSet, Slots, View};
+use tallow_protocol::{Command, Context, Edition, Member, NoJob, NodeId, Position, Role, SlotSet, Slots, View};
 
 /// Changes the set of stores, and evens out the keys in each zone that it touches.
 ///
@@ -19,12 +19,14 @@ pub struct ChangeStores {
     slots_total: u64,
     /// The leader's commit position at the previous step. A store that has reached it has caught up.
     committed: Position,
+    /// By the stores that stay in a zone, the latest view that had all the moves which it wants there.
+    planned_in: BTreeMap<Vec<NodeId>, Edition>,
 }
 
 impl ChangeStores {
     /// The new stores must be running. The old ones may be dead. To replace a store, give one of each.
     pub fn new(add: Vec<Member>, remove: Vec<NodeId>) -> Self {
-        Self { add, remove, slots_total: 0, committed: Position::MAX }
+        Self { add, remove, slots_total: 0, committed: Position::MAX, planned_in: BTreeMap::new() }
     }
 
     /// The zones to even out, as they are once the new stores are listed.
@@ -104,10 +106,15 @@ impl Procedure for ChangeStores {
             return Ok(Step::waiting("listing the new stores"));
         }
 
-        let (mut planned, mut awaited) = (view.placement.clone(), None);
+        let (mut planned, mut awaited, mut is_undone) = (view.placement.clone(), None, false);
         zones.retain(|zone| {
             let mut balanced = planned.clone();
             zone.balance(&mut balanced);
+            if balanced == planned {
+                self.planned_in.insert(zone.staying.clone(), view.edition());
+            } else if let Some(then) = self.planned_in.get(&zone.staying) {
+                is_undone |= then.generation == view.generation && then.version < view.version;
+            }
             // The log is kept for an incoming store, so one that never starts must not be given a range. It holds up only its zone.
             let gains = |store: NodeId| !balanced.followed_by(store).without(&planned.followed_by(store)).is_empty();
             let silent = zone.staying.iter().copied().find(|store| gains(*store) && bank.store(*store).is_none());
@@ -117,6 +124,11 @@ impl Procedure for ChangeStores {
             awaited = awaited.or(silent);
             silent.is_none()
         });
+        // Planning again would undo the other's moves in turn, and neither copy would ever end.
+        if is_undone {
+            let why = "another operator is changing the same zone's stores; run this again once that has ended";
+            return Err(Error::Refused(why.into()));
+        }
         if planned != view.placement {
             bank.propose(Command::Place(planned), cx);
             return Ok(Step::waiting("splitting ranges"));
@@ -171,14 +183,18 @@ mod tests {
     use tallow_protocol::message::store_admin::StoreQuery;
     use tallow_protocol::{Event, Machine, Message, fixture};
 
-    /// Whether it unlists a store of the first zone that owns no range, while these stores hold every slot as of this position.
-    fn unlists(holders: &[u32], position: Position) -> bool {
-        let mut view = fixture::view(1);
-        view.members.push(Member { id: NodeId(20), name: "old".into(), ..view.member(NodeId(10)).unwrap().clone() });
-        let procedure = ChangeStores::new(Vec::new(), vec![NodeId(20)]);
+    /// Runs the removal of a store, while the `holders` hold every slot as of this position. `log` gets each proposal.
+    fn remove(
+        store: u32,
+        mut view: View,
+        (holders, position): (&[u32], Position),
+        mut log: impl FnMut(u64, &mut View, Option<Command>),
+    ) -> Result<(), Error> {
+        let procedure = ChangeStores::new(Vec::new(), vec![NodeId(store)]);
         let (mut admin, mut cx) = (Admin::new(procedure, view.members.clone()), Context::new(1));
-        for tick in 0..20 {
+        for tick in 0..40 {
             cx.now = Duration::from_millis(50 * tick);
+            log(tick, &mut view, None);
             admin.flush(&mut cx);
             for (to, message) in std::mem::take(&mut cx.messages) {
                 let answer = match message {
@@ -190,8 +206,9 @@ mod tests {
                             Status { standing, replicas, ..crate::fixture::leader_status(NodeId(1), view.clone()) };
                         OrderReply { id, outcome: Outcome::Status(Box::new(status)) }.into()
                     }
-                    Message::Order(Order { action: Action::Propose { command: Command::Members(_), .. }, .. }) => {
-                        return true;
+                    Message::Order(Order { action: Action::Propose { command, .. }, .. }) => {
+                        log(tick, &mut view, Some(command));
+                        continue;
                     }
                     Message::StoreQuery(StoreQuery { id }) => {
                         let complete = holders.contains(&to.node.0).then_some(Slots::ALL).into_iter().collect();
@@ -202,7 +219,39 @@ mod tests {
                 admin.handle(Event::Message(to, answer), &mut cx);
             }
         }
-        false
+        admin.finish()
+    }
+
+    /// A bank whose first zone also has store 20, which owns no range.
+    fn with_a_spare() -> View {
+        let mut view = fixture::view(1);
+        view.members.push(Member { id: NodeId(20), name: "old".into(), ..view.member(NodeId(10)).unwrap().clone() });
+        view
+    }
+
+    /// Whether it unlists that store, while these stores hold every slot as of this position.
+    fn unlists(holders: &[u32], position: Position) -> bool {
+        let mut is_unlisted = false;
+        _ = remove(20, with_a_spare(), (holders, position), |_, _, command| {
+            is_unlisted |= matches!(command, Some(Command::Members(_)));
+        });
+        is_unlisted
+    }
+
+    /// kb-46
+    #[test]
+    fn a_change_whose_moves_another_has_called_off_stops_and_leaves_the_others_alone() {
+        let (before, mut plans) = (with_a_spare().placement, Vec::new());
+        let outcome = remove(10, with_a_spare(), (&[10, 11, 12], 1), |tick, view, command| match command {
+            Some(Command::Place(placement)) if placement != view.placement => {
+                plans.push(tick);
+                (view.placement, view.version) = (placement, view.version + 1);
+            }
+            None if tick == 20 => (view.placement, view.version) = (before.clone(), view.version + 1),
+            _ => {}
+        });
+        assert!(matches!(plans[..], [..20]), "it planned at the ticks {plans:?}");
+        assert!(matches!(outcome, Err(Error::Refused(_))), "{outcome:?}");
     }
 
     /// heir-6: a recovery had made it the source for its heirs.
