@@ -87,7 +87,9 @@ fn each_bad_value_is_named() {
     refuses("role = \"signer\"", "role = \"admin\"", "\"admin\"", "is not a role");
     refuses("# threads = 8", "threads = 0", "threads = 0", "from 1 to");
     refuses("# threads = 8", "memory = \"2 GiB\"", "2 GiB", "only a store");
-    refuses("# memory = \"1 GiB\"", "memory = \"8\"", "memory = ", "at least 16");
+    refuses("# memory = \"1 GiB\"", "memory = \"8\"", "memory = ", "at least 256");
+    // tomb-9
+    refuses("# memory = \"1 GiB\"", "memory = \"64 MiB\"", "memory = ", "at least 256");
     refuses("# port = 7100", "port = 70000", "70000", "70000");
     refuses("# url = \"https://bank", "url = \"bank", "\"bank.example", "not a URL");
 }

@@ -17,6 +17,8 @@ const DATA: &str = "/var/lib/tallow";
 const BUNDLES: &str = "/etc/tallow";
 const THREADS_MAX: usize = 1024;
 const MEMORY_BYTES: u64 = GIB;
+/// The program, a copy and a recount take up to 200 MiB of a store's memory, however little it has.
+const MEMORY_BYTES_MIN: u64 = 256 * MIB;
 const BUDGET_BYTES_MIN: u64 = 16 * MIB;
 
 impl Checker<'_> {
@@ -80,8 +82,8 @@ impl Checker<'_> {
             url: (role == Role::Gateway).then(|| node.url.as_ref().map_or(usual_url, |url| self.url(url))),
             data_dir: self.data_dir(node.data.as_ref().or(machine.data.as_ref()), &name),
             threads: node.threads.as_ref().map(|threads| *threads.get_ref()),
-            memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.size(memory)),
-            log_budget_bytes: node.log_budget.as_ref().map(|budget| self.size(budget)),
+            memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.size(memory, MEMORY_BYTES_MIN)),
+            log_budget_bytes: node.log_budget.as_ref().map(|budget| self.size(budget, BUDGET_BYTES_MIN)),
             span: node.role.span(),
             name,
             address,
@@ -128,10 +130,10 @@ impl Checker<'_> {
         address.clone()
     }
 
-    fn size(&mut self, given: &Spanned<String>) -> u64 {
+    fn size(&mut self, given: &Spanned<String>, least: u64) -> u64 {
         let bytes = given.get_ref().parse().map_or(0, |size: ByteSize| size.as_u64());
-        if bytes < BUDGET_BYTES_MIN {
-            let (given_text, least) = (given.get_ref(), ByteSize(BUDGET_BYTES_MIN));
+        if bytes < least {
+            let (given_text, least) = (given.get_ref(), ByteSize(least));
             self.refuse(given.span(), format!("{given_text:?} is not a size of at least {least}, such as \"8 GiB\""));
         }
         bytes
