@@ -21,6 +21,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         replicas: Vec::new(),
         stores: Vec::new(),
         ledger: Ledger::new(view),
+        last_audit: 0,
         has_refused_overdraft: false,
         archive: None,
         alarms: Vec::new(),

@@ -93,6 +93,7 @@ impl Sequencer {
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
             ledger: state.ledger.clone(),
+            last_audit: state.audits.back().map_or(0, |(position, _)| *position),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             archive: self.shipper.status(group),
             alarms: self.alarms().into_iter().filter_map(|(_, text)| text).collect(),

@@ -105,3 +105,16 @@ fn a_store_that_is_ahead_of_the_log_shows_it() {
         assert!(store["health"] == "degraded" && store["lag"].as_i64().unwrap() < 0, "{store}");
     }
 }
+
+/// trail-35
+#[test]
+fn audits_that_run_at_once_all_pass() {
+    let bank = Bank::start(&[]);
+    bank.issue(1);
+    let dir = bank.dir();
+    let audit_twice = || [(); 2].map(|()| tallow(dir, &["audit"]));
+    let audits = std::thread::scope(|scope| [(); 24].map(|()| scope.spawn(audit_twice)).map(|it| it.join().unwrap()));
+    for audit in audits.as_flattened() {
+        assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stdout));
+    }
+}

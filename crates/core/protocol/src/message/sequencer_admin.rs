@@ -141,6 +141,8 @@ pub struct Status {
     pub stores: Vec<StoreProgress>,
     /// The books as of `committed`.
     pub ledger: Ledger,
+    /// The position of the last audit entry that it has applied, or zero.
+    pub last_audit: Position,
     /// Whether its alarm is raised for a spend that would have overdrawn the books.
     pub has_refused_overdraft: bool,
     /// Present if its bundle names an archive.

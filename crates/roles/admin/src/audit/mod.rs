@@ -25,6 +25,9 @@ const RAISE_WAIT: Duration = Duration::from_secs(30);
 /// How many positions to try when nodes restart or rebuild in the meantime.
 const ATTEMPTS_MAX: u32 = 3;
 
+/// How often it goes on to the entry of another audit. Nodes keep only the latest few, so one more of its own would push out others'.
+const SHARES_MAX: u32 = 32;
+
 /// Commits an audit entry, then compares the sequencers' books with every replica's count as of that entry.
 /// A large store gives its summaries, unless the audit is [recounting](Self::recounting).
 ///
@@ -33,6 +36,7 @@ const ATTEMPTS_MAX: u32 = 3;
 pub struct Audit {
     propose_at: Duration,
     attempts: u32,
+    shares: u32,
     attempt: Option<Attempt>,
     /// What the last attempt showed, if it was incomplete.
     incomplete: Option<AuditReport>,
@@ -62,6 +66,10 @@ struct Attempt {
 }
 
 impl Attempt {
+    fn new(generation: Generation, position: Position, began: Duration) -> Self {
+        Self { generation, position, began, books: BTreeMap::new(), recounts: BTreeMap::new() }
+    }
+
     /// The stores that answered for some range at this position. Those that were still copying are left out.
     fn replicas(ledger: &Ledger) -> BTreeSet<NodeId> {
         ledger.view.placement.ranges.iter().flat_map(|range| range.replicas.iter().copied()).collect()
@@ -117,6 +125,18 @@ impl Audit {
         Self { recounts: true, ..Self::default() }
     }
 
+    /// Goes on to the latest audit entry, if some node has dropped the one that it is at.
+    fn share_later_entry(&mut self, bank: &Survey, now: Duration) {
+        let Some((attempt, (_, leader))) = self.attempt.as_mut().zip(bank.leader()) else { return };
+        let is_dropped = attempt.books.is_empty() && now >= attempt.began + COMMIT_WAIT
+            || attempt.recounts.values().any(|state| matches!(state, RecountState::Missed));
+        let is_later = leader.ledger.view.generation == attempt.generation && leader.last_audit > attempt.position;
+        if is_dropped && is_later && self.shares < SHARES_MAX {
+            *attempt = Attempt::new(attempt.generation, leader.last_audit, now);
+            self.shares += 1;
+        }
+    }
+
     fn conclude(&mut self, report: AuditReport, bank: &mut Survey, cx: &mut Context<NoJob>) -> Step<AuditReport> {
         if report.verdict != Verdict::Unknown || self.attempts == ATTEMPTS_MAX {
             return Step::Done(report);
@@ -130,13 +150,7 @@ impl Audit {
         if let Some(Outcome::Committed(position)) = bank.take_outcome() {
             let generation = bank.books().map(|(_, ledger)| ledger.view.generation).unwrap_or_default();
             self.attempts += 1;
-            self.attempt = Some(Attempt {
-                generation,
-                position,
-                began: cx.now,
-                books: BTreeMap::new(),
-                recounts: BTreeMap::new(),
-            });
+            self.attempt = Some(Attempt::new(generation, position, cx.now));
         } else if bank.leader().is_none() {
             return Step::waiting_for_leader(bank);
         } else if let Some(progress) = rebuilds(bank).filter(|_| self.incomplete.is_some()) {
@@ -183,6 +197,7 @@ impl Procedure for Audit {
             self.raising = Some(report);
             return Ok(Step::waiting("raising the books to the records that a recovery pooled"));
         }
+        self.share_later_entry(bank, cx.now);
         let Some(attempt) = &self.attempt else { return Ok(self.mark(bank, cx)) };
         // These orders bypass the survey, since a sequencer that has restarted may refuse and the others will do.
         for sequencer in bank.members().iter().filter(|member| member.role == Role::Sequencer) {

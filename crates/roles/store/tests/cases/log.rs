@@ -185,6 +185,7 @@ impl Log {
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
                 stores: Vec::new(),
                 ledger: self.ledgers[committed as usize].clone(),
+                last_audit: 0,
                 has_refused_overdraft: false,
                 archive: None,
                 alarms: Vec::new(),
