@@ -9,8 +9,8 @@ use tallow_curve::schnorr;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
 use tallow_protocol::{
-    Attribution, Command, Edition, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp, View,
-    consent_digest,
+    Attribution, Changes, Command, Edition, Mark, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp,
+    View, consent_digest,
 };
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
@@ -70,6 +70,21 @@ fn append(change: Option<String>, command: Command, order: (Peer, u64), leader: 
         leader.command(Command::Attribute(Attribution { operator, change }.into()), None, group);
     }
     leader.command(command, Some(order), group);
+}
+
+/// Lists the operators who called the disks current. The bank had no leader then, and elects one only once that is known.
+pub(crate) fn list_words(leader: &mut Leader, group: &mut Group) {
+    const CHANGE: &str = "called the disks current";
+    let is_unlisted = |(_, given): &(NodeId, Mark)| {
+        let since = || leader.ledger().changes.latest.iter().filter(|it| it.position > given.position);
+        since().count() < Changes::KEPT && since().all(|it| it.attribution.change != CHANGE)
+    };
+    for operator in BTreeSet::from_iter(group.words().into_iter().filter(is_unlisted).map(|(operator, _)| operator)) {
+        let attribution = Attribution { operator: leader.view().controls.name_of(operator), change: CHANGE.into() };
+        leader.command(Command::Attribute(attribution.into()), None, group);
+        // An attribution counts only before a command, and this one changes nothing.
+        leader.command(Command::Timekeeping(leader.ledger().timekeeping.clone().into()), None, group);
+    }
 }
 
 /// Like [`propose`], for an operator's reading of the time.

@@ -292,6 +292,9 @@ impl Sequencer {
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
                 leader.tick(&mut self.group, cx);
+                if !std::mem::replace(&mut leader.has_listed_words, true) {
+                    orders::list_words(leader, &mut self.group);
+                }
                 if let Some(limit) = self.config.first_at_risk
                     && leader.is_bank_new()
                     && self.shipper.is_required(self.group.state())
@@ -336,7 +339,7 @@ impl Sequencer {
             },
             (Action::Recover(install), _) => self.group.install(install),
             (Action::ConfirmDisks(incarnation), _) => {
-                self.group.confirm_disks(incarnation);
+                self.group.confirm_disks(incarnation, from.node);
                 Outcome::Done
             }
             (Action::HandOver, _) if !self.group.is_elected() => Outcome::Done,

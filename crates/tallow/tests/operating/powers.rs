@@ -167,6 +167,14 @@ fn a_named_operator_ends_a_power_cut_but_not_a_loss() {
     fail(desk.path(), &["recover", "--disks-are-current"], "--without archive");
     succeed(desk.path(), &["recover", "--disks-are-current", "--without=archive"]);
     paid.still_stands(&rig.gateways());
+    for sequencer in ["a-sequencer", "b-sequencer"] {
+        rig.issue(1);
+        rig.end(sequencer, rustix::process::Signal::TERM);
+        rig.start(sequencer);
+        rig.await_health();
+    }
+    // lever-8
+    assert_eq!(changes(desk.path()), ["admin: operators: added ann", "ann: called the disks current"]);
 
     // This folder has seen no commit, so only the archive can show that its word is wrong.
     let backup = rig.back_up("all");

@@ -67,6 +67,8 @@ pub struct Report {
     /// Whether it has run without a break, or has kept its marker, from a time when the bank was clearing. If no
     /// sequencer has, every disk may be a backup.
     pub vouches: bool,
+    /// The operator on whose word this process vouches, and the last entry that it had applied then.
+    pub word: Option<(NodeId, Mark)>,
     /// The end of its log. One that does not vote counts only what it knows to be committed.
     pub last: LogId,
     /// The outline of its log, up to `last`.

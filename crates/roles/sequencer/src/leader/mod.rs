@@ -45,6 +45,8 @@ const ALARMS_MAX: usize = 1 << 14;
 #[derive(Debug)]
 pub(crate) struct Leader {
     pub term: u64,
+    /// Whether it has seen to [the words of operators](crate::orders::list_words).
+    pub has_listed_words: bool,
     /// The books as of the end of the log.
     ledger: Ledger,
     recent: Recent,
@@ -88,6 +90,7 @@ impl Leader {
         let (recent, read_min) = inheritance::inherit(table, group.log());
         Self {
             term: group.term(),
+            has_listed_words: false,
             ledger: group.state().ledger.clone(),
             recent,
             recent_bytes: config.recent_bytes,
