@@ -69,6 +69,7 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
         ensure!(running.is_empty() || running.contains(&Some(program)), OTHER_RELEASE);
     }
     let count = upgrade.await_return(is_resumed)?;
+    upgrade.await_archive()?;
     print(format_args!("{count} nodes run the new program. Now install it as `tallow`, here and on every machine."))
 }
 
@@ -232,6 +233,28 @@ impl<'a> Upgrade<'a> {
         }
         warn_of_absence(silent);
         Ok(true)
+    }
+
+    /// Waits until the leader has archived all that is committed by now, if the bank has an archive.
+    fn await_archive(&self) -> Result<()> {
+        let mut wait = Wait::new("the archive to hold the switch, which is in effect on", self.patience);
+        let sequencers = self.nodes.iter().map(|(_, node)| *node).filter(|node| node.role == Role::Sequencer);
+        let value = |page: &str, name| page.lines().find_map(|line| line.strip_prefix(name)?.parse::<f64>().ok());
+        let mut wanted = None;
+        loop {
+            let pages = Vec::from_iter(presence::metrics(sequencers.clone()).into_iter().flatten());
+            // Only a leader says how far behind its archive is.
+            let has_archived = |page: &String| {
+                let committed = value(page, "tallow_sequencer_committed_position ");
+                let ends = committed.zip(value(page, "tallow_archive_unarchived_entries "));
+                ends.is_some_and(|(committed, behind)| committed - behind >= *wanted.get_or_insert(committed))
+            };
+            let has_none = |page: &String| value(page, "tallow_archive_configured ") == Some(0.0);
+            if pages.iter().any(has_archived) || !pages.is_empty() && pages.iter().all(has_none) {
+                return Ok(());
+            }
+            wait.pause(&Vec::from_iter(sequencers.clone().map(|node| node.name.as_str())))?;
+        }
     }
 
     /// Returns how many nodes run the program. A run that `is_resumed` does not know which were down at the switch, and so

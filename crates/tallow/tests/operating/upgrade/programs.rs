@@ -1,6 +1,7 @@
 //! Which program a node runs, whatever is installed or staged on its machine.
 
 use super::{log_of, release, release_in, run};
+use crate::archive::Place;
 use crate::bank::{Bank, TALLOW, page, until};
 use crate::keys::copy_of;
 use crate::rig::Rig;
@@ -109,4 +110,24 @@ fn bundles_from_another_folder_keep_the_program_that_the_bank_runs() {
     crate::bank::fail(safe.path(), &["apply"], "lacks the program");
     run(&patch, &bank, &["apply", "--dir", safe.path().to_str().unwrap()]);
     assert_eq!(program::staged_in(&safe.path().join("machines/a/a-signer")).unwrap().len(), 1);
+}
+
+/// winch-3
+#[test]
+fn an_upgrade_ends_only_once_its_switch_is_archived() {
+    let place = Place::new();
+    let bank = Bank::start(&[&place.flag()]);
+    release(&bank, "next", 1);
+    bank.run(&["pause", "payouts"]);
+    place.set_mounted(false);
+    let (mut command, progress) = (Command::new(TALLOW), bank.dir().join("progress"));
+    command.current_dir(bank.dir()).args(["upgrade", "next"]).stderr(fs::File::create(&progress).unwrap());
+    let mut upgrade = tallow::Process::spawn(&mut command).unwrap();
+    until("the upgrade to wait", || {
+        assert!(upgrade.is_running(), "it ended while the archive was away");
+        fs::read_to_string(&progress).unwrap().contains("waiting for the archive")
+    });
+    place.set_mounted(true);
+    until("the upgrade to end", || !upgrade.is_running());
+    assert!(!fs::read_to_string(&progress).unwrap().contains("error"));
 }
