@@ -72,6 +72,11 @@ impl Donor for Backup {
         Holdings::Records(Box::new(self.replica.holdings()))
     }
 
+    fn fingerprint(&self) -> Option<Fingerprint> {
+        let unreadable = Vec::from_iter(self.replica.engine.damage().map(ToString::to_string));
+        Some(self.holdings().fingerprint(self.replica.id(), &unreadable))
+    }
+
     fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
         let cursor = if cursor.is_empty() { Cursor::START } else { borsh::from_slice(cursor).ok()? };
         let chunk = (lot.slots.count() > 0).then(|| self.export(lot.slots, cursor))??;

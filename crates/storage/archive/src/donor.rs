@@ -26,9 +26,11 @@ pub struct ArchiveDonor {
     /// The generation for which `contents` are final.
     closed: Generation,
     closing: Option<(Generation, Pending<Option<Contents>>)>,
-    /// By the cursor at which each starts, oldest first.
-    parcels: VecDeque<(Bytes, Pending<Parcel>)>,
+    /// By the cursor at which each starts, oldest first, and with whether it passes over damage.
+    parcels: VecDeque<(Bytes, Pending<(Parcel, bool)>)>,
     skips_damage: bool,
+    /// The slots for which it has passed over any. The listings do not show that.
+    damaged: SlotSet,
     report: Box<dyn FnMut(&Error)>,
 }
 
@@ -74,7 +76,18 @@ impl ArchiveDonor {
         if !skips_damage && contents.as_ref().is_some_and(|it| it.catalogue.tip.state.is_abandoned) {
             return Err(Error::Abandoned);
         }
-        Ok(contents.map(|contents| Self { archive, spawn, contents, closed, closing, parcels, skips_damage, report }))
+        let damaged = SlotSet::default();
+        Ok(contents.map(|contents| Self {
+            archive,
+            spawn,
+            contents,
+            closed,
+            closing,
+            parcels,
+            skips_damage,
+            damaged,
+            report,
+        }))
     }
 
     /// The most that the inputs of the commits which it lacks can be worth, if that is known.
@@ -114,7 +127,9 @@ impl ArchiveDonor {
         }
         let (start, skips_damage) = (Bytes::copy_from_slice(cursor), self.skips_damage);
         let parcel = self.start(move |archive| {
-            let parcel = |(Page { chunks, records, .. }, next)| Parcel { chunks, records, next: Some(next) };
+            let parcel = |(Page { chunks, records, damage, .. }, next)| {
+                (Parcel { chunks, records, next: Some(next) }, !damage.is_empty())
+            };
             Ok(archive.read_page(&start, PAGE_BYTES, skips_damage)?.map(parcel).unwrap_or_default())
         });
         self.parcels.push_back((Bytes::copy_from_slice(cursor), parcel));
@@ -144,8 +159,13 @@ impl Donor for ArchiveDonor {
         let Contents { catalogue, summary, lost, .. } = &self.contents;
         let state = &catalogue.tip.state;
         let complete = if lost.is_none() { catalogue.complete() } else { SlotSet::default() };
-        let held = RecordHoldings::new(summary.clone(), complete);
-        Holdings::Records(Box::new(RecordHoldings { touched: Slots::ALL.into(), fence: state.fence, ..held }))
+        let held = RecordHoldings::new(summary.clone(), complete.without(&self.damaged));
+        Holdings::Records(Box::new(RecordHoldings {
+            touched: Slots::ALL.into(),
+            fence: state.fence,
+            damaged: self.damaged.clone(),
+            ..held
+        }))
     }
 
     fn close(&mut self, generation: Generation) -> bool {
@@ -177,12 +197,12 @@ impl Donor for ArchiveDonor {
         let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
         let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
         self.parcels.remove(index);
+        let (parcel, has_skipped) = parcel?;
+        if has_skipped {
+            self.damaged = self.damaged.union(&lot.slots.into());
+        }
         // The next is read while the store imports this one. But after the first, a store usually reads on by itself.
-        parcel
-            .iter()
-            .filter(|_| !cursor.is_empty())
-            .flat_map(|parcel| &parcel.next)
-            .for_each(|next| _ = self.fetch(next));
-        parcel
+        parcel.next.iter().filter(|_| !cursor.is_empty()).for_each(|next| _ = self.fetch(next));
+        Some(parcel)
     }
 }

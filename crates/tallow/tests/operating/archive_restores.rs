@@ -217,6 +217,62 @@ fn no_loss_is_accepted_past_an_archive_that_is_out_of_reach_or_damaged_unless_th
     paid.still_stands(&rig.gateways());
 }
 
+/// winch-1
+#[test]
+fn a_backup_makes_up_for_the_objects_that_a_restore_passes_over() {
+    for is_given_at_once in [true, false] {
+        let (place, backup) = (Place::new(), TempDir::new().unwrap());
+        let mut rig = Rig::new(&[&place.flag()]);
+        let (coins, first) = (rig.issue(1), place.objects("log").len());
+        let paid = Paid::new(&rig.client(), coins);
+        // A change exits only once all before it is archived.
+        rig.run(&["pause", "payouts"]);
+        let victims = place.objects("log").split_off(first);
+        rig.run(&["audit"]);
+        rig.end("a-store", Signal::TERM);
+        let folder = backup.path().join("a-store");
+        copy_folder(&rig.node("a-store").data_dir, &folder);
+        rig.run(&["resume", "payouts"]);
+        lose_region(&mut rig);
+        victims.iter().filter(|path| path.exists()).for_each(|path| fs::write(path, "rot").unwrap());
+
+        let flag = format!("--store-backup={}", folder.display());
+        let line = ["recover", "--accept-loss=1000", "--skip-damaged-objects", &flag];
+        if !is_given_at_once {
+            rig.run(&line[..3]);
+            rig.await_health();
+            rig.run(&["audit"]);
+        }
+        rig.run(&line);
+        assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend of the backup is lost");
+    }
+}
+
+/// winch-5
+#[test]
+fn a_disk_from_before_a_restore_unseats_no_sequencer() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    for _ in 0..3 {
+        rig.reboot("sequencer");
+        until("the power cut to end", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    }
+    rig.await_health();
+    let backup = rig.back_up("c-store");
+    rig.run(&["pause", "payouts"]);
+    lose_region(&mut rig);
+    until("every node to answer", || {
+        let report = serde_json::from_slice::<Value>(&tallow(rig.dir(), &["recover", "--json"]).stdout);
+        report.is_ok_and(|report| report["silent"] == serde_json::json!([]))
+    });
+    restore(rig.dir());
+    rig.put_back(&backup, "c-store");
+    rig.start("c-store");
+    let is_held = || rig.status()["stoppages"].to_string().contains("may be backups");
+    until("the store to rejoin", || tallow(rig.dir(), &["status"]).status.success() || is_held());
+    assert_eq!(verdict(&rig.client(), &rig.issue(1), PATIENCE), Some(200));
+}
+
 /// rescue-2
 #[test]
 fn with_an_archive_no_recovery_waits_for_sequencers_that_were_only_planned() {

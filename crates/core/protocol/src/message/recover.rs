@@ -4,7 +4,7 @@ use super::peer::{LogEntry, LogId, Report};
 use super::read::Lookup;
 use super::view::Seen;
 use crate::{Bequest, EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Lot, Mark, Member, NodeId};
-use crate::{Pooled, Position, Record, Records, SlotSet, Source, Summary, Totals, View};
+use crate::{Fingerprint, Pooled, Position, Record, Records, SlotSet, Source, Summary, Totals, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,6 +122,11 @@ pub trait Donor {
     /// What it has. A log's holdings come with its [`Tail`].
     fn holdings(&self) -> Holdings;
 
+    /// Tells it from every copy that could give other records. A donor without one is read by each recovery that is given it.
+    fn fingerprint(&self) -> Option<Fingerprint> {
+        None
+    }
+
     /// Sees to it that nothing is added before this generation begins. It is called until it says that this is so.
     fn close(&mut self, _: Generation) -> bool {
         true
@@ -173,6 +178,14 @@ pub enum Holdings {
     View(Box<View>),
     /// A signer that has had no view since it started keeps nothing.
     Nothing,
+}
+
+impl Holdings {
+    /// The [fingerprint](Donor::fingerprint) of a node's folder that holds this, and of which these parts cannot be read.
+    pub fn fingerprint(&self, node: NodeId, unreadable: &[String]) -> Fingerprint {
+        let bytes = borsh::to_vec(&(node, self, unreadable)).expect("it fits in memory");
+        tallow_cashu::Hex(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))
+    }
 }
 
 /// A sequencer's log, with the entries that it does not know to be committed.
@@ -248,6 +261,8 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
+    /// The slots of which it cannot read some records. Nothing shows how many those are.
+    pub damaged: SlotSet,
     /// The slots of which it may have any record, in use or not.
     pub touched: SlotSet,
     /// The slots of which it has records that it has taken out of use.
@@ -283,6 +298,7 @@ impl RecordHoldings {
             has_books: true,
             touched: complete.clone(),
             complete,
+            damaged: SlotSet::default(),
             withdrawn: SlotSet::default(),
             has_foreign_withdrawn: false,
             reread: 0,

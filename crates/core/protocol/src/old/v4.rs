@@ -95,6 +95,7 @@ impl BorshDeserialize for Loss {
             bound,
             intact,
             seconded: None,
+            folders: Vec::new(),
             unrecorded,
             uncounted_through,
             feed_gap,

@@ -139,6 +139,7 @@ fn loss(reader: &mut impl Read) -> io::Result<Loss> {
         bound: read(reader)?,
         intact: read(reader)?,
         seconded: None,
+        folders: Vec::new(),
         unrecorded: read(reader)?,
         uncounted_through: read(reader)?,
         feed_gap: feed_gap(reader)?,

@@ -87,6 +87,11 @@ impl Donor for Backup {
         Holdings::Log(Box::new(self.holdings.clone()))
     }
 
+    /// The holdings of a damaged log do not show which of its earlier files can be read.
+    fn fingerprint(&self) -> Option<Fingerprint> {
+        self.holdings.report.lost.is_none().then(|| self.holdings().fingerprint(self.replay.node, &[]))
+    }
+
     /// It gives what can be read before a damaged file too, unless the source has got past that.
     fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
         if let Some((sequence, after, through)) = self.replay.log.find_former(lot, cursor) {

@@ -538,6 +538,7 @@ impl Rig {
             bound: None,
             intact: logs[&origin].report.last.position,
             seconded: logs.values().map(|log| log.report.history.shared_with(&logs[&origin].report.history)).min(),
+            folders: Vec::new(),
             unrecorded: BTreeMap::new(),
             uncounted_through: None,
             feed_gap: Default::default(),

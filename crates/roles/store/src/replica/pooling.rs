@@ -13,6 +13,7 @@ impl Replica {
         RecordHoldings {
             written: self.note.written,
             has_books: self.has_books(),
+            damaged: self.damaged.clone(),
             touched: self.engine.held().clone(),
             withdrawn: self.engine.withdrawn(),
             has_foreign_withdrawn: self.note.has_foreign_withdrawn,

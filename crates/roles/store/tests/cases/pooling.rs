@@ -195,6 +195,7 @@ fn a_store_that_returns_with_records_that_were_given_up_keeps_them_until_a_recov
         let (unrecorded, feed_gap) = Default::default();
         let loss = Loss {
             seconded: None,
+            folders: Vec::new(),
             generation: RECOVERY,
             accepted: 0,
             bound: None,

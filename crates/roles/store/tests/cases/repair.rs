@@ -236,6 +236,7 @@ fn files_that_were_set_aside_outlast_the_rebuild_if_a_recovery_left_any_shortfal
         rig.run(100);
         rig.log.record_loss(Loss {
             seconded: None,
+            folders: Vec::new(),
             generation: Default::default(),
             accepted: 0,
             bound: None,

@@ -19,6 +19,11 @@ impl Engine {
         self.damage.iter().flat_map(|damage| self.live_slots(*damage)).collect::<SlotSet>().stretches().to_vec()
     }
 
+    /// All damage that is known, in use or withdrawn, and that no import has replaced.
+    pub fn damage(&self) -> impl Iterator<Item = &Damage> {
+        self.damage.iter().chain(&self.withdrawn_damage)
+    }
+
     /// Whether any damage is known, in use or withdrawn, that no import has replaced.
     pub fn has_damage(&self) -> bool {
         !self.damage.is_empty() || !self.withdrawn_damage.is_empty()

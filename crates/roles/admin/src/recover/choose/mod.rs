@@ -74,6 +74,8 @@ pub(super) enum Doubt {
     Silence,
     /// Some of the records that are kept are not those that the books count.
     Uncounted,
+    /// Damaged copies may have some or all of the records that the whole ones lack. Only a recount after pooling can tell.
+    Unreadable,
     /// No node holds anything, though the sequencers once did.
     Empty,
     /// Two logs may be backups, and only an operator can know.

@@ -89,7 +89,7 @@ impl Plan {
     ///
     /// Every other doubt would still be there after the fence, when it is too late to leave the bank running.
     pub fn without_lag(mut self) -> Self {
-        self.choice.doubts.retain(|doubt| *doubt != Doubt::Uncounted);
+        self.choice.doubts.retain(|doubt| !matches!(doubt, Doubt::Uncounted | Doubt::Unreadable));
         self.choice.unfinished.clear();
         Self { unrecorded: Books::new(), ..self }
     }
@@ -123,6 +123,7 @@ impl Plan {
             bound,
             intact: self.intact,
             seconded: self.choice.seconded,
+            folders: self.folders.clone(),
             unrecorded: self.unrecorded.clone(),
             uncounted_through: self.are_books_short.then_some(self.last_epoch),
             feed_gap: self.feed_gap(numbering),

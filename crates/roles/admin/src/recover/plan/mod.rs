@@ -45,6 +45,8 @@ pub(super) struct Plan {
     pub missed: Vec<NodeId>,
     /// The whole folders from which sources take records.
     pub backups_used: Vec<NodeId>,
+    /// As in [`tallow_protocol::Loss`].
+    pub folders: Vec<tallow_protocol::Fingerprint>,
     /// The folders that lack some of their records.
     pub backups_damaged: Vec<NodeId>,
     /// The removed nodes that run, and whose history or records it takes.
@@ -52,7 +54,7 @@ pub(super) struct Plan {
     /// These two are as in [`tallow_protocol::Loss`].
     pub intact: Position,
     pub unrecorded: Books,
-    /// Whether the records can also exceed the books.
+    /// Whether a recount must follow, since the records can also exceed the books, or lack less than `unrecorded`.
     pub are_books_short: bool,
     /// The last epoch that the lead or any donor has opened.
     pub last_epoch: EpochNumber,
@@ -166,6 +168,7 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
         lost_keysets: amend::lost_keysets(inventory, view),
         missed: Vec::new(),
         backups_used: Vec::new(),
+        folders: known.fingerprints.values().copied().collect(),
         backups_damaged: Vec::new(),
         removed_used: BTreeSet::new(),
         intact: choice.parent.history.head().position,
@@ -190,6 +193,14 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
         short = go_on_from_stores(inventory, &mut plan, &replicas, shares, kept);
     }
     plan.choice.doubts.extend(plan.are_books_short.then_some(Doubt::Uncounted));
+    // A source's own damage goes as it pools, so a verdict that rested on that would change half-way.
+    let may_fill = |it: &Replica| {
+        !it.held.damaged.intersection(&short).is_empty() && plan.sources().iter().all(|source| source.store != it.node)
+    };
+    if !plan.unrecorded.is_empty() && replicas.iter().any(may_fill) {
+        plan.choice.doubts.push(Doubt::Unreadable);
+        plan.are_books_short = true;
+    }
     missed::name_donors(inventory, &mut plan, &short);
     Ok(plan)
 }

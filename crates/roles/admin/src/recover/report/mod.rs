@@ -153,6 +153,10 @@ impl RecoveryReport {
             }
             Doubt::Silence => "a node that is not answering may know of later spends".into(),
             Doubt::Uncounted => "the books do not count all of the records that are kept".into(),
+            Doubt::Unreadable => {
+                "copies are damaged, and only the recount after they are pooled shows whether anything is missing"
+                    .into()
+            }
             Doubt::Empty => "every disk is empty, so every coin that was ever spent could be spent again".into(),
             Doubt::Outage => format!(
                 "too few sequencers are known to have run since the newest entry, of {}, so the disks may be backups",
@@ -164,7 +168,7 @@ impl RecoveryReport {
         let view = &plan.view();
         let unrecorded = (!choice.doubts.is_empty() && !plan.unrecorded.is_empty()).then(|| {
             let (worth, unit) = (Totals::spent_in(&plan.unrecorded), &view.charter.unit);
-            format!("spends worth up to {worth} {unit} are also in the books and on no store")
+            format!("spends worth up to {worth} {unit} are also in the books and in no whole copy")
         });
         let refills = |store: &NodeId| match &plan.base {
             Base::Log(_) => false,

@@ -6,7 +6,7 @@
 use crate::Applicant;
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::recover::{Holdings, Inspected};
-use tallow_protocol::{Member, NodeId, Position, Role, View, admits};
+use tallow_protocol::{Fingerprint, Generation, Member, NodeId, Position, Role, View, admits};
 
 #[derive(Debug, Default)]
 pub(in crate::recover) struct Known {
@@ -28,6 +28,10 @@ pub(in crate::recover) struct Known {
     pub has_archive: bool,
     /// For each [folder](super::folders)'s id, the node that wrote it, or else what to call it.
     folders: BTreeMap<NodeId, Result<NodeId, String>>,
+    /// The [fingerprints](tallow_protocol::message::recover::Donor::fingerprint) of those that have one.
+    pub fingerprints: BTreeMap<NodeId, Fingerprint>,
+    /// For each folder that some books name, the last generation whose recovery read it.
+    read_for: BTreeMap<Fingerprint, Generation>,
     /// The nodes that the operator gives up unread.
     pub without: BTreeSet<NodeId>,
     /// Those whose removal some node that runs remembers, in its view or otherwise.
@@ -64,6 +68,26 @@ impl Known {
     /// Takes note of a folder, which this node wrote or which has this name.
     pub fn add_folder(&mut self, id: NodeId, writer: Result<NodeId, String>) {
         self.folders.insert(id, writer);
+    }
+
+    /// Gives a folder's answer the seal that a node would have, if a recovery has read it.
+    pub fn seal(&mut self, from: NodeId, answer: &mut Inspected) {
+        let (losses, sealed) = match &mut answer.holdings {
+            Holdings::Log(log) => (&log.ledger.losses, &mut log.sealed),
+            Holdings::Records(held) => (&held.summary.ledger.losses, &mut held.sealed),
+            Holdings::View { .. } | Holdings::Nothing => return,
+        };
+        for (folder, generation) in losses.iter().flat_map(|loss| loss.folders.iter().map(|it| (*it, loss.generation)))
+        {
+            let last = self.read_for.entry(folder).or_default();
+            *last = generation.max(*last);
+        }
+        if let Some(&generation) = self.fingerprints.get(&from).and_then(|folder| self.read_for.get(folder)) {
+            *sealed = generation;
+            if let Holdings::Records(held) = &mut answer.holdings {
+                held.has_outgrown_seal = false;
+            }
+        }
     }
 
     pub fn learn(&mut self, from: NodeId, answer: &Inspected) {

@@ -49,6 +49,7 @@ fn install(log: &mut LogHoldings, loss: Option<Option<u128>>) {
         bound,
         intact,
         seconded: None,
+        folders: Vec::new(),
         unrecorded,
         uncounted_through: None,
         feed_gap: Default::default(),
@@ -212,8 +213,10 @@ impl Bank {
         std::mem::take(&mut cx.messages).into_iter().find_map(|(to, message)| match message {
             Message::Inspect(Inspect { id, fence, .. }) => {
                 let answer = self.answers.get_mut(&to.node)?;
+                fence.iter().for_each(|fence| _ = answer.seen.incarnations.merge(&fence.incarnations));
                 if let (Some(fence), Holdings::Log(log)) = (fence, &mut answer.holdings) {
                     log.report.fence = log.report.fence.max(fence.generation);
+                    log.incarnation = log.incarnation.max(fence.incarnations.of(to.node));
                 }
                 admin.handle(Event::Message(to, Inspected { id, ..answer.clone() }.into()), cx);
                 None

@@ -32,6 +32,19 @@ fn a_store_on_a_fork_is_preferred_to_empty_ones() {
     assert_eq!(bank.verdict(), (10, Exposure::Unknown, vec![10, 11, 12, 14]));
 }
 
+/// shelf-4
+#[test]
+fn no_amount_is_demanded_for_records_that_damaged_stores_may_have_between_them() {
+    let mut bank = Bank::new(20, 10);
+    (13..=15).for_each(|id| bank.partial(id, 5).damaged = Slots::ALL.into());
+    bank.log(1, 10, 10);
+    bank.prove();
+    bank.log(1, 10, 10).after_min = 1;
+    let plan = bank.plan().unwrap();
+    assert!(plan.is_accepted(Some(0)) && !plan.is_accepted(None), "{:?}", plan.exposure());
+    assert!(plan.are_books_short, "no recount would show what is missing");
+}
+
 /// operator-6
 #[test]
 fn no_loss_is_offered_while_a_log_that_reaches_back_to_its_start_can_make_the_stores_whole() {
