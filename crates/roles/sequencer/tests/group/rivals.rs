@@ -258,3 +258,20 @@ fn a_rival_takes_an_incarnation_that_the_stores_of_a_recovery_will_hear() {
     rig.run(ms(5000));
     assert!(holdings(&mut rig, 3, Some(fence)).incarnation > leap, "no source can read its log");
 }
+
+#[test]
+#[ignore = "known bug: loom-3"]
+#[should_panic(expected = "the books count a claim that has not committed")]
+fn a_status_counts_no_claim_that_only_an_unfinished_recovery_has_adopted() {
+    let mut rig = Rig::new(1);
+    rig.commit(0..1);
+    rig.settle();
+    let old = rig.leader();
+    let before = rig.status(old);
+    rig.isolate(old);
+    rig.send_claim(old, before.committed, deposit(1, 1));
+    rig.run(ms(50));
+    rig.recover_into(&lineage(1, &[]), old, [old, old]);
+    rig.run(ms(100));
+    assert_eq!(rig.status(old).ledger.totals, before.ledger.totals, "the books count a claim that has not committed");
+}
