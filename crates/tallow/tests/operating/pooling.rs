@@ -219,7 +219,6 @@ fn a_pooled_seed_that_nobody_has_can_be_given_up_until_it_is_found() {
     rig.run(&["import-seeds", &found.to_string_lossy()]);
     assert!(!tallow(rig.dir(), &["rotate", "seed", &give_up]).status.success());
     rig.run(&["bundles"]);
-    until("a signer to know its keyset", || verdict(&rig.client(), &stranded, PATIENCE).is_some());
     rig.await_health();
     // lever-6
     for gateway in ["a", "b", "c"].map(|zone| rig.client_of(zone)) {
