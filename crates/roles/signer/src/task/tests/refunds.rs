@@ -218,3 +218,34 @@ fn a_quote_goes_by_the_leaders_seed_and_pauses() {
     assert_eq!(quoted, rig.run(call(melt)));
     assert!(matches!(paused, Outcome::Unknown(Doubt::Restricted(_))), "{paused:?}");
 }
+
+/// The thief runs a bank of its own with the stolen keys, and melts the same quote there.
+#[test]
+#[ignore = "known bug: kb-3"]
+#[should_panic(expected = "the thief minted the refund")]
+fn after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes() {
+    let (mut rig, mut thief) = (Rig::new(), Rig::new());
+    let quote = rig.banks_quote();
+    let [real, forged] = [(&mut rig, "a"), (&mut thief, "b")]
+        .map(|(bank, coin)| bank.melt_quote(melt(&quote, bank.coin(coin, 8))).refund.unwrap());
+    rig.reseed();
+    rig.revoke();
+    rig.pay_refund(&quote);
+    assert!(!rig.try_refund(forged)[1], "the thief minted the refund");
+    assert_eq!(rig.try_refund(real), [true; 2]);
+}
+
+#[test]
+#[ignore = "known bug: kc-13"]
+#[should_panic(expected = "a copy of the melt led to its refund")]
+fn whoever_carried_a_melt_of_plain_coins_cannot_mint_its_refund() {
+    let mut rig = Rig::new();
+    let quote = rig.banks_quote();
+    let carried = melt(&quote, rig.coin("a", 8));
+    rig.melt_quote(carried.clone());
+    rig.pay_refund(&quote);
+    assert!(
+        rig.melt_quote(carried).refund.is_none_or(|it| !rig.try_refund(it)[1]),
+        "a copy of the melt led to its refund"
+    );
+}
