@@ -12,7 +12,8 @@ time has caught up, the leader logs `TimeRegained`, which ends the rule.
 **Turned down.** Setting `furthest_time` by the operator's clock: one slow clock would reopen the hole, and the daybook goes by that field. Keeping no
 state: every later power cut of that bank would then hold payments up too.
 
-**Wrong at first.** A new leader read the clocks only at its first tick, so its first claims got a 503. An older test of rivals showed that.
+**Wrong at first.** A new leader that had not heard a quorum's clocks gave every claim a 503, as an older test of rivals showed. It now goes by its
+own until a peer's next greeting, so if that one clock is slow, a late claim can clear in that moment.
 
 **Cost.** A command and a field of the ledger in format 6. If the backup is older than the active keyset's life, nothing clears until the time is confirmed
 or made up. Clocks that the backup already disputed are not believed.

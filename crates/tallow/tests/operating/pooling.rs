@@ -154,12 +154,13 @@ fn the_coins_of_two_histories_that_each_rotated_the_seed_all_clear() {
     rig.await_health();
     let first = rotate_and_pay(&rig);
     rig.run(&["audit"]);
+    let seed = tallow_setup::BankFolder::new(rig.dir()).unwrap().known_view().unwrap().active_epoch().seed;
     let lost = rig.back_up("c-store");
     rig.erase("c");
     rig.put_back(&backup, "a b");
     marks.iter().for_each(|mark| _ = std::fs::remove_file(mark));
     rig.start("all");
-    recover(&rig, &[]);
+    recover(&rig, &["--without", &seed.to_string()]);
     rig.await_health();
     assert_eq!(verdict(&rig.client(), &first.coins, PATIENCE), Some(400), "the first rotation was not lost");
     let second = rotate_and_pay(&rig);

@@ -50,13 +50,13 @@ fn seconds(millis: i64) -> Timestamp {
 pub(super) struct Pace {
     ticked_at: Duration,
     look_at: Duration,
-    /// How far log time could have got by now in a history that had no outage. It is anywhere until the clocks are heard.
+    /// How far log time could have got by now in a history that had no outage. Our clock stands in for a quorum's at first.
     pub reachable: Timestamp,
 }
 
 impl Pace {
     pub fn new(group: &Group, cx: &Context) -> Self {
-        let reachable = read(group, cx).map_or(Timestamp::MAX, |readings| seconds(readings.wall_max()));
+        let reachable = read(group, cx).map_or(cx.wall_clock.as_secs(), |readings| seconds(readings.wall_max()));
         Self { ticked_at: cx.now, look_at: cx.now, reachable }
     }
 
