@@ -28,6 +28,10 @@ function verdict(report) {
   if (report.nodes.some((node) => ["down", "degraded"].includes(node.health))) {
     return ["degraded", "Some nodes need attention. The bank would still survive losing any one zone."];
   }
+  if (report.paused.length) return ["degraded", `The bank has paused ${report.paused.join(" and ")}. Payments still clear.`];
+  if (!report.archive) {
+    return ["up", "The bank would survive losing any one zone. There is no archive, so it would not survive the loss of all its machines."];
+  }
   return ["up", "All is well. The bank would survive losing any one zone."];
 }
 
@@ -114,12 +118,14 @@ async function refresh() {
   try {
     const reply = await fetch("status.json", { cache: "no-store", signal: AbortSignal.timeout(5000) });
     const text = await reply.text();
-    if (!reply.ok) throw new Error(text);
-    const report = JSON.parse(text, exact);
-    draw(report);
-    announce(verdict(report), false);
+    if (reply.ok) {
+      const report = JSON.parse(text, exact);
+      draw(report);
+      announce(verdict(report), false);
+    } else if (reply.status === 503) announce(["down", `No answer: ${text}`], true);
+    else throw new Error(text);
   } catch (error) {
-    announce(["down", `No answer: ${error.message}`], true);
+    announce(["degraded", `Not known, since this page's own server has failed: ${error.message}`], true);
   }
   setTimeout(refresh, 1000);
 }

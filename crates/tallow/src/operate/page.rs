@@ -16,6 +16,8 @@ use tallow_runtime::{block_on, listen};
 use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// A process that has not run for so long may have missed the nodes' answers.
+const STALL: Duration = Duration::from_millis(500);
 
 #[derive(serde::Serialize)]
 struct Shown<'a> {
@@ -29,10 +31,10 @@ pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
     follow_parent();
     let listener = listen(address).with_context(|| format!("cannot listen on {address}"))?;
     let (mut traffic, began) = (Traffic::default(), Instant::now());
-    let (publish, latest) = watch::channel(look(&operator, &mut traffic, began));
+    let (publish, latest) = watch::channel(unless_stalled(|| look(&operator, &mut traffic, began)));
     print(format_args!("http://{}/", listener.local_addr()?))?;
     std::thread::spawn(move || {
-        while publish.send(look(&operator, &mut traffic, began)).is_ok() {
+        while publish.send(unless_stalled(|| look(&operator, &mut traffic, began))).is_ok() {
             std::thread::sleep(LOOK_EVERY);
         }
     });
@@ -42,14 +44,32 @@ pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
             "/" => found("text/html; charset=utf-8", include_str!("page.html")),
             "/page.js" => found("text/javascript; charset=utf-8", include_str!("page.js")),
             "/status.json" => match &*latest.borrow() {
-                Ok(json) => found("application/json", json),
-                Err(reason) => Page::text(StatusCode::SERVICE_UNAVAILABLE, reason),
+                Some(Ok(json)) => found("application/json", json),
+                Some(Err(reason)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, reason),
+                None => Page::text(StatusCode::GATEWAY_TIMEOUT, "it stalled while it asked the bank"),
             },
             _ => Page::text(StatusCode::NOT_FOUND, "not found\n"),
         };
         web::serve(tokio::net::TcpListener::from_std(listener)?, page).await;
         Ok(())
     })?
+}
+
+/// What `look` gives, unless this process has stalled meanwhile.
+fn unless_stalled<T: Send>(look: impl FnOnce() -> T + Send) -> Option<T> {
+    std::thread::scope(|scope| {
+        let mut awake_at = Instant::now();
+        let looker = scope.spawn(look);
+        loop {
+            let is_finished = looker.is_finished();
+            if std::mem::replace(&mut awake_at, Instant::now()).elapsed() > STALL {
+                return None;
+            } else if is_finished {
+                return looker.join().ok();
+            }
+            std::thread::sleep(STALL / 20);
+        }
+    })
 }
 
 /// Reads the plan afresh, so that the page follows `tallow apply`.

@@ -45,7 +45,7 @@ fn the_page_follows_the_bank_and_shows_text_as_text() {
 
     let (_server, url) = serve(&bank);
     let mut browser = Browser::open(&url);
-    browser.shows("All is well");
+    browser.shows("The bank would survive losing any one zone");
     browser.shows(NAME);
     bank.issue((1 << 53) + 1);
     browser.shows("9,007,199,254,740,993 sat");
@@ -63,4 +63,21 @@ fn the_page_follows_the_bank_and_shows_text_as_text() {
     browser.shows("Without it: no majority of sequencers");
     bank.stop();
     browser.shows("No answer");
+}
+
+/// screen-10, screen-13
+#[test]
+#[ignore = "needs Chromium"]
+fn the_page_names_a_pause_and_a_missing_archive_and_does_not_blame_the_bank_for_its_own_server() {
+    let bank = Bank::start(&[]);
+    let (mut server, url) = serve(&bank);
+    let mut browser = Browser::open(&url);
+    browser.shows("would survive losing any one zone");
+    let shown = browser.evaluate("document.body.innerText").to_string();
+    assert!(shown.contains("There is no archive") && !shown.contains("All is well"), "{shown}");
+    succeed(bank.dir(), &["pause", "payouts"]);
+    browser.shows("The bank has paused payouts");
+    server.signal(Signal::STOP).unwrap();
+    browser.shows("Not known");
+    server.signal(Signal::CONT).unwrap();
 }
