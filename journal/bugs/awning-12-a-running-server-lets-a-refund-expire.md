@@ -8,4 +8,8 @@
 
 **Cause.** A deadline does not wake the shop, which idles 60 to 120 s.
 
-It is **open**.
+**Fix.** A shop wakes at its next deadline. A first try set that in `take_back_overdue`, where the reset of the idle time would have undone it.
+
+**Cost.** Two rows are read in each upkeep.
+
+**Test.** `a_running_server_takes_back_a_short_lived_refund`.

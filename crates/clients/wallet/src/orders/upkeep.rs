@@ -212,6 +212,19 @@ impl Shop<'_> {
         Ok(())
     }
 
+    pub(super) fn wake_at_next_deadline(&mut self) -> Result<(), Error> {
+        if let Some(key) = self.rows.list(Table::Deadlines, &[], 1)?.pop() {
+            let deadline = self.payment(key)?.and_then(|payment| payment.deadline);
+            self.wake_at(deadline);
+        }
+        Ok(())
+    }
+
+    /// A payment that has no deadline gets one from the next upkeep.
+    pub(super) fn wake_at(&mut self, deadline: Option<u64>) {
+        self.memory.wake_after(Some(deadline.unwrap_or(0).saturating_sub(1).max(self.memory.facts.time)));
+    }
+
     /// Returns whether it is to be called again when those that it has begun have ended.
     fn take_back_overdue(&mut self, time: u64) -> Result<bool, Error> {
         let is_moving = |(key, order): &(Key, &Order)| {
