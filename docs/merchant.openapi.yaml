@@ -113,6 +113,7 @@ paths:
     get:
       operationId: getRefund
       summary: Learn whether a refund has been collected
+      description: One that looks `ready` gets 503 until the bank has confirmed that.
       responses:
         "200": { $ref: "#/components/responses/Refund" }
         default: { $ref: "#/components/responses/Problem" }
@@ -293,9 +294,10 @@ paths:
               properties:
                 token: { $ref: "#/components/schemas/Token" }
                 destination: { $ref: "#/components/schemas/Destination" }
+                preview: { type: boolean, description: "Tell what the payout is or would be, and order none." }
       responses:
         "200":
-          description: The token is spent, and the payout is with the bank.
+          description: Unless it says `unspent`, the token is spent, and the payout is with the bank.
           content: { application/json: { schema: { $ref: "#/components/schemas/Payout" } } }
         default: { $ref: "#/components/responses/Problem" }
 
@@ -430,7 +432,7 @@ components:
       required: [id, state, amount, destination, created_at]
       properties:
         id: { type: string }
-        state: { enum: [pending, sent, returned, failed], description: "One that is `sent` becomes `returned` if the bank rejects the payout, or `failed` if the money cannot come back either." }
+        state: { enum: [pending, sent, returned, failed], description: "One that is `sent` becomes `returned` if the bank rejects the payout, or `failed` if the money cannot come back either. In between it is `pending`." }
         amount: { $ref: "#/components/schemas/Amount" }
         destination: { type: [string, "null"] }
         created_at: { type: integer }
@@ -457,7 +459,11 @@ components:
       type: object
       additionalProperties: false
       required: [amount, price, refund]
-      properties: { amount: { $ref: "#/components/schemas/Amount" }, price: { type: string }, refund: { type: [string, "null"] } }
+      properties:
+        amount: { $ref: "#/components/schemas/Amount" }
+        price: { type: string }
+        refund: { type: [string, "null"] }
+        unspent: { const: true, description: A preview has it if the bank has not taken the token. }
 
     Events:
       type: object
@@ -475,15 +481,15 @@ components:
             properties:
               id: { type: string }
               kind:
-                description: Ignore kinds that you do not know.
-                enum: [paid, expired, received, refunded, refund_collected, refund_returned, refund_failed, withdrawn, withdrawal_returned, refreshed]
+                description: Ignore kinds that you do not know. A `withdrawal_cancelled` follows no `withdrawn`, so its amount is no income.
+                enum: [paid, expired, received, refunded, refund_collected, refund_returned, refund_failed, withdrawn, withdrawal_returned, withdrawal_cancelled, withdrawal_failed, refreshed]
               time: { type: integer }
               order: { type: [string, "null"] }
               refund: { type: string }
               withdrawal: { type: string }
               amount: { type: integer }
               fee: { type: integer, description: The bank's. A sale's payer has borne it. }
-              recovered: { type: boolean, description: "The server learnt of it from the bank after a restore, so you may have heard of it before." }
+              recovered: { type: boolean, description: "It may have happened before a restore, so you may have heard of it before." }
 
     Evidence:
       type: object
@@ -506,7 +512,7 @@ components:
             - { description: "410", const: unknown_cursor }
             - { description: "413", const: too_large }
             - { description: "429", const: too_many_tokens }
-            - { description: "503", enum: [busy, bank_unavailable, order_lost] }
+            - { description: "503", enum: [busy, bank_unavailable, order_lost, restored] }
         detail: { type: string, description: For people. }
         token: { type: string, description: "The locked coins that a payer posted, which it can receive after their locktime." }
         evidence: { $ref: "#/components/schemas/Evidence" }

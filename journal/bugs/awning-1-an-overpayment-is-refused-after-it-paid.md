@@ -8,4 +8,8 @@
 
 **Cause.** refuse_excess judges by an open row, also when that is pending or unconfirmed. Caused by the fix of screen-2.
 
-It is **open**.
+**Fix.** While the bank has yet to answer about the order, too large a token gets 503.
+
+**Cost.** The question about an overpayment waits for that answer.
+
+**Test.** `an_old_row_is_pending_until_the_bank_has_answered`.

@@ -8,4 +8,6 @@
 
 **Cause.** The server bounds only lock_seconds, and the payer the whole lock.
 
-It is **open**.
+It is **open**, and no fix was tried. To refuse such an order would break shops that use only its invoice or its checkout, and its request can be paid in its last week.
+
+**Test.** `a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid`, which is expected to fail.

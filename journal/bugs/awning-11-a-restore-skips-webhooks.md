@@ -8,4 +8,8 @@
 
 **Cause.** The manual serves before it configures, and a first webhook begins with the next event.
 
-It is **open**.
+**Fix.** A first webhook that is set before `resume` begins where the copy ends. The manual now configures before it serves.
+
+**Cost.** None.
+
+**Test.** `a_webhook_that_the_backup_lacks_begins_where_the_backup_ends`.

@@ -8,4 +8,8 @@
 
 **Cause.** The refused PUT leaves its invoice in the row, and the token is measured against that.
 
-It is **open**.
+**Fix.** A token for such a row gets `order_lost`, until the order is put at its true price.
+
+**Cost.** None. Until the bank has answered the wrong `PUT`, the row is pending, and the token is still measured against it.
+
+**Test.** `a_wrong_price_does_not_refuse_the_token_that_paid`.

@@ -8,4 +8,8 @@
 
 **Cause.** Only PUT looks at is_unconfirmed. The fix of kiosk-23 missed GET.
 
-It is **open**.
+**Fix.** `GET` gives 503 for a refund that looks ready, until the bank has confirmed that.
+
+**Cost.** It needs the bank, and waits 8 s for it where it waited 1.
+
+**Test.** `an_old_row_is_pending_until_the_bank_has_answered`.

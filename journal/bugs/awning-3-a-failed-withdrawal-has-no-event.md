@@ -8,4 +8,8 @@
 
 **Cause.** Ending::Refused records nothing for a withdrawal.
 
-It is **open**.
+**Fix.** A withdrawal that ends as refused records the new kind `failed`, which the feed calls `withdrawal_failed`. The one place that all withdrawals pass does that.
+
+**Cost.** A new kind of event. Withdrawals that failed earlier get none.
+
+**Test.** `a_withdrawal_that_fails_is_in_the_feed`.

@@ -8,4 +8,8 @@
 
 **Cause.** The state goes by the melt alone until the refund is minted.
 
-It is **open**.
+**Fix.** Once the mint of its refund is saved, it is `pending`, and its amount is `tied_up`.
+
+**Cost.** A withdrawal can go from `sent` to `pending`.
+
+**Test.** `a_rejected_withdrawal_is_pending_until_its_money_can_come_back`.

@@ -8,4 +8,8 @@
 
 **Cause.** Merchant::adopt builds each bank's client at opening.
 
-It is **open**.
+**Fix.** A partition makes its client only when it goes online. So every command opens the folder, and `serve` names the file and the command that replaces it.
+
+**Cost.** None. `serve` still starts for all shops or for none.
+
+**Test.** `a_file_of_certificates_that_has_moved_can_be_named_again`.

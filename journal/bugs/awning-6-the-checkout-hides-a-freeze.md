@@ -8,4 +8,8 @@
 
 **Cause.** pay() passes no onDoubt. Caused by the fix of kiosk-22 (503 for frozen).
 
-It is **open**.
+**Fix.** The page shows the last answer to its token.
+
+**Cost.** None. That tab still follows its token until the thaw.
+
+**Test.** `the_checkout_says_why_a_frozen_token_waits`.

@@ -8,4 +8,8 @@
 
 **Cause.** Following the link orders the payout. Caused by the fixes of screen-1 and screen-3.
 
-It is **open**.
+**Fix.** Opening a link only previews its payout. The page shows the amount and the account, which also fixes screen-8, and a click orders it. If a coin is spent, the preview sends the melt, which then orders nothing and tells whose spend that was. The page keeps looking, since an earlier click may still be on its way.
+
+**Cost.** One more click, and one more request. The test of screen-1 now stops the stores after the preview, and sends the click's request once more, since a reload no longer does.
+
+**Test.** `the_teller_shows_a_payouts_amount_before_it_pays_and_again_when_it_is_reopened`.

@@ -8,4 +8,8 @@
 
 **Cause.** refunds::put asks about the refund's name and not the sale's; evidence asks nothing. The fix of kiosk-2 missed them.
 
-It is **open**.
+**Fix.** Both ask the bank about the sale's name. A refusal can rest on several names, and a plain read checks them too.
+
+**Cost.** One request to the bank for the evidence of an unknown order.
+
+**Test.** `nothing_that_happened_after_the_backup_is_refused`.

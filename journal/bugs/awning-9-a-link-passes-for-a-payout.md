@@ -8,4 +8,8 @@
 
 **Cause.** A refund link is shown as sent whenever its quote is unpaid, and the account is only the link's word. The account came with screen-5's fix.
 
-It is **open**.
+**Fix.** The link keeps its token, and the page says "Payout ordered" only when the bank answers that token's melt. If the bank has lost the melt, the link offers it again, under the same quote. A link with only a refund still collects that, and confirms nothing.
+
+**Cost.** Links are longer. Those of 0.5.0, and those whose token is archived, no longer confirm their payout. No test has the lost melt.
+
+**Test.** `a_link_with_a_made_up_refund_is_no_proof_of_a_payout`.

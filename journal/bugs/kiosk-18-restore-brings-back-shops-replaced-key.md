@@ -1,32 +1,24 @@
-# kiosk-18: A restore brings back a shop's replaced key, which can then withdraw all its money
+# kiosk-18: a restore brought back a shop's replaced key
 
-**Found by** a tester of the merchant server (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the merchant server (a model).
 
-**Rank:** 2. **Needs:** an operator's command (`--new-key`, and serving an earlier backup)
+**How it showed.** Take a backup, replace a leaked key, and serve the backup. The old key withdrew all the money.
 
-**Promise:** `configure --new-key`: "Replace the shop's key". docs/merchant.md lists as lost only "those sales' evidence and the amounts by which they were overpaid".
+**Cause.** The key's digest is in the backup. The server noticed the copy, but doubted only its coins.
 
-## Steps
-1. Take a backup.
-2. The key leaks, so run `configure cafe --new-key`. The old one gets 401.
-3. Earn 100, and serve the backup.
-4. Withdraw 100 with the old key.
+**Fix.** In a folder that turns out to be a copy, every refund's call and each `PUT` of a withdrawal gets 503, `restored`, until the operator runs `tallow merchant resume`.
+Reading a refund is held too, since it shows a token. The hold is saved with the new stamp, so it outlasts a restart. Sales go on.
 
-## Expected
-The old key stays refused, or the server spends nothing until the operator has confirmed its key.
+| Option | Why not |
+|---|---|
+| `backup` marks its copy | It misses plain copies, and the backups of 0.5.0. |
+| Hold whenever the stamp does not fit | A crash in the middle of a write does that too: 4 of 4 at a limit on the log's size. So a folder whose stamps the wallet has just removed is not held. |
+| Confirm each shop's key | A server has thousands. |
 
-## Got
-The old key's withdrawal is `sent`, and the present key gets 401. Neither the command nor the manual says to take a new backup. 3 runs of 3.
+**Cost.** One more command after each restore, and after a move to another disk.
 
-## Cause
-The key's digest is in the backup (crates/clients/merchant/src/profile.rs:19), as are the webhook's URL and secret. partition.rs:78 notices the copy, but doubts only its coins.
+**What is open.** A snapshot of the whole disk keeps its stamp, and has the very bytes of a server that was only stopped. Nothing on that machine can tell.
+The bank could, if a new key used up a name there. That takes a swap, so a shop without coins or without its bank could not replace a leaked key. It was not tried.
+A plain copy of a running server whose log is torn is missed too.
 
-## Control
-With a backup from after the change, the old key gets 401.
-
-## A fix to try
-In a folder that is a copy, give refunds and withdrawals 503 until `configure` has replaced or confirmed the key.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Tests.** `a_restore_does_not_bring_back_a_replaced_key`, and `a_snapshot_does_not_bring_back_a_replaced_key`, which is expected to fail.

@@ -1,31 +1,14 @@
-# kiosk-24: After a restore, a webhook reports an old event under a new id with `recovered: false`
+# kiosk-24: after a restore, an old event came again with `recovered: false`
 
-**Found by** a tester of the merchant server (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the merchant server (a model).
 
-**Rank:** 4. **Needs:** an operator's command (serving a backup)
+**How it showed.** A refund was in a backup, and was collected after it. The restored server sent a second `refund_collected`, and called it new.
 
-**Promise:** docs/merchant.openapi.yaml, `recovered`: "The server learnt of it from the bank after a restore, so you may have heard of it before".
+**Cause.** Only what the lost copy itself had done was marked. The bank cannot say whether that copy had noticed a collection or an expiry.
 
-## Steps
-1. Make a refund, and take a backup.
-2. The customer collects it, and the webhook says so.
-3. Serve the backup.
+**Fix.** A shop notes each restore. A later event is `recovered` if its order is older than the restore, was made by the lost copy, or had expired when it was put again.
+A sale keeps its exact mark.
 
-## Expected
-The second `refund_collected` has `recovered: true`.
+**Cost.** Some events that are new are marked too. The feed reads the order of each event that is not a sale.
 
-## Got
-The receiver has two, with different ids, and both say `recovered: false`. 3 runs of 3.
-
-## Cause
-`conclude` in crates/clients/wallet/src/orders/settling.rs always records `Collected` as new. By the code, so do selling.rs:185 for `expired`, and paying.rs:159 for a refund or withdrawal whose swap is in the backup. `suspect_copy` marks only tokens that are being received.
-
-## Control
-With a backup from after the collection, there is one event.
-
-## A fix to try
-In a copy, mark the events of every order that was open when the copy was made.
-
-## Test
-
-See its [known issue](../../README.md#known-issues).
+**Test.** `an_event_that_the_lost_server_reported_is_marked_as_recovered`.

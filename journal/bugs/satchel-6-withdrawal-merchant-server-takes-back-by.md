@@ -1,32 +1,13 @@
-# satchel-6: A withdrawal that the merchant server takes back by itself has no event, so a shop that goes by its feed never learns that it will not be paid
+# satchel-6: a withdrawal that the server took back by itself had no event
 
-**Found by** a tester of the fixes to the wallet (a model). It is **open**, and this is that tester's report.
+**Found by** a tester of the fixes to the wallet (a model).
 
-**Rank:** 4. **Needs:** one fault (melts fail for half the coins' life)
+**How it showed.** Every melt was lost for half the coins' life. The withdrawal became `returned`, and the feed had only the sale.
 
-**Promise:** docs/merchant.md: after a 202 "the server keeps trying"; a held withdrawal "is `returned`"; the feed has the kind `withdrawal_returned`. No sentence promises this event outright.
+**Cause.** The fix of kiosk-1 records such a withdrawal as a refresh, which the feed leaves out if it has no fee.
 
-## Steps
-1. With coins that live 24 s, sell for 100. Lose every melt, and PUT a withdrawal of 80: 202.
-2. Wait until it is `returned`, and read the feed.
+**Fix.** The feed shows a refresh that has a withdrawal's id as `withdrawal_cancelled`. It is not `withdrawal_returned`, which readers count as income.
 
-## Expected
-An event that names the withdrawal.
+**Cost.** A new kind of event. Nothing stored changes.
 
-## Got
-Only the sale. A shop finds out only if it polls the withdrawal.
-
-## Cause
-The fix of kiosk-1 (1b3a7158). With `untold_fee`, `conclude` (orders/settling.rs) records only `Refreshed`, which this feed, at a bank with no fee, leaves out.
-
-## Control
-If the melt passes, the feed has `withdrawn`.
-
-## A fix to try
-Add a kind, such as `withdrawal_failed`, that does not count as income.
-
-It showed in every run, at least two, at 1d43175d. Run it under `iso`.
-
-## Test
-
-`known-bugs/satchel-6.py`.
+**Test.** `a_withdrawal_that_the_server_takes_back_is_in_the_feed`.

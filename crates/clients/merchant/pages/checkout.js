@@ -3,6 +3,8 @@ import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./pa
 const CONFIRMING = "Confirming the payment with the bank. Do not pay again.";
 let order;
 let isPaying = false;
+// Why the server has neither taken nor refused the token so far.
+let delay = "";
 // The token that its payer has agreed to give, though it is worth more than the price.
 let { overpaying } = stored("sessionStorage");
 
@@ -15,7 +17,7 @@ function display(news) {
     shop: order.shop,
     price: order.price,
     memo: order.memo,
-    status: order.state === "open" && (order.pending || isPaying) ? CONFIRMING : "",
+    status: order.state === "open" && (order.pending || isPaying) ? CONFIRMING + delay : "",
     expiry: order.expires_at && `Valid until ${expiry}.`,
   });
   document.title = `${order.price} to ${order.shop}`;
@@ -34,8 +36,9 @@ async function pay(token) {
   stored("sessionStorage", { token, overpaying });
   element("overpay").hidden = true;
   write({ status: CONFIRMING });
-  return ask("", { token, exact: token !== overpaying }).finally(() => {
-    isPaying = false;
+  const onDelay = (reason) => (delay = reason ? ` Last answer: ${reason}.` : "");
+  return ask("", { token, exact: token !== overpaying }, onDelay).finally(() => {
+    [isPaying, delay] = [false, ""];
     stored("sessionStorage", { token: undefined, overpaying: undefined });
   });
 }

@@ -1,5 +1,5 @@
 // All that is known of a top-up or a payout is in the URL's fragment, which browsers keep out of requests and logs.
-// The forms only make that link. Money moves once it is followed, so a reload never loses a claim.
+// The forms only make that link. So a reload never loses a claim. Opening a link orders no payout: that takes a click.
 
 import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
@@ -42,7 +42,7 @@ function listClaims() {
   }
 }
 
-async function follow(claim, label) {
+async function follow(claim, label, waiting) {
   for (let pause = 2; ; pause = Math.min(15, pause + 0.25)) {
     const news = await ask("/top-up", claim, onDoubt);
     keep(`${label} of ${news.price}`);
@@ -50,30 +50,48 @@ async function follow(claim, label) {
     write({ status: "", price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
-    show(news.collected ? "collected" : claim.refund && news.state === "waiting" ? "sent" : news.state);
+    show(news.collected ? "collected" : news.state === "waiting" ? waiting : news.state);
     if (news.state !== "waiting") return;
     await sleep(pause);
   }
 }
 
-// The bank forgets a spent token sooner than its refund, so the refund takes the token's place in the link.
-async function payOut(token, destination) {
-  keep(`Unconfirmed payout to ${destination}`);
-  onDoubt();
-  const { refund, price } = await ask("/payout", { token, destination }, onDoubt).finally(forget);
-  if (refund) link = `#${new URLSearchParams({ refund, destination })}`;
-  history.replaceState(null, "", link);
-  keep(`Payout of ${price}`);
-  write({ status: "", price });
-  show("sent");
-  return refund;
+// Gives the payout once the bank has it. An earlier click may still be on its way, so it keeps looking until the next.
+async function confirmed(token, destination) {
+  const click = new Promise((done) => (element("order").onclick = () => done(true)));
+  for (let isClicked = false; ; isClicked = await Promise.race([click, sleep(3)])) {
+    if (isClicked) {
+      keep(`Unconfirmed payout to ${destination}`);
+      show();
+      onDoubt();
+    }
+    const payout = await ask("/payout", { token, destination, preview: !isClicked }, onDoubt);
+    write({ status: "", price: payout.price, account: `To ${destination}` });
+    if (!payout.unspent) return payout;
+    show("confirm");
+  }
 }
 
+// The bank forgets a spent token sooner than its refund, so the link gets that too.
+async function payOut(token, destination, earlier) {
+  const payout = await confirmed(token, destination).catch((refusal) => {
+    if (!earlier) forget();
+    if (!earlier || refusal.cause !== "untraced") throw refusal;
+  });
+  if (!payout) return follow({ refund: earlier }, "Payout", "unreturned");
+  forget();
+  link = `#${new URLSearchParams({ token, destination, refund: payout.refund })}`;
+  history.replaceState(null, "", link);
+  keep(`Payout of ${payout.price}`);
+  show("sent");
+  return follow({ refund: payout.refund }, "Payout", "sent");
+}
+
+// Anybody can write a refund, so only a token shows that a payout was ordered.
 async function open({ ticket, amount, token, destination, refund }) {
-  write({ account: destination && `To ${destination}` });
-  if (token) refund = await payOut(token, destination);
-  if (refund) await follow({ ticket, refund }, "Payout");
-  else if (!token) await follow({ ticket, amount: Number(amount) }, "Top-up");
+  if (token) await payOut(token, destination, refund);
+  else if (refund) await follow({ ticket, refund }, "Payout", "unreturned");
+  else await follow({ ticket, amount: Number(amount) }, "Top-up", "waiting");
 }
 
 const goTo = (claim) => (location.hash = new URLSearchParams(claim));

@@ -57,6 +57,8 @@ enum Action {
         /// The new folder
         folder: PathBuf,
     },
+    /// Allow refunds and withdrawals in a restored folder, once you have repeated each `configure --new-key` that it lacks
+    Resume,
 }
 
 /// Does what the command line says. It changes the working folder.
@@ -90,6 +92,7 @@ pub fn run(args: Args) -> Result<()> {
             return Ok(());
         }
         Action::Configure { name, changes } => carry_out(Command::Configure { name, changes })?,
+        Action::Resume => carry_out(Command::Resume)?,
         Action::Shops => carry_out(Command::Shops)?,
         Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,
         Action::Backup { folder } => carry_out(Command::Backup { target: absolute(folder)? })?,

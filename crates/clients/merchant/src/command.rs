@@ -2,7 +2,7 @@
 
 use crate::merchant::Merchant;
 use crate::profile::{Profile, Webhook, key_digest, new_key};
-use crate::{lock, webhooks};
+use crate::{lock, restores, webhooks};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -19,6 +19,7 @@ pub enum Command {
     Shops,
     Gateways { bank: Point, line: Line },
     Backup { target: PathBuf },
+    Resume,
 }
 
 /// Who may have used a new shop's words before.
@@ -65,12 +66,16 @@ impl Command {
                     Words::OfThisWallet => Some(Origin::Current),
                     Words::OfAnyWallet => Some(Origin::Unknown),
                 };
-                let begin = move |shop: &mut Shop| origin.map_or(Ok(()), |origin| shop.restore(origin, origin.gap()));
+                let begin = move |shop: &mut Shop| {
+                    origin
+                        .map_or(Ok(()), |origin| restores::note(shop).and_then(|()| shop.restore(origin, origin.gap())))
+                };
                 merchant.add(&name, *settings, *profile, begin).await.map(|()| Value::Null)
             }
             Self::Configure { name, changes } => configure(merchant, &name, changes).await,
             Self::Shops => Ok(merchant.shops().iter().map(|it| describe(&it.name, &lock(&it.profile))).collect()),
             Self::Gateways { bank, line } => change_gateways(merchant, bank, line).await,
+            Self::Resume => resume(merchant).await,
             Self::Backup { target } => {
                 merchant.back_up(&target).await.map(|()| json!({ "folder": target.to_string_lossy() }))
             }
@@ -130,4 +135,20 @@ async fn change_gateways(merchant: &Merchant, bank: Point, line: Line) -> Result
     ensure!(!changed.is_empty(), "nothing was changed, since no shop uses that bank, whose key is {bank}");
     changed.iter().filter_map(|name| merchant.shop(name)).for_each(|shop| lock(&shop.profile).line = line.clone());
     Ok(json!({ "shops": changed }))
+}
+
+async fn resume(merchant: &Merchant) -> Result<Value> {
+    let mut resumed = Vec::new();
+    for partition in merchant.partitions() {
+        let change = |turn: &mut tallow_wallet::Turn| {
+            let mut names = Vec::new();
+            for name in turn.shop_names()? {
+                let was_held = restores::resume(&mut turn.shop(&name)?)?;
+                names.extend(was_held.then_some(name));
+            }
+            Ok(names)
+        };
+        resumed.extend(partition.errand(move |store| store.wallet.turn(change)).await?);
+    }
+    Ok(json!({ "shops": resumed }))
 }

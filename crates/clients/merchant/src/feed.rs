@@ -61,7 +61,7 @@ pub struct Item {
     withdrawal: Option<String>,
     amount: u128,
     fee: u128,
-    /// The shop has learnt of it from the bank, after a restore.
+    /// A server that was lost may have reported it too.
     recovered: bool,
 }
 
@@ -83,6 +83,9 @@ impl From<Event> for Item {
             EventKind::TakenBack | EventKind::Lapsed if withdrawal.is_none() => Kind::Renamed("refund_returned"),
             EventKind::TakenBack | EventKind::Lapsed | EventKind::Returned => Kind::Renamed("withdrawal_returned"),
             EventKind::Expired if event.refund.is_some() => Kind::Renamed("refund_failed"),
+            // It had no `withdrawn`, so its money is no income.
+            EventKind::Refreshed if withdrawal.is_some() => Kind::Renamed("withdrawal_cancelled"),
+            EventKind::Failed => Kind::Renamed("withdrawal_failed"),
             kind => Kind::AsInTheWallet(kind),
         };
         Self {
@@ -108,8 +111,11 @@ pub async fn page(handle: &ShopHandle, after: Place, limit: usize, wait: Duratio
             let events = shop.events(page.cursor.0, limit)?;
             let Some(last) = events.last() else { return Ok(Seen::SoFar(page)) };
             page.cursor = Place(Some(last.cursor));
-            let is_news = |event: &Event| event.kind != EventKind::Refreshed || event.fee > 0;
-            page.events.extend(events.into_iter().filter(is_news).map(Item::from));
+            for event in events {
+                let item = Item { recovered: crate::restores::may_be_repeat(shop, &event)?, ..event.into() };
+                let is_news = item.fee > 0 || !matches!(item.kind, Kind::AsInTheWallet(EventKind::Refreshed));
+                page.events.extend(is_news.then_some(item));
+            }
         }
         Ok(Seen::Settled(page))
     };

@@ -23,6 +23,7 @@ mod partition;
 mod problem;
 mod profile;
 mod public;
+mod restores;
 mod sales;
 mod serve;
 mod shop;

@@ -81,8 +81,9 @@ impl Merchant {
         mark_made(&self.path, number)?;
         let shops = store.shops()?;
         let (_, settings, profile) = shops.first().context("a wallet has no shop")?;
-        let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line)?.into())?;
+        let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line).into())?;
         if self.is_online.load(Relaxed) {
+            partition.bank.go_online()?;
             partition.send(Message::GoOnline);
         }
         for (name, settings, profile) in shops {
@@ -97,10 +98,12 @@ impl Merchant {
     }
 
     /// Has the shops carry on with their orders and their webhooks.
-    pub fn go_online(&self) {
+    pub fn go_online(&self) -> Result<()> {
+        self.partitions().iter().try_for_each(|partition| partition.bank.go_online())?;
         self.is_online.store(true, Relaxed);
         self.partitions().iter().for_each(|partition| partition.send(Message::GoOnline));
         self.shops().iter().for_each(|shop| self.restart_webhook(shop));
+        Ok(())
     }
 
     pub fn restart_webhook(&self, shop: &Arc<ShopHandle>) {

@@ -57,8 +57,8 @@ pub async fn run(dir: &Path, options: Options) -> Result<()> {
         addresses["metrics"] = format!("http://{}/metrics", listener.local_addr()?).into();
         tokio::spawn(listen::serve(listener, routes(server.clone())));
     }
+    server.merchant.go_online()?;
     let commands = control::listen()?;
-    server.merchant.go_online();
     writeln!(std::io::stdout(), "{addresses}")?;
     tokio::spawn(listen::serve(private, api::routes(server.clone())));
     tokio::spawn(listen::serve(public, public::routes(server.clone())));

@@ -42,6 +42,10 @@ pub fn place_cursor(shop: &mut Shop, has_webhook: bool) -> Result<(), Error> {
     if has_webhook || shop.remark(WAS_SET)? == Some(true) {
         return shop.set_remark(WAS_SET, &true);
     }
+    // The lost server may have had one, so that of a restored shop begins where its copy ended.
+    if crate::restores::is_held(shop)? {
+        return Ok(());
+    }
     let last = shop.last_cursor()?;
     shop.set_remark(DELIVERED, &last)
 }

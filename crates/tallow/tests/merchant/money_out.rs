@@ -1,7 +1,8 @@
 //! Refunds and withdrawals.
 
+use crate::link::proxy_without;
 use crate::orders::summary;
-use crate::rig::{Market, in_parallel, text, until};
+use crate::rig::{Market, Till, in_parallel, text, until};
 use serde_json::{Value, json};
 use tallow_cashu::token::Token;
 
@@ -157,4 +158,89 @@ fn a_shop_sells_and_withdraws_through_a_new_fee_and_a_revocation() {
     assert_eq!(till.ok("PUT", "withdrawals/a", withdrawal)["state"], "sent");
     let fees = || market.run(&["audit", "--json", "--dir=bank"]).parse::<Value>().unwrap()["money"]["fees"].as_u64();
     until("the rest of the money", || fees().is_some_and(|fees| fees > 0 && till.balance() + fees == 200));
+}
+
+/// Order 1 brings 100, in whichever keyset is active by now.
+fn earn(market: &Market, till: &Till) {
+    let token = (0..5).find_map(|_| market.client.issue(&market.treasury, 100).into_result().ok());
+    till.sell("1", 100, &token.unwrap());
+}
+
+/// satchel-6
+#[test]
+fn a_withdrawal_that_the_server_takes_back_is_in_the_feed() {
+    let market = Market::start(&["--epoch=10s", "--spendable=40s"]);
+    let till = market.add_shop("cafe", &proxy_without(market.url(), "/v1/melt/treasury"), &[]);
+    market.serve();
+    earn(&market, &till);
+    assert_eq!(till.ok("PUT", "withdrawals/w", json!({ "amount": 80, "destination": "7" }))["state"], "returned");
+    assert_eq!(summary(&till), ["paid 1", "withdrawal_cancelled -"]);
+    assert_eq!(till.events()[1]["withdrawal"], "w");
+}
+
+/// A shop with 40, and a rejected withdrawal of 60 that a pause keeps from coming back.
+fn with_held_refund() -> (Market, Till) {
+    let (market, till) = Market::with_shop(&[]);
+    earn(&market, &till);
+    till.ok("PUT", "withdrawals/w", json!({ "amount": 60, "destination": "7" }));
+    market.run(&["pause", "deposits", "--dir=bank"]);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    (market, till)
+}
+
+/// awning-4
+#[test]
+fn a_rejected_withdrawal_is_pending_until_its_money_can_come_back() {
+    let (market, till) = with_held_refund();
+    until("the rejection", || till.get("withdrawals/w")["state"] == "pending");
+    assert_eq!(till.get("")["balance"]["tied_up"], 60);
+    market.run(&["resume", "deposits", "--dir=bank"]);
+    until("its return", || till.get("withdrawals/w")["state"] == "returned");
+    assert_eq!(till.balance(), 100);
+}
+
+/// awning-3
+#[test]
+fn a_withdrawal_that_fails_is_in_the_feed() {
+    let (market, till) = with_held_refund();
+    let refund: Value = market.run(&["treasury", "--dir=bank", "deposits", "--after=0"]).parse().unwrap();
+    market.run(&["treasury", "--dir=bank", "cancel", text(&refund["request"])]);
+    until("its failure", || till.get("withdrawals/w")["state"] == "failed");
+    assert_eq!(summary(&till), ["paid 1", "withdrawn -", "withdrawal_failed -"]);
+}
+
+/// Makes the refund `r` of a new order 1. Returns what tells whether its keyset has expired, or `None` once it is archived.
+fn short_lived_refund(market: &Market, till: &Till) -> impl Fn() -> Option<bool> {
+    earn(market, till);
+    let refund = till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
+    let keyset = text(&refund["token"]).parse::<Token>().unwrap().coins[0].id;
+    move || {
+        let keysets = market.client.keysets().into_result().unwrap();
+        keysets.iter().find(|it| it.id.as_bytes().starts_with(keyset.as_bytes())).map(|it| it.expired)
+    }
+}
+
+/// awning-12
+#[test]
+fn a_running_server_takes_back_a_short_lived_refund() {
+    // A new keyset wakes the shop, so none opens in the last tenth of a coin's life.
+    let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=70s"]);
+    let has_expired = short_lived_refund(&market, &till);
+    until("its coins to expire", || has_expired() == Some(true));
+    let refund = till.ok("DELETE", "orders/1/refunds/r", Value::Null);
+    assert!(refund["state"] == "returned", "a running server let a refund expire");
+}
+
+#[test]
+#[ignore = "known bug: awning-13"]
+#[should_panic(expected = "a refund that came back was called collected")]
+fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
+    let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=15s"]);
+    let has_expired = short_lived_refund(&market, &till);
+    market.merchant(&["backup", "backup"]);
+    assert_eq!(till.ok("DELETE", "orders/1/refunds/r", Value::Null)["state"], "returned");
+    until("its keyset to be archived", || has_expired().is_none());
+    market.restore("backup");
+    let reply = till.insist("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
+    assert!(reply.body["state"] != "collected", "a refund that came back was called collected");
 }

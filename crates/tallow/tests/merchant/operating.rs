@@ -50,16 +50,19 @@ fn a_backup_of_a_running_server_loses_no_sale() {
     survives_a_loss(|market| _ = market.merchant(&["backup", "backup"]), go_back);
 }
 
+/// Sets the folder itself aside as `snapshot`, and carries on in a copy.
+pub fn take_snapshot(market: &Market) {
+    market.kill();
+    std::fs::rename(market.path("merchant"), market.path("snapshot")).unwrap();
+    let copied = Command::new("cp").arg("-a").args([market.path("snapshot"), market.path("merchant")]).status();
+    assert!(copied.unwrap().success());
+    market.serve();
+    market.merchant(&["resume"]);
+}
+
 #[test]
 fn a_snapshot_that_cannot_tell_that_it_is_old_loses_no_sale() {
-    let save = |market: &Market| {
-        market.kill();
-        std::fs::rename(market.path("merchant"), market.path("snapshot")).unwrap();
-        let copied = Command::new("cp").arg("-a").args([market.path("snapshot"), market.path("merchant")]).status();
-        assert!(copied.unwrap().success());
-        market.serve();
-    };
-    survives_a_loss(save, |market, till| {
+    survives_a_loss(take_snapshot, |market, till| {
         market.restore("snapshot");
         till.clone()
     });
@@ -195,20 +198,51 @@ fn a_folder_or_a_backup_that_has_lost_a_database_is_not_opened() {
     market.add_shop("bakery", market.url(), &[]);
 }
 
+/// A shop that has made three sales of 100, and whose log was then cut to so many sectors.
+fn with_cut_log(sectors: u64) -> (Market, Till) {
+    let (market, till) = Market::with_shop(&[]);
+    (0..3).for_each(|id| _ = till.sell(&id.to_string(), 100, &market.issue(100)));
+    market.kill();
+    for name in ["merchant/wallets/0/wallet.log.0", "merchant/wallets/0/wallet.log.1"] {
+        let log = std::fs::File::options().write(true).open(market.path(name)).unwrap();
+        log.set_len(sectors * 4096).unwrap();
+    }
+    market.serve();
+    (market, till)
+}
+
+#[test]
+#[ignore = "known bug: basket-2"]
+#[should_panic(expected = "the feed lacks confirmed sales")]
+fn the_feed_keeps_the_sales_that_a_log_has_lost() {
+    let (_market, till) = with_cut_log(0);
+    assert_eq!(till.balance(), 300);
+    assert!(till.events().len() == 3, "the feed lacks confirmed sales");
+}
+
 /// basket-2
 #[test]
 fn a_log_that_has_lost_its_end_loses_no_sale() {
     for sectors in [0, 1] {
-        let (market, till) = Market::with_shop(&[]);
-        (0..3).for_each(|id| _ = till.sell(&id.to_string(), 100, &market.issue(100)));
-        market.kill();
-        for name in ["merchant/wallets/0/wallet.log.0", "merchant/wallets/0/wallet.log.1"] {
-            let log = std::fs::File::options().write(true).open(market.path(name)).unwrap();
-            log.set_len(sectors * 4096).unwrap();
-        }
-        market.serve();
+        let (_market, till) = with_cut_log(sectors);
         assert_eq!(till.balance(), 300);
         (0..3).for_each(|id| until("the sale", || till.order(&id.to_string(), 100)["state"] == "paid"));
         assert_eq!(summary(&till).iter().filter(|event| event.starts_with("paid")).count(), 3);
+        // A power cut looks the same, and needs no operator.
+        till.ok("PUT", "orders/0/refunds/r", json!({ "amount": 1 }));
     }
+}
+
+/// awning-5
+#[test]
+fn a_file_of_certificates_that_has_moved_can_be_named_again() {
+    let market = Market::start(&[]);
+    std::fs::copy(market.path("bank/admin/authorities.pem"), market.path("old.pem")).unwrap();
+    let till = market.add_shop("cafe", market.url(), &["--ca=old.pem"]);
+    std::fs::rename(market.path("old.pem"), market.path("new.pem")).unwrap();
+    let remarks = String::from_utf8(market.tallow(&["merchant", "serve"]).stderr).unwrap();
+    market.merchant(&["gateways", "--url", market.url(), "--ca=new.pem"]);
+    assert!(remarks.contains("old.pem") && remarks.contains("tallow merchant gateways"), "{remarks}");
+    market.serve();
+    till.sell("1", 5, &market.issue(5));
 }

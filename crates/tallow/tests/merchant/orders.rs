@@ -348,3 +348,16 @@ fn a_key_opens_one_shop_and_mistakes_are_named() {
     till.refused("POST", "orders/1/token", with(&Market::start(&[]).issue(5)), "unknown_keyset");
     till.ok("POST", "orders/1/token", with(&token));
 }
+
+#[test]
+#[ignore = "known bug: awning-10"]
+#[should_panic(expected = "the wallet cannot pay the server's request")]
+fn a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid() {
+    let (market, till) = Market::with_shop(&[]);
+    market.run(&["wallet", "init", "--url", market.url()]);
+    market.run(&["wallet", "receive", &market.issue(3).to_string()]);
+    let terms = json!({ "amount": 3, "lock_seconds": 60, "expires_at": after(8 * 24 * 3600) });
+    let order = till.insist("PUT", "orders/1", terms);
+    let is_paid = || market.tallow(&["wallet", "pay", text(&order.body["request"])]).status.success();
+    assert!(order.status == 400 || is_paid(), "the wallet cannot pay the server's request");
+}

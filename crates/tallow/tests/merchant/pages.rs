@@ -146,7 +146,10 @@ fn the_teller_turns_a_transfer_into_a_token_and_that_into_a_payout() {
             screen.browser.shows(outcome);
             screen
         };
-        cash_out(MARKUP, "Payout ordered");
+        let mut screen = cash_out(MARKUP, "Pay this account");
+        screen.reaches("teller-confirm", "24.99 eur");
+        screen.click("#order");
+        screen.browser.shows("Payout ordered");
         cash_out("another account", "already spent");
         let mut screen = cash_out(MARKUP, "Payout ordered");
         screen.reaches("teller-sent", "24.99 eur");
@@ -167,10 +170,17 @@ fn with_teller() -> (Market, String) {
     (market, format!("{}/teller/cafe", till.address("public")))
 }
 
-fn cash_out(teller: &str, token: &str) -> Screen {
+fn preview(teller: &str, token: &str) -> Screen {
     let mut screen = Screen::open(teller, SCREENS[1]);
     screen.browser.shows("Cash out");
     screen.submit("payout", &[("token", token), ("destination", "account 7")]);
+    screen.browser.shows("Pay this account");
+    screen
+}
+
+fn cash_out(teller: &str, token: &str) -> Screen {
+    let mut screen = preview(teller, token);
+    screen.click("#order");
     screen
 }
 
@@ -184,11 +194,15 @@ fn signal_stores(market: &Market, signal: Signal) {
 fn a_payout_that_is_reloaded_before_its_answer_keeps_its_refund() {
     let (market, teller) = with_teller();
     let token = market.issue(64).to_string();
+    let mut screen = preview(&teller, &token);
     signal_stores(&market, Signal::STOP);
-    let mut screen = cash_out(&teller, &token);
+    screen.click("#order");
     screen.browser.shows("Waiting for the bank");
     screen.reload();
     signal_stores(&market, Signal::CONT);
+    // The click's request may or may not have reached the bank. This is a copy of it that does.
+    let request = json!({ "token": token, "destination": "account 7" }).to_string();
+    until("the melt", || crate::rig::agent().post(format!("{teller}/payout")).send(&request).unwrap().status() == 200);
     screen.browser.shows("Payout ordered");
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
     screen.browser.shows("came back");
@@ -221,7 +235,7 @@ fn a_top_up_that_has_left_the_history_is_still_listed() {
 fn every_link_of_one_payout_gives_the_same_refund() {
     let (market, teller) = with_teller();
     let token = market.issue(64).to_string();
-    let mut screens = [cash_out(&teller, &token), cash_out(&teller, &format!("cashu:{token}"))];
+    let mut screens = [preview(&teller, &token), cash_out(&teller, &format!("cashu:{token}"))];
     screens.iter_mut().for_each(|screen| screen.browser.shows("Payout ordered"));
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
     screens.iter_mut().for_each(|screen| screen.browser.shows("came back"));
@@ -314,15 +328,23 @@ fn a_wrong_or_lost_link_gets_a_page_that_says_so() {
     }
 }
 
-/// screen-8
+/// screen-8, awning-7
 #[test]
-#[ignore = "known bug: screen-8"]
-#[should_panic(expected = "the payout was made before its amount was shown")]
-fn the_teller_shows_a_payouts_amount_before_it_pays() {
+#[ignore = "needs Chromium"]
+fn the_teller_shows_a_payouts_amount_before_it_pays_and_again_when_it_is_reopened() {
     let (market, teller) = with_teller();
     let token = market.issue(64);
-    cash_out(&teller, &token.to_string()).browser.shows("64 sat");
-    assert!(market.take_back(&token), "the payout was made before its amount was shown");
+    let mut screen = preview(&teller, &token.to_string());
+    ["64 sat", "To account 7"].iter().for_each(|text| screen.browser.shows(text));
+    market.run(&["pause", "--dir=bank", "payouts"]);
+    screen.click("#order");
+    screen.browser.shows("paused");
+    screen.browser.evaluate("history.back()");
+    screen.browser.shows("Unconfirmed payout to account 7");
+    market.run(&["resume", "--dir=bank", "payouts"]);
+    screen.click("#claims a");
+    screen.browser.shows("Pay this account");
+    assert!(market.take_back(&token), "the payout was made without a click");
 }
 
 /// screen-11
@@ -337,4 +359,34 @@ fn a_top_up_whose_token_has_been_received_says_so() {
     assert!(market.take_back(&read_token(&market, &screen.read("minted"))));
     screen.reload();
     screen.reaches("teller-collected", "Collected");
+}
+
+/// awning-6
+#[test]
+#[ignore = "needs Chromium"]
+fn the_checkout_says_why_a_frozen_token_waits() {
+    let (market, till) = Market::with_shop(&[]);
+    let token = market.issue(21).to_string();
+    market.run(&["freeze", "--dir=bank", "1"]);
+    until("the freeze", || market.client.keysets().into_result().unwrap().iter().any(|it| it.frozen));
+    market.serve();
+    let mut screen = Screen::open(text(&till.order("1", 21)["checkout_url"]), SCREENS[1]);
+    screen.reaches("checkout-thawed", "Scan it");
+    screen.submit("paste", &[("token", &token)]);
+    screen.browser.shows("frozen");
+    market.run(&["unfreeze", "--dir=bank", "1"]);
+    screen.browser.shows("Paid");
+}
+
+/// awning-9
+#[test]
+#[ignore = "needs Chromium"]
+fn a_link_with_a_made_up_refund_is_no_proof_of_a_payout() {
+    let (_market, teller) = with_teller();
+    let password = tallow_cashu::Hex([7; 16]);
+    let refund = tallow_cashu::treasury::MeltQuote::with_password(5000, "yours".into(), password).refund(password);
+    let mut screen = Screen::open(&format!("{teller}#refund={refund}&destination=yours"), SCREENS[1]);
+    screen.browser.shows("5000 sat");
+    let shown = screen.browser.evaluate("document.body.innerText");
+    assert!(!text(&shown).contains("Payout ordered") && !text(&shown).contains("yours"), "{shown}");
 }

@@ -35,7 +35,7 @@ fn is_lost(till: &Till, method: &str, path: &str, body: Value) {
     });
 }
 
-/// kiosk-2
+/// kiosk-2, awning-8
 #[test]
 fn nothing_that_happened_after_the_backup_is_refused() {
     let (market, till) = Market::with_shop(&[]);
@@ -53,6 +53,8 @@ fn nothing_that_happened_after_the_backup_is_refused() {
     is_lost(&till, "POST", "/teller/cafe/payout", payout);
     is_lost(&till, "GET", "withdrawals/early", Value::Null);
     is_lost(&till, "GET", "orders/1", Value::Null);
+    is_lost(&till, "PUT", "orders/1/refunds/new", json!({ "amount": 1 }));
+    is_lost(&till, "GET", "orders/1/evidence", Value::Null);
 }
 
 /// trail-13
@@ -126,7 +128,7 @@ fn a_frozen_token_that_a_backup_may_hold_is_not_refused() {
     });
 }
 
-/// kiosk-23
+/// kiosk-23, awning-1, awning-2
 #[test]
 fn an_old_row_is_pending_until_the_bank_has_answered() {
     let (market, is_away) = (Market::start(&[]), Arc::new(AtomicBool::new(false)));
@@ -136,39 +138,76 @@ fn an_old_row_is_pending_until_the_bank_has_answered() {
     market.serve();
     till.sell("1", 100, &market.issue(100));
     till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
-    let state = format!("{}/state", link(&till.order("2", 5)));
+    let (order, token) = (till.order("2", 5), market.issue(500));
+    let state = format!("{}/state", link(&order));
     market.merchant(&["backup", "backup"]);
-    till.sell("2", 5, &market.issue(5));
+    till.sell("2", 5, &token);
     till.ok("DELETE", "orders/1/refunds/r", Value::Null);
 
     is_away.store(true, Relaxed);
     market.restore("backup");
     assert_eq!(till.get(&state)["pending"], true);
-    let reply = till.call("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
-    assert!(!reply.is_final(), "{reply:?}");
+    let pasted = json!({ "token": token.to_string(), "exact": true });
+    let replies = [
+        till.call("PUT", "orders/1/refunds/r", json!({ "amount": 60 })),
+        till.call("GET", "orders/1/refunds/r", Value::Null),
+        till.call("POST", link(&order), pasted.clone()),
+    ];
+    assert!(!replies.iter().any(|reply| reply.is_final()), "{replies:?}");
     is_away.store(false, Relaxed);
     until("the sale", || till.get(&state)["state"] == "paid");
+    till.ok("POST", link(&order), pasted);
+    assert_eq!(till.get("orders/1/refunds/r")["state"], "returned");
+}
+
+fn with_new_key(market: &Market, till: &Till) -> Till {
+    let mut owner = till.clone();
+    owner.key = crate::rig::text(&market.merchant(&["configure", "cafe", "--new-key"])["key"]).into();
+    owner
 }
 
 /// kiosk-18
 #[test]
+fn a_restore_does_not_bring_back_a_replaced_key() {
+    let (market, thief) = with_money();
+    thief.ok("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
+    market.merchant(&["backup", "backup"]);
+    with_new_key(&market, &thief);
+    market.serve_backup("backup");
+    market.serve();
+    for (method, path, body) in [
+        ("PUT", "withdrawals/a", withdrawal(90)),
+        ("PUT", "orders/1/refunds/new", json!({ "amount": 90 })),
+        ("GET", "orders/1/refunds/r", Value::Null),
+    ] {
+        let reply = thief.call(method, path, body);
+        assert!(reply.body["code"] == "restored", "a replaced key reached the shop's money: {reply:?}");
+    }
+    let owner = with_new_key(&market, &thief);
+    owner.sell("2", 10, &market.issue(10));
+    assert_eq!(market.merchant(&["resume"]), json!({ "shops": ["cafe"] }));
+    assert_eq!(owner.ok("PUT", "withdrawals/a", withdrawal(100))["state"], "sent");
+}
+
+#[test]
 #[ignore = "known bug: kiosk-18"]
 #[should_panic(expected = "a replaced key withdrew the shop's money")]
-fn a_restore_does_not_bring_back_a_replaced_key() {
-    let (market, till) = Market::with_shop(&[]);
-    market.merchant(&["backup", "backup"]);
-    let mut owner = till.clone();
-    owner.key = crate::rig::text(&market.merchant(&["configure", "cafe", "--new-key"])["key"]).into();
-    owner.sell("1", 100, &market.issue(100));
-    market.restore("backup");
-    let reply = till.insist("PUT", "withdrawals/a", withdrawal(100));
-    assert!(reply.status != 200, "a replaced key withdrew the shop's money");
+fn a_snapshot_does_not_bring_back_a_replaced_key() {
+    let (market, thief) = with_money();
+    crate::operating::take_snapshot(&market);
+    with_new_key(&market, &thief);
+    market.serve_backup("snapshot");
+    let mut status = 0;
+    until("an answer", || {
+        let reply = thief.call("PUT", "withdrawals/a", withdrawal(100));
+        status = reply.status;
+        reply.is_final() || reply.body["code"] == "restored"
+    });
+    assert!(status != 200, "a replaced key withdrew the shop's money");
 }
 
 /// kiosk-24
 #[test]
-#[ignore = "known bug: kiosk-24"]
-#[should_panic(expected = "an old event was reported as new")]
 fn an_event_that_the_lost_server_reported_is_marked_as_recovered() {
     let (market, till) = with_money();
     let refund = till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 60 }));
@@ -180,4 +219,18 @@ fn an_event_that_the_lost_server_reported_is_marked_as_recovered() {
     until("its collection", is_collected);
     let event = till.events().into_iter().find(|it| it["kind"] == "refund_collected").unwrap();
     assert!(event["recovered"] == true, "an old event was reported as new");
+    assert_eq!(till.events()[1]["recovered"], false, "the backup has this one");
+}
+
+/// awning-14
+#[test]
+fn a_wrong_price_does_not_refuse_the_token_that_paid() {
+    let (market, till) = Market::with_shop(&[]);
+    let token = market.issue(21);
+    market.merchant(&["backup", "backup"]);
+    till.sell("1", 21, &token);
+    market.restore("backup");
+    until("the refusal", || till.call("PUT", "orders/1", json!({ "amount": 22 })).status == 409);
+    is_lost(&till, "POST", "orders/1/token", with(&token));
+    till.sell("1", 21, &token);
 }

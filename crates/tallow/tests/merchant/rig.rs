@@ -154,8 +154,14 @@ impl Market {
         }
     }
 
-    /// Kills the server, and starts one on this backup.
+    /// Serves a backup whose keys are current.
     pub fn restore(&self, backup: &str) {
+        self.serve_backup(backup);
+        self.merchant(&["resume"]);
+    }
+
+    /// Kills the server, and starts one on this backup.
+    pub fn serve_backup(&self, backup: &str) {
         self.kill();
         std::fs::remove_dir_all(self.path("merchant")).unwrap();
         std::fs::rename(self.path(backup), self.path("merchant")).unwrap();

@@ -103,3 +103,16 @@ fn a_webhook_goes_to_the_socks_proxy_that_the_environment_names() {
     proxy.accept().read_exact(&mut version).unwrap();
     assert_eq!(version, [5]);
 }
+
+/// awning-11
+#[test]
+fn a_webhook_that_the_backup_lacks_begins_where_the_backup_ends() {
+    let ((market, till), receiver) = (Market::with_shop(&[]), Receiver::new());
+    till.sell("before", 5, &market.issue(5));
+    market.merchant(&["backup", "backup"]);
+    market.serve_backup("backup");
+    till.sell("meanwhile", 5, &market.issue(5));
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
+    till.sell("after", 5, &market.issue(5));
+    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "meanwhile");
+}

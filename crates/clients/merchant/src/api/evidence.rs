@@ -22,7 +22,7 @@ pub async fn of_order(Named(order, _): Named) -> Reply<Response> {
     let (this, bank) = (order.clone(), order.shop.partition.bank.clone());
     let read = move |shop: &mut Shop| {
         let Some(Task::Sale(sale)) = shop.order(this.key(shop))?.map(|order| order.task) else {
-            return Err(no_order());
+            return Err(no_order().unless_used(shop, this.key(shop)));
         };
         match sale.paid_by.map(|key| shop.order(key)).transpose()?.flatten().map(|order| order.task) {
             Some(Task::Receive(receive)) => Ok((sale.invoice, receive.coins)),

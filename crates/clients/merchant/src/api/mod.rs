@@ -100,9 +100,12 @@ async fn shop(caller: Caller) -> Reply<Json<ShopView>> {
         let (decimals, scanning) = (tallow_cashu::amount::decimals(&unit), shop.is_scanning());
         let mut balance = shop.balance();
         for (_, order) in shop.working() {
-            if let Task::Pay(Payment { token, payout: Some(Payout { refund: None, .. }), .. }) = &order.task {
-                balance.tied_up += token.iter().map(|coin| u128::from(coin.amount)).sum::<u128>();
-            }
+            let Task::Pay(Payment { token, payout: Some(Payout { refund, .. }), .. }) = &order.task else { continue };
+            balance.tied_up += match refund {
+                None => token.iter().map(|coin| u128::from(coin.amount)).sum::<u128>(),
+                Some(refund) if order.swap.is_some() => u128::from(refund.amount),
+                Some(_) => 0,
+            };
         }
         Ok(ShopView { name: name.to_string(), bank, unit, decimals, balance, scanning })
     });

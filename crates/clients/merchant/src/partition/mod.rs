@@ -8,6 +8,7 @@ use crate::bank::Bank;
 use crate::chores::Chores;
 use crate::metrics::METRICS;
 use crate::profile::Profile;
+use crate::restores;
 use crate::watchers::{Watcher, Watchers};
 use anyhow::{Context, Result};
 use courier::Courier;
@@ -52,6 +53,10 @@ pub struct Store {
     path: PathBuf,
 }
 
+fn has_stamp(folder: &Path) -> std::io::Result<bool> {
+    Ok(folder.read_dir()?.flatten().any(|entry| entry.file_name().to_string_lossy().starts_with("stamp")))
+}
+
 impl Store {
     pub fn create(path: &Path, name: &str, add: impl FnOnce(&mut Turn) -> Result<(), Error>) -> Result<Self> {
         let disk = OsDisk::new(path)?;
@@ -67,13 +72,16 @@ impl Store {
         if !Wallet::exists(&disk)? {
             return Ok(None);
         }
+        let had_stamp = has_stamp(path)?;
         let mut store = Self { wallet: Wallet::open(&disk, random())?, disk, path: path.into() };
-        store.stamp()?;
+        // The wallet removes its stamps if a crash has cut its log short, which must not need an operator.
+        let was_cut_short = had_stamp && !has_stamp(path)?;
+        store.stamp(!was_cut_short)?;
         Ok(Some(store))
     }
 
     /// Replaces the folder's stamp. If the last does not fit, the folder is a copy, and its shops are told so.
-    fn stamp(&mut self) -> Result<(), Error> {
+    fn stamp(&mut self, holds_a_copy: bool) -> Result<(), Error> {
         let stamp = self.wallet.turn(|turn| {
             let (names, mut last) = (turn.shop_names()?, None);
             for name in &names {
@@ -84,10 +92,20 @@ impl Store {
                 eprintln!("{} may be an old copy, so its coins will be checked against the bank.", self.path.display());
             }
             let stamp = Stamp::next(last.as_ref(), &self.disk, &self.path)?;
+            let mut is_held = false;
             for name in &names {
                 let shop = &mut turn.shop(name)?;
-                is_copy.then(|| shop.suspect_copy()).transpose()?;
+                is_copy.then(|| restores::note(shop).and_then(|()| shop.suspect_copy())).transpose()?;
+                (is_copy && holds_a_copy).then(|| restores::hold(shop)).transpose()?;
+                is_held |= restores::is_held(shop)?;
                 stamp.save(shop)?;
+            }
+            if is_held {
+                eprintln!(
+                    "The refunds and withdrawals of {} wait for `tallow merchant resume`. First replace any key that \
+                     you have replaced since that copy was made.",
+                    self.path.display()
+                );
             }
             Ok(stamp)
         })?;
@@ -97,7 +115,7 @@ impl Store {
     pub fn snapshot(&mut self) -> Result<Snapshot, Error> {
         let snapshot = self.wallet.snapshot()?;
         // It has the present stamp, and must not fit that if it is put back.
-        self.stamp().map(|()| snapshot)
+        self.stamp(false).map(|()| snapshot)
     }
 
     pub fn shops(&mut self) -> Result<Vec<(String, Settings, Profile)>, Error> {

@@ -187,6 +187,10 @@ fn refuse_excess(unit: &str, order: &Snapshot, token: &Token) -> Reply<()> {
     {
         return Ok(());
     }
+    // Its payer may have agreed before, in which case this very token may have paid.
+    if order.is_pending || order.is_unconfirmed {
+        return Err(not_known_yet());
+    }
     let (worth, excess) = (show(worth, unit), show(worth - price, unit));
     Err(Code::Overpaid.because(format!(
         "the token is worth {worth}, which is {excess} more than the price, and the shop gives no change"

@@ -87,6 +87,9 @@ pub struct TopUpView {
 pub struct Payout {
     token: String,
     destination: String,
+    /// Tells what the payout is or would be, and orders none.
+    #[serde(default)]
+    preview: bool,
 }
 
 #[derive(Serialize)]
@@ -94,6 +97,9 @@ pub struct PayoutView {
     amount: u64,
     price: String,
     refund: MintQuote,
+    /// A preview has found the token unspent.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    unspent: bool,
 }
 
 /// The page itself tells a person that a link is wrong.
@@ -146,7 +152,7 @@ pub async fn payout(
         return Err(Error::Destination.into());
     }
     let rest = rest_after(token.coins.len());
-    let pay_out = move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination);
+    let pay_out = move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination, order.preview);
     public.admission.teller.run(rest, pay_out).await.map(Json)
 }
 
@@ -228,7 +234,7 @@ impl Teller {
         }
     }
 
-    fn pay_out(&self, mut token: Token, destination: String) -> Reply<PayoutView> {
+    fn pay_out(&self, mut token: Token, destination: String, is_preview: bool) -> Reply<PayoutView> {
         let keysets = self.keysets()?;
         if let Err(error) = token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()) {
             // The list lacks archived keysets, and this very payout may have spent coins of one.
@@ -248,7 +254,11 @@ impl Teller {
         };
         let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
         let quote = MeltQuote::with_password(amount, destination.clone(), password);
-        let refund = quote.refund(password);
+        let (price, refund) = (show(amount, &self.unit), quote.refund(password));
+        // The melt of a spent coin orders nothing, and tells whether this payout has spent it.
+        if is_preview && !self.are_spent(&token.coins)?.contains(&true) {
+            return Ok(PayoutView { amount, price, refund, unspent: true });
+        }
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
             Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
             None => coin.to_input(),
@@ -266,7 +276,7 @@ impl Teller {
         };
         match melted {
             Ok(Answer::MeltQuote(melted)) => {
-                Ok(PayoutView { amount, price: show(amount, &self.unit), refund: melted.refund.unwrap_or(refund) })
+                Ok(PayoutView { amount, price, refund: melted.refund.unwrap_or(refund), unspent: false })
             }
             Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
                 Err(Code::TokenSpent.because("the token is already spent"))

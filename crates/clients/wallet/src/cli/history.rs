@@ -82,6 +82,7 @@ impl<'a> Row<'a> {
             EventKind::Deposited => "deposited",
             EventKind::Withdrawn => "withdrawn",
             EventKind::Returned => "returned",
+            EventKind::Failed => "failed",
             EventKind::Refreshed => "refreshed",
         };
         let (order, memo) = (event.name.as_ref().map(OrderId::as_str), event.memo.as_deref());

@@ -63,6 +63,8 @@ pub enum EventKind {
     Withdrawn,
     /// A rejected payout has come back.
     Returned,
+    /// A withdrawal is not paid out, and its money cannot come back.
+    Failed,
     /// Coins have been swapped for new ones.
     Refreshed,
 }
