@@ -11,3 +11,5 @@
 It is **open**, and no fix was tried. The bank keeps no receipts of an archived keyset, so the right answer is `untraced`. But a shop cannot tell which payments a lost copy has worked on, and would say that of every token that was collected while it was off.
 
 **Test.** `a_very_old_backup_does_not_call_a_returned_refund_collected`, which is expected to fail.
+
+To repeat it by hand, run `tallow merchant resume` after the restore.

@@ -13,3 +13,5 @@
 **Cost.** One more click, and one more request. The test of screen-1 now stops the stores after the preview, and sends the click's request once more, since a reload no longer does.
 
 **Test.** `the_teller_shows_a_payouts_amount_before_it_pays_and_again_when_it_is_reopened`.
+
+Its script now stops at the question. A copy with the click no longer shows the bug.

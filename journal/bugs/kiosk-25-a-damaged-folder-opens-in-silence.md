@@ -16,7 +16,9 @@ the log is, so the folder counts as an old copy even after another crash. The se
 folder damaged, since a power cut loses the marker too.
 
 **Cost.** A scan after some power cuts. The lost orders must be `PUT` again, as after a restore, and the feed lacks them until
-then: only the lost bytes had their ids. So basket-2's script, which only counts events, still reports it. One loss is still not seen: that of the
+then: only the lost bytes had their ids. One loss is still not seen: that of the
 whole newer file, while the checkpoint of the older is under way.
 
 **Tests.** `a_folder_or_a_backup_that_has_lost_a_database_is_not_opened` and `a_log_that_has_lost_its_end_loses_no_sale`.
+
+basket-2 stays open for the feed: the bank has only hashes of the lost ids, so nothing can give them back. `the_feed_keeps_the_sales_that_a_log_has_lost` is expected to fail.
