@@ -145,6 +145,8 @@ fn the_log_names_each_operator_and_one_is_revoked_alone() {
         "ann: froze epoch 1",
         "bob: unfroze epoch 1",
         "admin: operators: removed ann",
+        // `tallow dev` does that when it starts again.
+        "admin: called the disks current",
     ];
     assert_eq!(changes(bob.path()), expected);
 
@@ -152,7 +154,7 @@ fn the_log_names_each_operator_and_one_is_revoked_alone() {
     copy_folder(bob.path(), bank.dir());
     (0..3).for_each(|_| _ = bank.run(&["rotate", "certificates"]));
     let changes = changes(desk_of(&bank, "bob").path());
-    assert!(changes.len() == 8 && changes[7].starts_with("bob: moved the certificate authorities"), "{changes:?}");
+    assert!(changes.len() == 9 && changes[8].starts_with("bob: moved the certificate authorities"), "{changes:?}");
 }
 
 #[test]

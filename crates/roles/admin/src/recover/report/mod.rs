@@ -168,7 +168,8 @@ impl RecoveryReport {
         let view = &plan.view();
         let unrecorded = (!choice.doubts.is_empty() && !plan.unrecorded.is_empty()).then(|| {
             let (worth, unit) = (Totals::spent_in(&plan.unrecorded), &view.charter.unit);
-            format!("spends worth up to {worth} {unit} are also in the books and in no whole copy")
+            let place = if choice.doubts.contains(&Doubt::Unreadable) { "in no whole copy" } else { "on no store" };
+            format!("spends worth up to {worth} {unit} are also in the books and {place}")
         });
         let refills = |store: &NodeId| match &plan.base {
             Base::Log(_) => false,
