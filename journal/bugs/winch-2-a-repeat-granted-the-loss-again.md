@@ -15,6 +15,4 @@ more records. So the fingerprint covers the node, its holdings and each stretch 
 
 **Cost.** A new field of `Loss` in format 6.
 
-**What is left.** A sequencer's folder with a damaged log has no fingerprint, since its holdings do not show all that can be read. A repeat with one is still a new recovery.
-
-**Test.** `a_recovery_that_has_read_a_backup_grants_its_loss_once_however_often_it_is_repeated`.
+**Tests.** `a_recovery_that_has_read_a_backup_grants_its_loss_once_however_often_it_is_repeated`, `a_damaged_folder_is_known_again_and_one_that_has_more_is_not_taken_for_it`.

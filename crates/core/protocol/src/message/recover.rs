@@ -182,7 +182,7 @@ pub enum Holdings {
 
 impl Holdings {
     /// The [fingerprint](Donor::fingerprint) of a node's folder that holds this, and of which these parts cannot be read.
-    pub fn fingerprint(&self, node: NodeId, unreadable: &[String]) -> Fingerprint {
+    pub fn fingerprint(&self, node: NodeId, unreadable: &impl BorshSerialize) -> Fingerprint {
         let bytes = borsh::to_vec(&(node, self, unreadable)).expect("it fits in memory");
         tallow_cashu::Hex(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))
     }

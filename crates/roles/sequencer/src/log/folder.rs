@@ -18,6 +18,8 @@ pub struct Backup {
     disk: Arc<dyn Disk>,
     replay: Replay,
     holdings: LogHoldings,
+    /// The stretches of positions that cannot be read, in order.
+    unreadable: Vec<(Position, Position)>,
     /// The old segment that was read last.
     loaded: Option<Loaded>,
 }
@@ -49,10 +51,14 @@ impl Backup {
             lost: lost.max(promises.lost),
             ..holdings.report
         };
-        let mut backup = Self { disk, replay, holdings, loaded: None };
-        let unreadable =
-            (backup.holdings.after_min + 1..=backup.replay.log.hot_after).rfind(|at| backup.entry(*at).is_none());
-        if let Some(position) = unreadable {
+        let mut backup = Self { disk, replay, holdings, unreadable: Vec::new(), loaded: None };
+        for at in backup.replay.log.trimmed() + 1..=backup.replay.log.hot_after {
+            if backup.entry(at).is_none() {
+                let before = backup.unreadable.pop_if(|(_, last)| *last + 1 == at);
+                backup.unreadable.push((before.map_or(at, |(first, _)| first), at));
+            }
+        }
+        if let Some(&(_, position)) = backup.unreadable.last().filter(|(_, last)| *last > backup.holdings.after_min) {
             backup.holdings.after_min = position;
             backup.holdings.report.lost = backup.holdings.report.lost.or(Some(Default::default()));
         }
@@ -87,9 +93,8 @@ impl Donor for Backup {
         Holdings::Log(Box::new(self.holdings.clone()))
     }
 
-    /// The holdings of a damaged log do not show which of its earlier files can be read.
     fn fingerprint(&self) -> Option<Fingerprint> {
-        self.holdings.report.lost.is_none().then(|| self.holdings().fingerprint(self.replay.node, &[]))
+        Some(self.holdings().fingerprint(self.replay.node, &self.unreadable))
     }
 
     /// It gives what can be read before a damaged file too, unless the source has got past that.

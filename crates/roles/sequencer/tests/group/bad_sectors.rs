@@ -96,3 +96,23 @@ fn a_commit_after_the_removal_of_every_log_file_outlasts_the_process_and_the_rem
     let has_alarm = |rig: &Rig, id| rig.status(id).alarms.iter().any(|it| it.contains("damaged"));
     assert!(rig.until(ms(10_000), |rig| VOTERS.iter().all(|id| has_alarm(rig, *id)).then_some(())).is_some());
 }
+
+/// winch-2
+#[test]
+fn a_damaged_folder_is_known_again_and_one_that_has_more_is_not_taken_for_it() {
+    let (mut rig, id) = (Rig::new(7), VOTERS[0]);
+    for round in 0..4 {
+        rig.commit(round * 10..round * 10 + 10);
+        rig.until(ms(2000), |_| None::<()>);
+        rig.cut_power(id);
+        rig.start(id);
+    }
+    let mut fingerprint = |first_spoilt: usize| {
+        let disk = rig.node(id).disk.copy();
+        let logs = Vec::from_iter(disk.mount().list().unwrap().into_iter().filter(|name| name.starts_with("log-")));
+        logs[first_spoilt..logs.len() - 1].iter().for_each(|name| disk.mount().replace(name, b"rot").unwrap());
+        tallow_sequencer::Backup::open(disk.mount(), rig.genesis.charter.bank).unwrap().fingerprint()
+    };
+    assert!(fingerprint(0).is_some() && fingerprint(0) == fingerprint(0));
+    assert_ne!(fingerprint(0), fingerprint(3));
+}
