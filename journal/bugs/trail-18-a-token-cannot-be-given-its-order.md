@@ -7,7 +7,7 @@
 **Cause.** A token pays an order only if the order's names are used, and its swap had none.
 
 **Fix.** If the token was never reported, the order adopts it: a swap of one coin uses the order's names, and one more of the token's own, so that no
-copy gives it to a second order. The token leaves the list of unreported ones in the same commit, and returns to it if the order is refused.
+copy gives it to a second order. [Four bugs of this fix](clasp-1-an-adopted-token-is-reported-twice-or-never.md) were found later.
 A token that gave 0 before, or that a lost copy may have reported, still gets 3, since the shop may have shipped.
 
 **Weighed.** Closing the order in the folder alone would let a backup take a second token for it.

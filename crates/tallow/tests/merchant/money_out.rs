@@ -244,3 +244,22 @@ fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
     let reply = till.insist("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
     assert!(reply.body["state"] != "collected", "a refund that came back was called collected");
 }
+
+/// clasp-6
+#[test]
+fn a_refund_stays_collected_while_its_evidence_waits_for_the_bank() {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+    static IS_CUT: AtomicBool = AtomicBool::new(false);
+    let market = Market::start(&[]);
+    let line = crate::link::proxy_with(market.url(), |_| IS_CUT.load(SeqCst).then(|| (503, Vec::new())));
+    let till = market.add_shop("cafe", &line, &[]);
+    market.serve();
+    till.sell("1", 100, &market.issue(100));
+    let refund = till.ok("PUT", "orders/1/refunds/a", json!({ "amount": 30 }));
+    assert!(market.take_back(&read_token(&market, &refund["token"])));
+    until("its collection", || till.get("orders/1/refunds/a")["state"] == "collected");
+    IS_CUT.store(true, SeqCst);
+    let get = |path| till.send(&crate::rig::agent(), "GET", path, "").unwrap();
+    assert_eq!(get("orders/1/refunds/a/evidence").status, 503);
+    assert_eq!(get("orders/1/refunds/a").body["state"], "collected");
+}

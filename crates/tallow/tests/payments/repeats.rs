@@ -174,3 +174,53 @@ fn evidence_that_is_asked_for_after_a_revocation_has_the_new_key() {
     let verdict = ann.ok(&["verify", &file, "--bank-key", ann.json(&["keys"])["bank"].as_str().unwrap()]);
     assert!(verdict.contains("21 went to the payee"), "{verdict}");
 }
+
+/// clasp-1
+#[test]
+fn a_token_that_an_order_is_adopting_is_new_money_only_for_that_order() {
+    let town = Town::start(&[]);
+    let (shop, token) = (Customer::new(&town, "shop"), town.issue(21));
+    let sale = ["receive", &token, "--order=1"];
+    interrupt(&shop, "/v1/swap", &sale[..2]);
+    interrupt(&shop, "/v1/swap", &sale);
+    assert_eq!([&sale[..2], &sale, &sale[..2]].map(|it| shop.user.once(it).status), [5, 0, 5]);
+}
+
+/// clasp-2
+#[test]
+fn a_token_that_an_order_could_not_adopt_is_still_unreported() {
+    let town = Town::start(&[]);
+    let shop = Customer::new(&town, "shop");
+    for (order, words, last) in [("--order=1", 3, 0), ("--order=2", 2, 3)] {
+        let sale = ["receive", &town.issue(21), order, "--invoice", &shop.user.ok(&["invoice", "21"])];
+        interrupt(&shop, "/v1/swap", &sale[..2]);
+        assert_eq!([&sale, &sale[..words], &sale[..3]].map(|it| shop.user.once(it).status), [1, 0, last]);
+    }
+}
+
+/// clasp-3
+#[test]
+fn a_backup_does_not_refuse_an_order_a_token_that_may_be_unreported() {
+    let town = Town::start(&[]);
+    let (shop, token, backup) = (Customer::new(&town, "shop"), town.issue(21), User::new(town.path("backup")));
+    interrupt(&shop, "/v1/swap", &["receive", &token]);
+    shop.user.ok(&["balance"]);
+    shop.user.ok(&["backup", backup.folder.to_str().unwrap()]);
+    for words in [3, 3, 2] {
+        let reply = backup.once(&["receive", &token, "--order=1"][..words]);
+        assert!(reply.status == 1 && reply.out.starts_with("untraced"), "{reply:?}");
+    }
+}
+
+/// clasp-4
+#[test]
+fn a_restored_history_has_an_adopted_token_once() {
+    let town = Town::start(&[]);
+    let (shop, token) = (Customer::new(&town, "shop"), town.issue(21));
+    let sale = ["receive", &token, "--order=1"];
+    interrupt(&shop, "/v1/swap", &sale[..2]);
+    shop.user.ok(&sale);
+    let restored = town.restored("shop");
+    assert_eq!([&sale[..2], &sale].map(|it| restored.once(it).status), [5, 0]);
+    assert_eq!(restored.json(&["history"]).as_array().unwrap().len(), 1, "the history has the token twice");
+}

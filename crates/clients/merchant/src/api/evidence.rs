@@ -59,8 +59,8 @@ pub async fn of_refund(refund: Refund) -> Reply<Response> {
         shop.renew_evidence(key)?;
         Ok(shop.check(key).map(|()| key)?)
     };
-    let look = |shop: &mut Shop, key| match payment(shop, key)? {
-        (.., Standing::Working) => Ok(Seen::SoFar(Err(not_known_yet()))),
+    let look = |shop: &mut Shop, key| match payment(shop, key).and_then(|_| Ok(shop.standing(key)?))? {
+        Some(Standing::Working) => Ok(Seen::SoFar(Err(not_known_yet()))),
         _ => {
             Ok(Seen::Settled(shop.evidence(key)?.ok_or(Code::NoEvidence.because("the refund has not been collected"))))
         }

@@ -12,8 +12,13 @@ pub fn payment(shop: &mut Shop, key: Key) -> Reply<(Payment, u64, Standing)> {
     if let Some(Standing::Ended(Ending::NotStarted(obstacle))) = &standing {
         return Err(Problem::of_obstacle(obstacle, &shop.settings().unit));
     }
-    let (Some(Order { task: Task::Pay(payment), began_at, .. }), Some(standing)) = (order, standing) else {
+    let (Some(Order { task: Task::Pay(payment), began_at, ending, .. }), Some(standing)) = (order, standing) else {
         return Err(Code::NotFound.because("there is no payment with this id").unless_used(shop, key));
+    };
+    // It is also working while its receipts are fetched anew.
+    let standing = match (standing, ending) {
+        (Standing::Working, Some(taken @ Ending::Taken { .. })) => Standing::Ended(taken),
+        (standing, _) => standing,
     };
     let unit = &shop.settings().unit;
     match &standing {

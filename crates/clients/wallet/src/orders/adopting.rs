@@ -30,6 +30,22 @@ impl Shop<'_> {
         self.file(key, order)
     }
 
+    /// An order that is trying to adopt the token at `first`, or else one that has.
+    pub fn adopter(&mut self, first: Key) -> Result<Option<Key>, Error> {
+        let adopts = |order: &Order| matches!(&order.task, Task::Receive(it) if it.adopts == Some(first));
+        if let Some((key, _)) = self.working().find(|(_, order)| adopts(order)) {
+            return Ok(Some(key));
+        }
+        let Some(holder) = self.holder(first)? else { return Ok(None) };
+        Ok(self.order(holder)?.filter(adopts).map(|_| holder))
+    }
+
+    /// The order that has cleared the coins of the token at `key`, or is trying to.
+    pub fn holder(&mut self, key: Key) -> Result<Option<Key>, Error> {
+        let Some(Task::Receive(receive)) = self.order(key)?.map(|order| order.task) else { return Ok(None) };
+        self.order_with_coins(receive.bare_key())
+    }
+
     /// `None` if the token is to be judged like any other.
     pub(super) fn collect_adopted(&mut self, key: Key, job: &mut Job, heard: &mut Heard) -> Step<Option<Ending>> {
         let Task::Receive(receive @ Receive { adopts: Some(first), .. }) = &job.order.task else { return Ok(None) };

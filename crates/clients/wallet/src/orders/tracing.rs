@@ -5,7 +5,7 @@ use super::events::Sums;
 use super::order::digest;
 use super::purse::{key_of, row_key};
 use super::question::{Heard, Look, Pause, Step};
-use super::{Ending, Error, Key, Order, Reason, Receive, Shop, Task};
+use super::{Ending, Error, Key, Order, Reason, Receive, Shop};
 use crate::invoice::id_of;
 use crate::mark;
 use std::cell::LazyCell;
@@ -77,8 +77,7 @@ impl Shop<'_> {
 
     /// Whether the shop has the coins of a token that it has refused, since it took them for another order or for none.
     pub fn has_coins_of(&mut self, key: Key) -> Result<bool, Error> {
-        let Some(Task::Receive(receive)) = self.order(key)?.map(|order| order.task) else { return Ok(false) };
-        let first = self.order_with_coins(receive.bare_key())?.filter(|first| *first != key);
+        let first = self.holder(key)?.filter(|first| *first != key);
         Ok(first.map(|first| self.order(first)).transpose()?.flatten().is_some_and(|order| order.ending.is_some()))
     }
 }

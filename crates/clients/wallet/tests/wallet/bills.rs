@@ -4,7 +4,7 @@ use super::copies::successors;
 use super::*;
 use tallow_cashu::lock::Condition;
 use tallow_cashu::request::{PaymentRequest, RequestedLock};
-use tallow_wallet::orders::Shop;
+use tallow_wallet::orders::{Import, Order, Payment, Shop, Task};
 
 pub fn request(id: Option<&str>, single_use: Option<bool>) -> PaymentRequest {
     PaymentRequest {
@@ -191,4 +191,21 @@ fn the_words_know_which_id_took_a_payment_that_recorded_none() {
     });
     assert!(first != second, "a new bill was given an old token");
     assert_eq!(first, again);
+}
+
+/// clasp-5
+#[test]
+fn an_unfinished_payment_that_recorded_no_id_takes_one_after_it_is_made() {
+    let (mut bank, mut old, _) = world(0);
+    let bill = request(None, Some(true));
+    let invoice = old.wallet.shop(|shop| shop.invoice_for(&bill, None, &[])).unwrap();
+    let key = Key::Out(invoice.id());
+    let task = Task::Pay(Payment { amount: 21, invoice: Some(invoice), ..Payment::default() });
+    let import = Import { orders: vec![(key, Order::new(None, 0, task))], ..Import::default() };
+    let disk = SimDisk::new(0);
+    let wallet = Driver::create(&disk, &bank, 1, |shop| shop.import(import).and_then(|()| shop.rescan(300)));
+    let mut user = User { wallet, disk };
+    user.work(&mut bank).unwrap();
+    let made = token(user.finish(&mut bank, key)).unwrap();
+    assert_eq!((token(user.order(&mut bank, pay(&bill, "1"))), user.available()), (Some(made), 979));
 }

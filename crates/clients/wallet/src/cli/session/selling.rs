@@ -63,7 +63,6 @@ impl Session {
                 && unreported::has(shop, first)?
             {
                 shop.adopt(key)?;
-                unreported::remove(shop, first)?;
             }
             let is_open = shop.standing(key)? == Some(Standing::Working);
             unreported::add(shop, is_open.then_some(key)).map(|()| key)
@@ -81,9 +80,17 @@ impl Session {
     }
 
     fn conclude(&mut self, key: Key, order: Option<&OrderId>, evidence: Option<&Path>) -> Result<ExitCode> {
-        // A token that was first given for an order is news only to a run that names that order.
-        let is_anothers =
-            order.is_none() && self.online.shop(|shop| shop.order(key))?.is_some_and(|it| it.name.is_some());
+        while let Some(adopter) = self.online.shop(|shop| shop.adopter(key))?
+            && self.online.shop(|shop| shop.standing(adopter))? == Some(Standing::Working)
+        {
+            if self.online.finish(adopter)? == Standing::Working {
+                return self.still_open(adopter);
+            }
+        }
+        // A token that has paid an order is news only to a run that names that order.
+        let has_order =
+            |shop: &mut Shop| Ok(shop.order(key)?.is_some_and(|it| it.name.is_some()) || shop.adopter(key)?.is_some());
+        let is_anothers = order.is_none() && self.online.shop(has_order)?;
         let status = match self.finish(key)? {
             Err(status) => return Ok(status),
             Ok(Standing::Ended(ending @ Ending::Cleared { by_copy, .. })) => {
@@ -96,10 +103,7 @@ impl Session {
                     && !is_anothers
                     && self.online.shop(|shop| unreported::is_in_doubt(shop, key))?
                 {
-                    let reason =
-                        "the money is in this wallet, which is a copy and cannot tell whether its original reported it";
-                    let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Untraced, None)? };
-                    return self.format.print(format!("untraced: {reason}"), &json).map(|()| ExitCode::FAILURE);
+                    return self.report_doubt(key);
                 }
                 self.report_sale(key, &ending, order, is_repeat)?;
                 if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
@@ -107,6 +111,15 @@ impl Session {
             Ok(Standing::Ended(Ending::Refused(Reason::Spent(_))))
                 if evidence.is_none() && self.online.shop(|shop| shop.has_coins_of(key))? =>
             {
+                let may_be_for_order = |shop: &mut Shop| {
+                    let Some((name, first)) = order.zip(shop.holder(key)?) else { return Ok(false) };
+                    Ok(unreported::is_in_doubt(shop, first)?
+                        && matches!(shop.order(first)?, Some(Order { task: Task::Receive(it), .. }) if !it.is_named)
+                        && !matches!(shop.standing(Key::In(shop.id_of(name)))?, Some(Standing::Ended(_))))
+                };
+                if self.online.shop(may_be_for_order)? {
+                    return self.report_doubt(key);
+                }
                 let reason = "this wallet has the token's money already, for another order or for none";
                 let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Refused, None)? };
                 self.format.print(format!("refused for good: {reason}"), &json)?;
@@ -118,14 +131,24 @@ impl Session {
         // This comes last, so that a run which died before it had reported is not taken for one that had. The new stamp makes
         // a backup from during the command differ from the folder.
         self.folder.stamp(&mut self.online.wallet, |shop| {
-            if let Some(Order { task: Task::Receive(it), ending: Some(Ending::Refused(_)), .. }) = shop.order(key)? {
-                unreported::add(shop, it.adopts)?;
+            if let Some(Order { task: Task::Receive(it), ending: Some(Ending::Cleared { .. }), .. }) =
+                shop.order(key)?
+                && order.is_some()
+                && let Some(first) = it.adopts.or(shop.holder(key)?)
+            {
+                unreported::remove(shop, first)?;
             }
             // Strangers could fill the disk with refused tokens, and the bank gives the same refusal again.
             shop.forget(key)?;
             if is_anothers && shop.is_saved(key)? { Ok(()) } else { unreported::remove(shop, key) }
         })?;
         Ok(status)
+    }
+
+    fn report_doubt(&mut self, key: Key) -> Result<ExitCode> {
+        let reason = "the money is in this wallet, which is a copy and cannot tell whether its original reported it";
+        let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Untraced, None)? };
+        self.format.print(format!("untraced: {reason}"), &json).map(|()| ExitCode::FAILURE)
     }
 
     fn report_sale(&mut self, key: Key, ending: &Ending, order: Option<&OrderId>, is_repeat: bool) -> Result<()> {
