@@ -41,6 +41,7 @@ mod public;
 mod recover;
 mod refused_plans;
 mod remedies;
+mod renewals;
 mod restarts;
 mod rig;
 mod rollbacks;
