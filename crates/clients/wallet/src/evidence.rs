@@ -3,7 +3,7 @@
 use crate::{Invoice, Keyset, mark, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::lock::{Path, Witness, secret_digest};
+use tallow_cashu::lock::{Path, Witness, check_binding, secret_digest};
 use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
@@ -140,6 +140,8 @@ impl Evidence {
     }
 
     fn path(&self, SpentCoin { secret, receipt }: &SpentCoin) -> Option<Path> {
+        // Another message opens a twin, and whoever signs that can add the signatures of the coin that is named.
+        check_binding(secret, &receipt.id, receipt.amount).ok()?;
         let witness = Witness::parse(receipt.witness.as_deref()).ok()?;
         self.invoice.as_ref()?.lock_of(secret)?.evidence(&secret_digest(secret), &witness).path()
     }

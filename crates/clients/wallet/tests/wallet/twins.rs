@@ -1,7 +1,7 @@
 //! Coins that have the secret of another: of another keyset, or of another amount.
 
 use super::*;
-use tallow_cashu::lock::{Condition, Witness, secret_digest};
+use tallow_cashu::lock::{self, Condition, Witness, secret_digest};
 use tallow_cashu::{StatusRequest, token::Coin};
 use tallow_wallet::{SpentCoin, Swap, serial};
 
@@ -122,6 +122,36 @@ fn a_signature_is_no_evidence_for_coins_that_are_worth_more_than_the_invoice() {
     assert!(matches!(spend(&mut bank, &dear), Outcome::Cleared(_)));
     shown.coins = vec![receipt(&mut bank, &dear[0]).unwrap()];
     assert_eq!((shown.verify(&bank.key()), shown.finding().to_payee), (Err(Forged::Overpaid), 0));
+}
+
+/// signet-4
+#[test]
+fn a_signature_is_no_evidence_for_a_twin_that_the_payer_took_back() {
+    let (mut bank, mut payer, mut shop) = world(0);
+    let invoice = shop.wallet.invoice(64, None, Some(60)).unwrap();
+    let usual = payer.pay(&mut bank, &invoice).unwrap();
+    let key = tallow_curve::schnorr::SecretKey::new(&[9; 32]).unwrap();
+    let terms =
+        Condition::parse(&usual.coins[0].secret).unwrap().unwrap().with_refund(bank.now + 60, Hex(key.public()));
+    let secret = terms.to_secret(&lock::bind_nonce(random(), &usual.coins[0].id, 64)).unwrap();
+    let token = Token { memo: usual.memo, ..bank.issue_with(&[(64, &secret)]) };
+    assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(64));
+    let paid = receipt(&mut bank, &token.coins[0]).unwrap();
+
+    // The real bank looks for no twin of a lock that names its coin.
+    bank.allows_locked_twins = true;
+    bank.now += 61;
+    bank.rotate();
+    let twin = bank.issue_with(&[(64, &secret)]).coins.remove(0);
+    let mut inputs = [twin.to_input()];
+    lock::sign(&mut inputs, &[], None, &[&key], None).unwrap();
+    let first = |witness: &Option<String>| Witness::parse(witness.as_deref()).unwrap().signatures[0];
+    let signatures = vec![first(&inputs[0].witness), first(&paid.receipt.witness)];
+    let twin = [Coin { witness: Some(Witness { preimage: None, signatures }.to_json()), ..twin }];
+    assert!(matches!(spend(&mut bank, &twin), Outcome::Cleared(_)));
+    let coins = vec![paid, receipt(&mut bank, &twin[0]).unwrap()];
+    let shown = Evidence { invoice: Some(Box::new(invoice)), coins, keysets: Vec::new() };
+    assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee: 64, to_other: 64, ..Finding::default() }));
 }
 
 /// purse-4
