@@ -1,8 +1,11 @@
-//! The keyset that an accepted loss opens, when the operator's folder has gone back too.
+//! What the keyset that an accepted loss opens does to earlier requests and coins.
 
 use crate::bank::{PATIENCE, copy_folder, verdict};
 use crate::rig::{Backup, Rig};
 use crate::treasury_losses::{accept, restore};
+use serde_json::{Value, json};
+use tallow_cashu::Code;
+use tallow_wallet::{Outcome, Swap, random};
 use tempfile::TempDir;
 
 const FOLDERS: [&str; 2] = ["admin", "treasury"];
@@ -49,4 +52,33 @@ fn a_restore_from_before_other_losses_honours_the_coins_issued_since() {
     restore_all(&mut rig, &backup);
     let answer = verdict(&rig.client(), &coins, PATIENCE).unwrap();
     assert!(answer == 200, "a forgotten recovery strands its coins");
+}
+
+#[test]
+#[ignore = "known bug: signet-5"]
+#[should_panic(expected = "a paid melt gets 12002")]
+fn a_melt_with_change_whose_payout_is_on_file_is_not_refused_for_its_keyset() {
+    let mut rig = Rig::new(&["--stores=3"]);
+    let coins = Vec::from_iter((0..4).flat_map(|_| rig.issue((1 << 21) - 2)));
+    let stores = Vec::from_iter(rig.pick("store").iter().map(|it| it.name.clone()).filter(|it| !it.ends_with('3')));
+    let backup = rig.back_up(&stores.join(" "));
+    let melts = Vec::from_iter(coins.chunks(1).map(|coin| {
+        let half = coin[0].amount / 2;
+        let terms = json!({ "amount": half, "unit": "sat", "request": "Alice" });
+        let quote: Value = rig.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
+        let swap = Swap::exchange(coin, coin[0].id, half, random).request();
+        let melt = json!({ "quote": quote["quote"], "inputs": swap.inputs, "outputs": swap.outputs });
+        let _: Value = rig.client().post("/v1/melt/treasury", &melt).into_result().unwrap();
+        melt
+    }));
+    rig.await_health();
+    rig.erase("sequencer");
+    rig.put_back(&backup, &stores.join(" "));
+    rig.start("all");
+    accept(&rig, &["--accept-loss=100000000", "--last-payout=0"]);
+    rig.await_health();
+    for melt in melts {
+        let answer: Outcome<Value> = rig.client().post("/v1/melt/treasury", &melt);
+        assert!(!matches!(answer, Outcome::Refused(it) if it.is(Code::KeysetInactive)), "a paid melt gets 12002");
+    }
 }
