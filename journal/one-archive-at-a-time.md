@@ -25,7 +25,7 @@ The ledger keeps the position of that entry, which no earlier place ever receive
 | The place | Its proof |
 |---|---|
 | The end of a move | The log says so, and `apply` has put an object there. |
-| A copy of the archive | It holds the entry that last named an archive. |
+| A copy of the archive | It holds the entry that last named an archive, and the last recovery has closed it. The first alone [was too little](bugs/attic-1-stale-bundle-after-upgrade.md). |
 | A new beginning | An operator's offer, which states how far the log had got. It lapses once the log names any archive after that. |
 
 Restores refuse a new place until it holds the entry that names it. Before, its first object alone passed for a complete archive of an empty bank.

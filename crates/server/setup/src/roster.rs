@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::path::Path;
-use tallow_protocol::{Member, NodeId, Position, Role, View};
+use tallow_protocol::{Fingerprint, Member, NodeId, Position, Role, View};
 
 const FILE: &str = "roster.json";
 
@@ -25,6 +25,9 @@ pub struct Roster {
     /// Settings of `bank.toml`, by key, as they were when this folder's plan and the bank last agreed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub agreed: BTreeMap<String, String>,
+    /// That of the archive's secret, by which a vault that has lost it is told from one that never had it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) archive_secret_fingerprint: Option<Fingerprint>,
 }
 
 impl Roster {
@@ -32,7 +35,7 @@ impl Roster {
     pub(crate) fn of_founders(plan: &Plan) -> Self {
         let member = |(node, id): (&PlannedNode, u32)| node.applicant().with_id(NodeId(id));
         let members: Vec<_> = plan.nodes.iter().zip(1..).map(member).collect();
-        Self { view_version: 0, last_id: last_id(&members), members, is_real: !plan.dev, agreed: BTreeMap::new() }
+        Self { last_id: last_id(&members), members, is_real: !plan.dev, ..Self::default() }
     }
 
     pub(crate) fn read(folder: &Path) -> Result<Self, Error> {

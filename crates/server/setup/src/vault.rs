@@ -61,13 +61,18 @@ impl Vault {
             return Err(Error::file(&path.join(SignerKeys::FILE), "it is damaged, or belongs to another bank"));
         }
         let authority_keys = read_authority_keys(&path)?;
-        let (roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
+        let (mut roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
         let file = path.join(ARCHIVE_SECRET);
         let archive_secret = file
             .try_exists()
             .at(&file)?
             .then(|| files::read_secret_json(&file).map(|KeyFile { key }| key))
             .transpose()?;
+        let found = archive_secret.as_ref().map(|secret| tallow_signer::seed_fingerprint(secret.bytes()));
+        if roster.archive_secret_fingerprint.is_some_and(|known| Some(known) != found) {
+            return Err(Error::file(&file, "it is missing or damaged; take it from any backup of this vault"));
+        }
+        roster.archive_secret_fingerprint = found;
         Ok(Self {
             path,
             genesis,

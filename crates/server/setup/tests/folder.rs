@@ -247,3 +247,16 @@ fn the_admin_folder_keeps_the_further_of_its_own_view_and_the_vaults() {
     folder.save_last_seen(&seen(12), &old).unwrap();
     assert!(after_bundles() == (12, old), "the vault's earlier view is put back");
 }
+
+/// attic-3
+#[test]
+fn a_vault_that_has_lost_the_archives_secret_is_refused() {
+    let [(_scratch, folder, plan), (_other_scratch, other, _)] = [bank(), bank()];
+    let [own, foreign] = [&folder, &other].map(|it| it.path().join("vault/archive-secret.json"));
+    let is_refused = || folder.vault(&plan).is_err_and(|error| error.to_string().contains("archive-secret.json"));
+    folder.vault(&plan).unwrap().save().unwrap();
+    fs::remove_file(&own).unwrap();
+    assert!(is_refused(), "it would derive other keys without the secret");
+    fs::copy(foreign, own).unwrap();
+    assert!(is_refused(), "it would derive other keys from another secret");
+}

@@ -235,26 +235,27 @@ impl Archive {
     }
 
     /// Readies the place for a move. Nodes tell it from a bare mount point by this object, and restores refuse it until the log
-    /// has arrived.
+    /// has arrived. If the leader takes every number first, this is its own place by another name, and it notes the move there.
     pub fn reserve(&self) -> Result<(), Error> {
-        self.amend(|state| TipState { is_abandoned: true, offered_at: None, ..state })
+        self.amend(|state| TipState { is_abandoned: true, offered_at: None, ..state }).map(drop)
     }
 
     /// Leaves an operator's word that a leader may take up this place, though the bank's archive cannot be told. It lapses if the
     /// log names any archive after `log_end`.
     pub fn begin_anew(&self, log_end: Edition) -> Result<(), Error> {
-        self.amend(|state| TipState { offered_at: Some(log_end), at_risk: None, ..state })
+        let is_written = self.amend(|state| TipState { offered_at: Some(log_end), at_risk: None, ..state })?;
+        if is_written { Ok(()) } else { Err(io::Error::other("a bank keeps writing there").into()) }
     }
 
-    /// Appends an object that has no entries.
-    fn amend(&self, change: impl Fn(TipState) -> TipState) -> Result<(), Error> {
+    /// Appends an object that has no entries, and says whether it found a free number.
+    fn amend(&self, change: impl Fn(TipState) -> TipState) -> Result<bool, Error> {
         for _ in 0..AMEND_TRIES {
             let tip = self.tip()?;
             if let Appended::Done(_) = self.append(&tip, change(tip.state.clone()), Vec::new(), None)? {
-                return Ok(());
+                return Ok(true);
             }
         }
-        Err(io::Error::other("a bank keeps writing there").into())
+        Ok(false)
     }
 
     /// The outline and the books as of `tip`, or as near to it as damage allows. An empty archive has none.

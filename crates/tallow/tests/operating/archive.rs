@@ -156,6 +156,9 @@ fn the_secrets_of_a_signer_do_not_yield_the_archives_key() {
     };
     until("an archived object", || last_object() > 0);
     _ = fs::remove_file(bank.dir().join("vault/archive-secret.json"));
+    let roster = bank.dir().join("vault/roster.json");
+    let unaware = fs::read_to_string(&roster).unwrap().replace("archive_secret_fingerprint", "unread");
+    fs::write(roster, unaware).unwrap();
     assert_eq!(last_object(), 0);
 }
 

@@ -94,3 +94,19 @@ fn no_bundle_names_a_place_that_apply_cannot_reach_or_lacks_the_archive_that_a_l
     fail(bank.dir(), &["bundles", "--without=archive"], "`at_risk` is set");
     Paid::new(&bank.client(), bank.issue(1));
 }
+
+/// attic-5
+#[test]
+fn no_command_waits_for_an_archive_that_the_bank_has_stopped() {
+    let place = Place::new();
+    let bank = Bank::start(&[]);
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\n", place.url()));
+    bank.run(&["apply"]);
+    let paths = ["a", "b", "c"].map(|zone| bank.dir().join(format!("machines/{zone}/{zone}-sequencer/archive.json")));
+    let stale = fs::read(&paths[0]).unwrap();
+    bank.edit_plan(|plan| plan.split("[archive]").next().unwrap().replace("[bank]\n", "[bank]\narchive = 'none'\n"));
+    bank.run(&["apply"]);
+    paths.iter().for_each(|path| tallow_setup::write_atomically(path, &stale).unwrap());
+    until("three alarms", || bank.status()["alarms"].to_string().matches("that the bank has left").count() == 3);
+    bank.run(&["pause", "payouts"]);
+}

@@ -91,7 +91,7 @@ impl Shipper {
             seconds_behind: archived.map(|it| state.view().time.saturating_sub(it.time)),
             value_behind: state.ledger.spent().saturating_sub(archived.map_or(0, |it| it.spent)),
             is_complete: self.is_complete(),
-            is_abandoned: archived.is_some_and(|it| self.has_left(it, &state.ledger)),
+            is_abandoned: archived.is_some_and(|it| self.has_left(it, group)),
         })
     }
 
@@ -111,7 +111,8 @@ impl Shipper {
                 Some(_) => format!("its bundle lacks the archive that the bank has, so {waits} while it leads"),
                 None => "its bundle names an archive that the bank has left".into(),
             };
-            return Some(format!("{cause}; run `tallow apply`, and copy the bundles"));
+            let if_gone = if is_limited { ", or if it is gone, `tallow bundles --without archive`" } else { "" };
+            return Some(format!("{cause}; run `tallow apply`{if_gone}, and copy the bundles"));
         }
         let url = self.archive.as_ref()?.url();
         let what = match (write_error.as_ref().or(look_error.as_ref()), incident) {

@@ -25,8 +25,10 @@ impl Shipper {
     }
 
     /// Whether the bank has gone on without this node's archive, which ends so.
-    pub(super) fn has_left(&self, end: &TipState, ledger: &Ledger) -> bool {
-        end.is_abandoned || self.is_misplaced(ledger) && !may_stand_in(end, ledger)
+    pub(super) fn has_left(&self, end: &TipState, group: &Group) -> bool {
+        let ledger = &group.state().ledger;
+        let is_meant = || may_stand_in(end, ledger) || self.is_own(group.named_archives().0);
+        end.is_abandoned || self.is_misplaced(ledger) && !is_meant()
     }
 
     /// Whether a restore must refuse the object that follows `tip` and reaches `mark`. A new place lacks confirmed spends until
@@ -64,11 +66,14 @@ pub(super) fn may_be_empty(group: &Group) -> bool {
     group.named_archives() == (None, None)
 }
 
-/// Whether a place that the log does not name is a copy of the one that it does, or was offered by an operator since it does.
-/// No place that the bank has left is, since none gets the entry that names the next.
+/// Whether an operator has chosen a place that the log does not name, since the log last named one: by an offer, or by a recovery
+/// that closed it. How far it reaches proves nothing alone, since release 0.5.0 kept no position for its moves.
 fn may_stand_in(end: &TipState, ledger: &Ledger) -> bool {
     match end.offered_at {
         Some(edition) => edition >= ledger.archive_since,
-        None => !end.is_abandoned && ledger.named_archive_by(&end.mark),
+        None => {
+            let is_closed = end.fence > end.mark.generation() && end.fence >= ledger.view.generation;
+            is_closed && !end.is_abandoned && ledger.named_archive_by(&end.mark)
+        }
     }
 }

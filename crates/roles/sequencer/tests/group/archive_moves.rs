@@ -116,3 +116,39 @@ fn a_restore_refuses_an_archive_that_was_given_up_while_out_of_reach() {
     rig.run(ms(15_000));
     assert!(!loses(&old, 1), "a restore takes the archive that was given up");
 }
+
+/// attic-1
+#[test]
+fn no_commit_counts_on_an_archive_that_release_0_5_0_gave_up() {
+    let (mut rig, [old, ..]) = places(6);
+    rig.propose(Command::SetAtRisk(None));
+    let (left, new) = (old.undamaged(), old.undamaged().on("second"));
+    // That release named the next place without a move.
+    rig.propose(Command::SetArchive(Some(new.archive().fingerprint())));
+    assert!(clears_with(&mut rig, &new, 1));
+    rig.propose(Command::SetAtRisk(Some(0)));
+    assert!(!clears_with(&mut rig, &left, 2), "a spend was confirmed that the bank's archive lacks");
+    assert!(clears_with(&mut rig, &new, 3));
+}
+
+/// attic-4
+#[test]
+fn a_copy_that_no_recovery_has_read_is_taken_up_only_on_an_operators_word() {
+    let (mut rig, [old, ..]) = places(7);
+    let copy = old.undamaged().on("second");
+    assert!(!clears_with(&mut rig, &copy, 1), "the bank left its archive, which nobody had given up");
+    begin_anew(&rig, &copy);
+    assert!(clears_with(&mut rig, &copy, 2) && !loses(&copy, 2));
+}
+
+#[test]
+#[ignore = "known bug: attic-6"]
+#[should_panic(expected = "an old bundle started the archive again")]
+fn an_archive_that_release_0_5_0_stopped_stays_stopped() {
+    let (mut rig, _) = bank(8);
+    rig.run(ms(1000));
+    rig.propose(Command::SetArchive(None));
+    rig.run(ms(2000));
+    let leader = rig.leader();
+    assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
+}
