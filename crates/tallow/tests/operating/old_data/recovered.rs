@@ -17,8 +17,8 @@ fn unpack() -> TempDir {
 
 fn open() -> Bank {
     let bank = Bank::start_in(unpack(), &["--no-restart"]);
-    // Unpacking has moved the archive.
-    bank.run(&["apply"]);
+    // Unpacking has moved the archive, and its old place is gone.
+    bank.run(&["apply", "--without=archive"]);
     crate::bank::confirm_time(bank.dir());
     bank
 }
