@@ -17,7 +17,7 @@
 
 The new keyset's number follows from the view, so a second restore of one backup opens the same one. It expires a second after the old one, since clients tell the newer of two keysets by that.
 
-**Cost.** Each such recovery lists one more keyset. The retry of a lost spend gets 12002, where it used to write its records again. A cdk wallet must make a swap before it can receive coins of the new keyset.
+**Cost.** Such a recovery lists [more keysets](darn-1-a-restore-strands-the-keysets-of-forgotten-recoveries.md). The retry of a lost spend gets 12002, where it used to write its records again. A cdk wallet must make a swap before it can receive coins of the new keyset.
 
 **Not covered.** A loss that no recovery notices opens no keyset. Nor is the right one replaced if the operator's clock is in the wrong epoch, if every view in reach is over four epochs old,
 or if a backup is restored twice and nobody remembers the first time. `restore --gap` finds those coins, and `tallow rotate seed` ends the exposure.

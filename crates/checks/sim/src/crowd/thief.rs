@@ -25,11 +25,14 @@ impl Crowd {
 
     /// Whether a recovery with a loss has put a new keyset in the place of this one, or of a later one.
     pub(super) fn was_ended_by_loss(&self, id: &KeysetId, world: &World) -> bool {
-        let (epochs, own) = (&world.log().view().epochs, self.steal_key(id, 1, world).map(|(it, _)| it.number));
+        let Some((own, _)) = self.steal_key(id, 1, world) else { return false };
+        let epochs = &world.log().view().epochs;
+        // An heir that still waits is listed before the active one.
+        let is_later = |new: &&Epoch| new.starts_at != own.starts_at || new.expires_at > own.expires_at;
         let is_copy =
             |new: &Epoch| epochs.iter().any(|old| (old.ends_at, old.expires_at + 1) == (new.ends_at, new.expires_at));
         !world.log().ledger().losses.is_empty()
-            && epochs.iter().skip_while(|it| Some(it.number) != own).skip(1).any(is_copy)
+            && epochs.iter().skip_while(|it| it.number != own.number).skip(1).filter(is_later).any(is_copy)
     }
 
     pub(super) fn forge(&mut self, world: &mut World, keyset: KeysetId) -> Option<()> {
