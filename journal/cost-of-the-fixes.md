@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost
 
-Several fixes add work to a payment's path, so we timed `6d5eb4bc` against release 0.5.0, which is `6da1c039`. Later commits were not timed.
+Several fixes add work to a payment's path, so we timed `6d5eb4bc` against release 0.5.0, which is `6da1c039`. [A later commit](#the-later-fixes) was timed too.
 
 **The runs show no difference.** For each shape the two commits' ranges overlap, in both ceiling and CPU.
 One commit's runs differ by up to a fifth, so a cost of several percent would not have shown.
@@ -76,3 +76,17 @@ The runs were not made to measure these:
 - From a bank's third period of 388 days, a sale's name takes one more look-up for each period.
 - Wallets and merchant servers add `?bank` to each call. The reply then has 76 more bytes and is parsed twice, and the gateway copies its body. `pay` has one to three more names.
 - A payment request lists every gateway, so a shop's replies to orders are longer. The wallet's log has one more write when it is created or turned over.
+
+## The later fixes
+
+We timed `f4cdfdbf` against `6da1c039` in the same way, on another such machine. Both were built with `--profile fast`, and the host was busier, so these figures cannot be compared
+with those above. Every range overlaps, and the new code has the worst run of two shapes.
+
+| Three rounds | `6da1c039`, thousands a second | `f4cdfdbf` | `6da1c039`, µs a payment | `f4cdfdbf` |
+|---|--:|--:|--:|--:|
+| One-coin | 49.6, 60.0, 55.8 | 59.9, 55.7, 53.8 | 133, 120, 124 | 117, 123, 127 |
+| Wallet-shaped | 18.3, 16.3, 16.7 | 18.7, 17.6, 15.7 | 407, 450, 441 | 399, 422, 467 |
+| Invoices | 14.0, 12.7, 13.1 | 14.1, 13.2, 12.1 | 520, 569, 553 | 514, 551, 601 |
+
+On that path, a signer makes a few more comparisons, a leader two more checks, and a coin's strings are read by our own function.
+Not measured: a melt writes and looks up two more records, a refusal in a recovered bank takes a second read, and a wallet reads one more row for each token.
