@@ -11,3 +11,5 @@ But if a loss left only that record, the melt's retry got 11003 and its payout w
 Counting that record as a sign that the quote is paid, in `Deal::output_taken`, should mend that, and was not tried.
 
 **Test.** `after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes`, which is marked.
+
+The attempt is in [kb-3.patch](kb-3.patch). It is not merged.
