@@ -39,8 +39,6 @@ fn an_order_that_the_bank_and_the_treasury_have_both_lost_gives_the_same_token()
 }
 
 #[test]
-#[ignore = "known bug: signet-2"]
-#[should_panic(expected = "a forgotten recovery strands its coins")]
 fn a_restore_from_before_other_losses_honours_the_coins_issued_since() {
     let mut rig = Rig::new(&[]);
     let backup = back_up_all(&mut rig);
