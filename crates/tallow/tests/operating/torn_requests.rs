@@ -5,6 +5,7 @@ use crate::pooling::{await_alarms, recover, with_work_in_a_lost_zone};
 use crate::rig::Rig;
 use crate::treasury::{money, quote, report, text, try_mint};
 use crate::treasury_losses::{accept, deposit, listed};
+use rustix::process::Signal;
 use serde_json::{Value, json};
 use tallow_cashu::Code;
 use tallow_cashu::token::Coin;
@@ -125,4 +126,74 @@ fn a_retry_makes_a_torn_swap_whole() {
         let rival = verdict(&rig.client(), &swap.spent, PATIENCE);
         assert!((status, rival) == (Some(200), Some(400)), "a retry leaves its swap torn");
     }
+}
+
+#[test]
+#[ignore = "known bug: stitch-1"]
+#[should_panic(expected = "the books count a payout twice")]
+fn a_torn_melt_that_clears_again_is_paid_out_once_in_the_books() {
+    let (rig, melts) = after_losing(&[0, 1], melt);
+    let owed = money(&rig)["payouts_owed"].take();
+    assert_eq!(filings_after_retries(&rig, &melts, false), [1; 48]);
+    assert_eq!(money(&rig)["paid_out"], owed, "the books count a payout twice");
+}
+
+#[test]
+#[ignore = "known bug: stitch-2"]
+#[should_panic(expected = "pooling invents fees and a deficit")]
+fn a_coin_that_paid_one_quote_in_two_histories_is_no_deficit() {
+    let (mut rig, mut request) = with_work_in_a_lost_zone(|rig, coins| melt(rig, coins));
+    request["inputs"].as_array_mut().unwrap().push(json!(rig.issue(2)[0].to_input()));
+    request["outputs"] = json!([{ "amount": 1, "id": request["inputs"][1]["id"], "B_": request["inputs"][1]["C"] }]);
+    send(&rig, &request).into_result().unwrap();
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    rig.await_health();
+    let books = money(&rig);
+    assert_eq!([&books["outstanding"], &books["payouts_owed"]], [2, 1]);
+    assert_eq!([&books["fees"], &books["deficit"]], [0, 0], "pooling invents fees and a deficit");
+}
+
+#[test]
+#[ignore = "known bug: stitch-3"]
+#[should_panic(expected = "the books lack a payout")]
+fn a_payout_that_is_filed_for_a_pooled_input_is_in_the_books() {
+    let mut rig = Rig::new(&["--stores=3"]);
+    let coins = Vec::from_iter((0..8).flat_map(|_| Paid::new(&rig.client(), rig.issue(255)).coins));
+    let middle = rig.pick("store").iter().filter(|it| it.name.starts_with('c')).nth(1).unwrap().name.clone();
+    let others = Vec::from_iter(rig.nodes().into_iter().map(|it| it.name).filter(|it| *it != middle)).join(" ");
+    money(&rig);
+    let backup = rig.back_up(&others);
+    let melts = Vec::from_iter(coins.into_iter().map(|coin| melt(&rig, vec![coin])));
+    rig.await_health();
+    money(&rig);
+    rig.end(&middle, Signal::TERM);
+    rig.power_off(&middle);
+    rig.put_back(&backup, &others);
+    rig.start(&others);
+    recover(&rig, &[]);
+    rig.start(&middle);
+    until("the store's alarm", || rig.status()["alarms"].to_string().contains(&middle));
+    recover(&rig, &[]);
+    rig.await_health();
+    melts.iter().for_each(|melt| assert!(!matches!(send(&rig, melt), Outcome::Unknown(_))));
+    assert_eq!(listed(&rig, "payouts", 0).len() + listed(&rig, "doubtful", 0).len(), melts.len());
+    assert_eq!(money(&rig)["payouts_owed"], 8 * 255, "the books lack a payout");
+}
+
+#[test]
+#[ignore = "known bug: stitch-4"]
+#[should_panic(expected = "one coin has two payouts")]
+fn a_coin_whose_payout_is_filed_again_melts_no_more() {
+    let (rig, melts) = after_losing(&[0, 2], melt);
+    for melt in &melts {
+        assert!(!matches!(send(&rig, melt), Outcome::Unknown(_)));
+        let terms = json!({ "amount": melt["inputs"][0]["amount"], "unit": "sat", "request": "Alice" });
+        let quote: Value = rig.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
+        let second = send(&rig, &json!({ "quote": quote["quote"], "inputs": melt["inputs"] }));
+        assert!(!matches!(second, Outcome::Unknown(_)));
+    }
+    let count = listed(&rig, "payouts", 0).len() + listed(&rig, "doubtful", 0).len();
+    assert!(count <= melts.len(), "one coin has two payouts");
 }
