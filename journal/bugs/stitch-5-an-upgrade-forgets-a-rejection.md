@@ -3,7 +3,7 @@
 **Found by** a tester of recovery (a model), on real processes. It is **open**.
 
 **Steps.** At a bank of 0.5.0, melt a quote whose nonce begins with `0be752a9`, as those of this release's wallet and teller do. Reject the payout.
-Upgrade the bank, and run `treasury payouts --after 0`. The quote was made by hand.
+Upgrade the bank, and run `treasury payouts --after 0`. The quote was made by hand: this release's wallet finished no payment at such a bank.
 
 **How it showed.** The command repeated the rejection, which made a second refund. `audit` then exited with 1.
 
