@@ -113,6 +113,9 @@ async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<
     if old.webhook != profile.webhook {
         merchant.restart_webhook(&shop);
     }
+    if changes.new_key {
+        shop.partition.errand(crate::partition::Store::outdate_copies).await?;
+    }
     Ok(shown)
 }
 

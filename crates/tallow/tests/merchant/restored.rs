@@ -3,8 +3,9 @@
 use crate::calls::with;
 use crate::link::{proxy_with, proxy_without};
 use crate::orders::{shop_with_outage, summary};
-use crate::rig::{Market, Till, link, until};
+use crate::rig::{Market, PROGRAM, Till, link, until};
 use serde_json::{Value, json};
+use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -233,4 +234,73 @@ fn a_wrong_price_does_not_refuse_the_token_that_paid() {
     until("the refusal", || till.call("PUT", "orders/1", json!({ "amount": 22 })).status == 409);
     is_lost(&till, "POST", "orders/1/token", with(&token));
     till.sell("1", 21, &token);
+}
+
+/// Copies a folder's files, over any that are there.
+fn copy(market: &Market, from: &str, to: &str) {
+    let copied = Command::new("cp").arg("-aT").args([market.path(from), market.path(to)]).status();
+    assert!(copied.unwrap().success());
+}
+
+fn tear_log(market: &Market, folder: &str) {
+    for generation in 0..2 {
+        let path = market.path(&format!("{folder}/wallets/0/wallet.log.{generation}"));
+        let log = std::fs::File::options().write(true).open(path).unwrap();
+        log.set_len(log.metadata().unwrap().len().saturating_sub(1)).unwrap();
+    }
+}
+
+/// Serves the folder, and tries a withdrawal.
+fn is_held(market: &Market, till: &Till) -> bool {
+    market.serve();
+    let mut is_held = false;
+    until("the withdrawal or its hold", || {
+        let reply = till.call("PUT", "withdrawals/a", withdrawal(10));
+        is_held = reply.body["code"] == "restored";
+        is_held || reply.status == 200
+    });
+    is_held
+}
+
+/// booth-3
+#[test]
+fn a_start_that_fails_on_a_full_disk_is_not_taken_for_a_restore() {
+    let (market, till) = with_money();
+    for number in 0..40 {
+        till.ok("PUT", &format!("orders/o{number}"), json!({ "amount": 5, "memo": "x".repeat(100) }));
+    }
+    market.kill();
+    tear_log(&market, "merchant");
+    let mut limited = Command::new("prlimit");
+    limited.args(["--fsize=41000", "--core=0", PROGRAM, "merchant", "shops", "--dir"]).arg(market.path("merchant"));
+    for _ in 0..2 {
+        let output = limited.output().unwrap();
+        assert!(!output.status.success() && !market.path("merchant/wallets/0/stamp-a").exists(), "{output:?}");
+    }
+    copy(&market, "merchant", "copy");
+    assert!(!is_held(&market, &till), "a folder that is no copy is held");
+    market.serve_backup("copy");
+    assert!(is_held(&market, &till));
+}
+
+/// booth-1
+#[test]
+fn a_copy_whose_log_is_torn_is_held() {
+    let (market, till) = with_money();
+    market.kill();
+    copy(&market, "merchant", "copy");
+    tear_log(&market, "copy");
+    market.serve_backup("copy");
+    assert!(is_held(&market, &till), "a torn copy is not held");
+}
+
+/// booth-1
+#[test]
+fn a_copy_that_is_put_over_the_folder_does_not_bring_back_a_replaced_key() {
+    let (market, thief) = with_money();
+    copy(&market, "merchant", "copy");
+    with_new_key(&market, &thief);
+    market.kill();
+    copy(&market, "copy", "merchant");
+    assert!(is_held(&market, &thief), "a replaced key withdrew the shop's money");
 }

@@ -8,7 +8,7 @@ use serde_json::json;
 use tallow_cashu::Hex;
 use tallow_cashu::token::Token;
 use tallow_cashu::treasury::{MeltQuote, MeltRequest};
-use tallow_wallet::Call;
+use tallow_wallet::{Call, Keyset, Output, Swap, random};
 
 /// assay-4
 #[test]
@@ -88,4 +88,32 @@ fn a_repeated_issue_says_that_its_token_has_expired() {
     assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
     let remarks = String::from_utf8(output.stderr).unwrap();
     assert!(remarks.contains("expired"), "an expired token was issued without a word");
+}
+
+/// booth-4
+#[test]
+fn a_preview_orders_no_payout_though_another_keyset_has_spent_the_secret() {
+    let (market, till) = Market::with_shop(&[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let token_in = |keyset: &Keyset| {
+        let mut swap = Swap::issue(&market.treasury, keyset.info.id, 64, random);
+        swap.outputs = vec![Output::new(keyset.info.id, 64, "a".repeat(64), random())];
+        let coins = market.client.swap(&swap, keyset).into_result().ok()?;
+        Some(Token { mint: market.url().into(), unit: keyset.info.unit.clone(), memo: None, coins })
+    };
+    assert!(market.take_back(&token_in(&market.keyset).unwrap()));
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    let mut twin = None;
+    until("a coin of the new keyset", || {
+        let active = market.client.active_keyset().into_result().ok();
+        twin = active.filter(|it| it.info.id != market.keyset.info.id).and_then(|it| token_in(&it));
+        twin.is_some()
+    });
+    let mut order = json!({ "token": twin.unwrap().to_string(), "destination": "account 7" });
+    let mut is_unspent = |is_preview: bool| {
+        order["preview"] = is_preview.into();
+        till.ok("POST", "/teller/cafe/payout", order.clone())["unspent"] == true
+    };
+    assert!(is_unspent(true) && is_unspent(true), "a preview ordered the payout");
+    assert!(!is_unspent(false) && !is_unspent(true));
 }

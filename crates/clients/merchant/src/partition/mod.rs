@@ -3,6 +3,7 @@
 //! Whatever arrives while a turn commits goes into the next, so a busy server syncs once for many sales.
 
 mod courier;
+mod opening;
 
 use crate::bank::Bank;
 use crate::chores::Chores;
@@ -53,10 +54,6 @@ pub struct Store {
     path: PathBuf,
 }
 
-fn has_stamp(folder: &Path) -> std::io::Result<bool> {
-    Ok(folder.read_dir()?.flatten().any(|entry| entry.file_name().to_string_lossy().starts_with("stamp")))
-}
-
 impl Store {
     pub fn create(path: &Path, name: &str, add: impl FnOnce(&mut Turn) -> Result<(), Error>) -> Result<Self> {
         let disk = OsDisk::new(path)?;
@@ -72,16 +69,16 @@ impl Store {
         if !Wallet::exists(&disk)? {
             return Ok(None);
         }
-        let had_stamp = has_stamp(path)?;
+        let own = opening::begin(&disk, path)?;
         let mut store = Self { wallet: Wallet::open(&disk, random())?, disk, path: path.into() };
-        // The wallet removes its stamps if a crash has cut its log short, which must not need an operator.
-        let was_cut_short = had_stamp && !has_stamp(path)?;
-        store.stamp(!was_cut_short)?;
+        store.stamp(|last| last.is_some_and(|it| own.contains(it)))?;
+        opening::end(&store.disk)?;
         Ok(Some(store))
     }
 
     /// Replaces the folder's stamp. If the last does not fit, the folder is a copy, and its shops are told so.
-    fn stamp(&mut self, holds_a_copy: bool) -> Result<(), Error> {
+    /// They are held too, unless `was_own` vouches for that stamp.
+    fn stamp(&mut self, was_own: impl Fn(Option<&Stamp>) -> bool) -> Result<(), Error> {
         let stamp = self.wallet.turn(|turn| {
             let (names, mut last) = (turn.shop_names()?, None);
             for name in &names {
@@ -96,7 +93,7 @@ impl Store {
             for name in &names {
                 let shop = &mut turn.shop(name)?;
                 is_copy.then(|| restores::note(shop).and_then(|()| shop.suspect_copy())).transpose()?;
-                (is_copy && holds_a_copy).then(|| restores::hold(shop)).transpose()?;
+                (is_copy && !was_own(last.as_ref())).then(|| restores::hold(shop)).transpose()?;
                 is_held |= restores::is_held(shop)?;
                 stamp.save(shop)?;
             }
@@ -112,10 +109,15 @@ impl Store {
         Ok(stamp.supersede(&self.disk)?)
     }
 
+    /// Has every copy so far noticed, even one that is put back over this very folder.
+    pub fn outdate_copies(&mut self) -> Result<(), Error> {
+        self.stamp(|_| true)
+    }
+
     pub fn snapshot(&mut self) -> Result<Snapshot, Error> {
         let snapshot = self.wallet.snapshot()?;
         // It has the present stamp, and must not fit that if it is put back.
-        self.stamp(false).map(|()| snapshot)
+        self.outdate_copies().map(|()| snapshot)
     }
 
     pub fn shops(&mut self) -> Result<Vec<(String, Settings, Profile)>, Error> {

@@ -190,7 +190,7 @@ impl Teller {
             }
             _ => return Ok(Progress::Waiting { reference: Some(quote.request().to_string()) }),
         };
-        let collected = !self.are_spent(&coins)?.contains(&false);
+        let collected = !self.are_spent(&coins, None)?.contains(&false);
         let token =
             Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins }.to_string();
         // The picture keeps the proofs too: without their blinding factors, the coins would not survive a revocation.
@@ -220,9 +220,21 @@ impl Teller {
         Err(Code::TokenSpent.because("this money was collected with another ticket, or has expired"))
     }
 
-    fn are_spent(&self, coins: &[Coin]) -> Reply<Vec<bool>> {
+    /// Asks in each coin's own keyset, since another may have spent the same secret. The ids must be whole.
+    fn has_spent_coin(&self, coins: &[Coin]) -> Reply<bool> {
+        let mut rest = coins.to_vec();
+        while let Some(id) = rest.first().map(|coin| coin.id) {
+            let of_keyset = Vec::from_iter(rest.extract_if(.., |coin| coin.id == id));
+            if self.are_spent(&of_keyset, Some(id))?.contains(&true) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    fn are_spent(&self, coins: &[Coin], keyset: Option<KeysetId>) -> Reply<Vec<bool>> {
         let ys = tallow_wallet::serials(coins.iter().map(|coin| &coin.secret));
-        let spends = heard(self.client.status(&StatusRequest { ys, keyset: None, receipts: false }))?;
+        let spends = heard(self.client.status(&StatusRequest { ys, keyset, receipts: false }))?;
         Ok(spends.iter().map(Option::is_some).collect())
     }
 
@@ -238,7 +250,7 @@ impl Teller {
         let keysets = self.keysets()?;
         if let Err(error) = token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()) {
             // The list lacks archived keysets, and this very payout may have spent coins of one.
-            return Err(if self.are_spent(&token.coins)?.contains(&true) {
+            return Err(if self.are_spent(&token.coins, None)?.contains(&true) {
                 Code::Untraced.because("the token is spent, and the bank no longer knows whether this payout did that")
             } else {
                 Error::Token(error).into()
@@ -256,7 +268,7 @@ impl Teller {
         let quote = MeltQuote::with_password(amount, destination.clone(), password);
         let (price, refund) = (show(amount, &self.unit), quote.refund(password));
         // The melt of a spent coin orders nothing, and tells whether this payout has spent it.
-        if is_preview && !self.are_spent(&token.coins)?.contains(&true) {
+        if is_preview && !self.has_spent_coin(&token.coins)? {
             return Ok(PayoutView { amount, price, refund, unspent: true });
         }
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {

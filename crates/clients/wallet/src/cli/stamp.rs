@@ -39,6 +39,11 @@ impl Stamp {
         Self::read(folder, &self.file).is_ok_and(|found| found == *self)
     }
 
+    /// All that fit the folder.
+    pub fn all_in(folder: &Path) -> Vec<Self> {
+        FILES.iter().filter_map(|file| Self::read(folder, file).ok()).collect()
+    }
+
     /// Makes the file for the stamp after `last`. Each command has a new one, so that an older database is noticed even if it
     /// is put back by a tool that skips unchanged files.
     pub fn next(last: Option<&Self>, disk: &dyn Disk, folder: &Path) -> io::Result<Self> {
