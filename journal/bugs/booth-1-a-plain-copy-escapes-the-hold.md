@@ -13,7 +13,11 @@ The torn log that kiosk-18 names is the usual case, not a rare one. While four c
 **Cause.** `cp` writes into the files that exist, so the stamp keeps its birth. A server changes its stamp only when it starts or makes a backup, so a copy from the same run fits.
 For a torn copy, `Store::open` takes the removed stamps for a crash, and never learns whether they fitted.
 
-**A fix to try.** Replace the stamp in `configure --new-key`, as `Store::snapshot` does. `supersede` makes the old file anew, so the copy's row would not fit.
-For torn copies, read both stamp files before `Wallet::open`, and hold the shops unless the saved stamp is one of them. See booth-3 too.
+**Fix.** `configure --new-key` replaces the stamp before it shows the key, so no earlier copy fits. A torn copy is held, since the server now
+[notes the stamps](booth-3-a-failing-disk-passes-for-a-restore.md) before the wallet removes them.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** One more commit for each new key.
+
+**Not covered.** If no key was replaced, a copy from the same run that is put over the folder still passes for the original, as a snapshot does.
+
+**Tests.** `a_copy_that_is_put_over_the_folder_does_not_bring_back_a_replaced_key` and `a_copy_whose_log_is_torn_is_held`.

@@ -11,7 +11,10 @@ Without the second failure, or at 32d1b9f9, it is `ready`.
 **Cause.** For a torn log, the wallet's database calls `remove_stamps` and then `end_log`. `Store::open` knows a crash from a copy only by seeing the stamps vanish during its own call.
 If the process ends before the new stamp is saved, the next one finds none, and takes the folder for a backup.
 
-**A fix to try.** Leave the stamps alone, and have `end_log` save "the log was cut short" in the same commit as the replayed rows. Suspect a copy if that row is set or the stamp does not fit,
-and hold only in the second case. That would also hold the torn copies of booth-1.
+**Fix.** Before it opens a wallet, the server notes the folder's stamps in `opening.json`, and keeps that until a new stamp is saved. It holds the shops unless their stamp is noted there.
+The file names its own birth, so a copy of it vouches for nothing, on a file system that keeps births.
+A row that says "the log was cut short" would need no file. It was not tried, since it changes how every wallet's database is opened.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** Three more syncs for each wallet at a start.
+
+**Test.** `a_start_that_fails_on_a_full_disk_is_not_taken_for_a_restore`.

@@ -11,6 +11,8 @@ It takes a wallet that uses one secret in two keysets, which docs/protocol.md al
 
 **Cause.** `Teller::are_spent` asks with `keyset: None`, which gives `SPENT` if any keyset has the secret. `pay_out` then sends the melt, sure that the bank will only repeat or refuse it.
 
-**A fix to try.** In a preview, ask for each run of coins with its own `keyset`, as `api/evidence.rs` does. The coins' ids are resolved by then.
+**Fix.** A preview asks about each coin in its own keyset. The teller's two other questions lead to no melt, and are unchanged.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** One request for each keyset of the token.
+
+**Test.** `a_preview_orders_no_payout_though_another_keyset_has_spent_the_secret`.

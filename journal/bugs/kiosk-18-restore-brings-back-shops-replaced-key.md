@@ -12,13 +12,12 @@ Reading a refund is held too, since it shows a token. The hold is saved with the
 | Option | Why not |
 |---|---|
 | `backup` marks its copy | It misses plain copies, and the backups of 0.5.0. |
-| Hold whenever the stamp does not fit | A crash in the middle of a write does that too: 4 of 4 at a limit on the log's size. So a folder whose stamps the wallet has just removed is not held. |
+| Hold whenever the stamp does not fit | A crash in the middle of a write does that too: 4 of 4 at a limit on the log's size. So a folder whose stamp [fitted before the wallet removed it](booth-3-a-failing-disk-passes-for-a-restore.md) is not held. |
 | Confirm each shop's key | A server has thousands. |
 
 **Cost.** One more command after each restore, and after a move to another disk.
 
 **What is open.** A snapshot of the whole disk keeps its stamp, and has the very bytes of a server that was only stopped. Nothing on that machine can tell.
 The bank could, if a new key used up a name there. That takes a swap, so a shop without coins or without its bank could not replace a leaked key. It was not tried.
-A plain copy of a running server whose log is torn is missed too.
 
 **Tests.** `a_restore_does_not_bring_back_a_replaced_key`, and `a_snapshot_does_not_bring_back_a_replaced_key`, which is expected to fail.

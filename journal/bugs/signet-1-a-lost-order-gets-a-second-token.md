@@ -11,6 +11,7 @@ It prints another token, and a wallet receives both. If the bank's backup has th
 |---|---|
 | Leave the keyset out of the secrets. | One plain secret under two keysets is two coins. |
 | Look for the first token's outputs or serials. | The loss took the outputs, and the token may not be spent yet. |
+| Have the command refuse the repeat. | With the name and the record both lost, it looks just like a new order. |
 | Undo basket-1's fix. | That bug hides customers' later earnings, and needs no repeated order. |
 | Let a treasury's named swap issue into a keyset that a loss retired. | Not tried. It changes what signers and sequencers admit. |
 
