@@ -19,4 +19,4 @@ The same happens if the lost history is given with `--store-backup`, even beside
 **A fix to try.** Count a donor as apart if it has left the leader's history, no recovery has read it, and its safeguards or freezes would change the leader's view.
 That mends the case of folders. A returning node must also keep its view and raise an alarm, as it does for spends.
 
-**Test.** None yet.
+**Test.** `a_copy_that_has_remedies_but_no_spend_of_its_own_needs_a_recovery`, marked as expected to fail. It has the case of a folder.

@@ -17,4 +17,4 @@ So the plan never gets `Doubt::Unreadable`.
 
 **A fix to try.** Report the slots of `withdrawn_damage` as damaged too. Check that one damaged store beside whole old ones still gives a bounded loss.
 
-**Test.** None yet.
+**Test.** `a_damaged_store_that_the_log_no_longer_reaches_still_reports_its_damage`, marked as expected to fail. It shows the cause in the store, and not the amount.

@@ -17,4 +17,4 @@ It exits with 0, and so does `status`. The coin gets a final 12001, though every
 
 **A fix to try.** Before an unknown loss, wait until at least one listed signer has given its seeds. The command cannot end without one anyway.
 
-**Test.** None yet. `a_recovery_from_an_older_folder_stops_at_a_seed_that_only_the_signers_have` needs a case in which the signers start late.
+**Test.** `an_unknown_loss_waits_until_a_signer_has_named_its_seeds`, marked as expected to fail.

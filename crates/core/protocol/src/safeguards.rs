@@ -21,6 +21,16 @@ pub struct Safeguards {
     limits: Limits,
 }
 
+impl Safeguards {
+    /// Whether a recovery has left this view no treasury key, and the other does not descend from that recovery.
+    ///
+    /// Release 0.5.0 recorded no replaced keys, so the other's may be an older one that this view cannot name.
+    fn has_voided_treasury_keys_of(&self, other: &Self) -> bool {
+        let is_emptied = self.treasury_keys.is_empty() && !self.replaced_keys.is_empty();
+        is_emptied && self.replaced_keys.is_disjoint(&other.replaced_keys)
+    }
+}
+
 impl View {
     /// What a recovery must keep of this view, whichever history goes on.
     pub fn safeguards(&self) -> Safeguards {
@@ -51,6 +61,8 @@ impl View {
             self.terms.limits = lower(self.terms.limits, other.limits);
         }
         let all = || others.iter().chain([&own]);
+        let outdated = all().filter(|it| all().any(|other| other.has_voided_treasury_keys_of(it)));
+        controls.replaced_keys.extend(outdated.flat_map(|it| &it.treasury_keys));
         self.treasury_keys = surviving(all().map(|it| &it.treasury_keys), &mut controls.replaced_keys);
         controls.feed_keys = surviving(all().map(|it| &it.feed_keys), &mut controls.replaced_keys);
         let furthest = all().max_by_key(|it| (it.revoked_seeds, it.later_receipt_keys.len())).unwrap_or(&own);

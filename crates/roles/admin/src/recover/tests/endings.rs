@@ -272,3 +272,23 @@ fn resume_slowly(down: &[u32]) {
     assert!(has_word);
     assert!(cx.halted.is_none(), "it has not waited for the election");
 }
+
+#[test]
+#[ignore = "known bug: crank-3"]
+#[should_panic(expected = "it began a generation before any signer had named its seeds")]
+fn an_unknown_loss_waits_until_a_signer_has_named_its_seeds() {
+    let mut bank = Bank::new(20, 10);
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    bank.silence(&[4, 5, 6]);
+    assert_eq!(bank.inventory(&bank.known(&[])).plan().unwrap().exposure(), Exposure::Unknown);
+    let options = RecoverOptions { accepted_loss: Some(1000), ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    for tick in 0..800 {
+        cx.now = Duration::from_millis(25 * tick);
+        let order = bank.serve(&mut admin, &mut cx);
+        assert!(order.is_none(), "it began a generation before any signer had named its seeds");
+        if cx.halted.is_some() {
+            break;
+        }
+    }
+}

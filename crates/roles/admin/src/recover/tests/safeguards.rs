@@ -1,7 +1,8 @@
 //! Keys, pauses and limits on which histories differ.
 
 use super::*;
-use tallow_cashu::Hex;
+use crate::recover::running::is_whole;
+use tallow_cashu::{Hex, Point};
 use tallow_protocol::{Limits, NamedOperator, Pooled, Service, Terms, View};
 
 const EVE: NodeId = NodeId(NamedOperator::IDS.start);
@@ -81,4 +82,67 @@ fn a_pooled_freeze_of_every_epoch_covers_those_that_the_lead_has_opened_since() 
     let time = Command::Time(fixture::view(2).active_epoch().ends_at);
     let (bank, _) = forked(&[time], &[1, 2].map(|epoch| Command::Freeze { epoch, frozen: true }));
     assert_eq!(Vec::from_iter(bank.plan().unwrap().view().epochs.iter().map(|it| it.frozen)), [true; 3]);
+}
+
+/// The view after a recovery from backups that end with these commands, beside a folder that has a later view.
+fn restored(commands: &[Command], folder: &View) -> View {
+    let (mut bank, folder) = (Bank::new(20, 10), View { version: 14, ..folder.clone() });
+    (10..=15).for_each(|id| bank.store_on(id, after(summary(1, 20, 10), commands)));
+    let own_marks = &[LastSeen { mark: summary(1, 20, 14).history.head(), ..LastSeen::default() }];
+    Inventory { own_marks, own_view: Some(&folder), ..bank.inventory(&bank.known(&[])) }.plan().unwrap().view()
+}
+
+/// The key was 61, then 62, then 63. These are the views after a restore from the time of 62, and then from that of 61.
+fn restored_twice(rotate: fn(Vec<Point>) -> Command) -> [View; 2] {
+    let [first, second, third] = [61, 62, 63].map(|key| [rotate(vec![Hex([key; 33])])]);
+    let between = restored(&second, &after(summary(1, 20, 14), &third).ledger.view);
+    let last = restored(&first, &between);
+    [between, last]
+}
+
+/// crank-4
+#[test]
+fn a_second_restore_brings_back_no_treasury_key_that_was_replaced_without_a_record() {
+    let [between, last] = restored_twice(Command::TreasuryKeysUnrecorded);
+    assert_eq!(keys(&between), [50]);
+    assert_eq!(keys(&last), [50], "a replaced treasury key is back");
+    assert!(last.controls.replaced_keys.contains(&Hex([61; 33])));
+
+    let (mut renewed, mut fork) = (between.clone(), between);
+    renewed.apply(15, &Command::TreasuryKeys(vec![Hex([64; 33])]));
+    fork.apply(15, &Command::FeedKeys(vec![Hex([51; 33])]));
+    renewed.tighten(&[fork.safeguards(), last.safeguards()]);
+    assert_eq!(keys(&renewed), [64, 51], "a key that was made after the recovery stays");
+}
+
+#[test]
+#[ignore = "known bug: pawl-1"]
+#[should_panic(expected = "a replaced feed key is back")]
+fn a_second_restore_brings_back_no_feed_key_that_was_replaced_without_a_record() {
+    let [between, last] = restored_twice(Command::FeedKeysUnrecorded);
+    assert_eq!(between.controls.feed_keys, []);
+    assert!(!last.controls.feed_keys.contains(&Hex([61; 33])), "a replaced feed key is back");
+}
+
+#[test]
+#[ignore = "known bug: crank-1"]
+#[should_panic(expected = "there is nothing to recover, though a copy has remedies")]
+fn a_copy_that_has_remedies_but_no_spend_of_its_own_needs_a_recovery() {
+    let is_whole_beside = |spends: Position, commands: &[Command]| {
+        let mut bank = Bank::new(10, 10);
+        let log = bank.log(1, 10, 10);
+        install(log, Some(None));
+        log.report.committed = Some(open_term(log));
+        let log = log.clone();
+        let mut lost = summary(1, spends, 12);
+        commands.iter().for_each(|command| lost.ledger.view.apply(12, command));
+        bank.store_on(15, lost);
+        bank.store_of(15).written = summary(1, spends, spends).history.head();
+        bank.give_folder(15);
+        is_whole(&log, &bank.inventory(&bank.known(&[])))
+    };
+    assert_eq!([10, 11].map(|spends| is_whole_beside(spends, &[])), [true, false]);
+    let remedies =
+        [Command::TreasuryKeys(vec![Hex([60; 33])]), Command::Pause { service: Service::Payouts, paused: true }];
+    assert!(!is_whole_beside(10, &remedies), "there is nothing to recover, though a copy has remedies");
 }
