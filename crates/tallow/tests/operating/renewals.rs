@@ -2,7 +2,7 @@
 
 use crate::bank::{PATIENCE, copy_folder, verdict};
 use crate::rig::{Backup, Rig};
-use crate::treasury_losses::{accept, restore};
+use crate::treasury_losses::{accept, await_loss, restore};
 use serde_json::{Value, json};
 use tallow_cashu::Code;
 use tallow_wallet::{Outcome, Swap, random};
@@ -79,4 +79,23 @@ fn a_melt_with_change_whose_payout_is_on_file_is_not_refused_for_its_keyset() {
         let answer: Outcome<Value> = rig.client().post("/v1/melt/treasury", &melt);
         assert!(!matches!(answer, Outcome::Refused(it) if it.is(Code::KeysetInactive)), "a paid melt gets 12002");
     }
+}
+
+/// sim-1774
+#[test]
+fn payments_clear_once_the_freezes_that_recover_lists_are_ended() {
+    let mut rig = Rig::new(&[]);
+    let coins = rig.issue(64);
+    rig.await_health();
+    rig.run(&["freeze", "1"]);
+    let backup = rig.back_up("all");
+    rig.restore(&backup);
+    await_loss(&rig);
+    let report = rig.run(&["recover", "--accept-loss=100"]);
+    for (end, _) in report.match_indices(" is frozen") {
+        rig.run(&["unfreeze", report[..end].rsplit(' ').next().unwrap()]);
+    }
+    assert!(report.matches(" is frozen").count() > 1, "only the old keyset's freeze is listed: {report}");
+    rig.await_health();
+    assert_eq!(verdict(&rig.client(), &coins, PATIENCE).unwrap(), 200);
 }

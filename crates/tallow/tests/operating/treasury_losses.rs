@@ -47,7 +47,7 @@ pub fn listed(bank: &Bank, list: &str, after: u64) -> Vec<Value> {
     String::from_utf8(printed).unwrap().lines().map(|line| line.parse().unwrap()).collect()
 }
 
-fn await_loss(bank: &Bank) {
+pub fn await_loss(bank: &Bank) {
     let said = || String::from_utf8(tallow(bank.dir(), &["recover"]).stdout).unwrap();
     until("the loss to be stated", || ["The loss is unknown", "at most"].iter().any(|it| said().contains(it)));
 }

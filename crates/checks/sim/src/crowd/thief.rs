@@ -29,10 +29,12 @@ impl Crowd {
         let epochs = &world.log().view().epochs;
         // An heir that still waits is listed before the active one.
         let is_later = |new: &&Epoch| new.starts_at != own.starts_at || new.expires_at > own.expires_at;
-        let is_copy =
-            |new: &Epoch| epochs.iter().any(|old| (old.ends_at, old.expires_at + 1) == (new.ends_at, new.expires_at));
-        !world.log().ledger().losses.is_empty()
-            && epochs.iter().skip_while(|it| it.number != own.number).skip(1).filter(is_later).any(is_copy)
+        epochs
+            .iter()
+            .skip_while(|it| it.number != own.number)
+            .skip(1)
+            .filter(is_later)
+            .any(|it| world.log().is_heir(it))
     }
 
     pub(super) fn forge(&mut self, world: &mut World, keyset: KeysetId) -> Option<()> {

@@ -46,7 +46,7 @@ pub(super) fn unlisted(silent: &[Silent]) -> Vec<String> {
     silent.iter().filter(|node| node.id.is_none()).map(|node| node.name.clone()).collect()
 }
 
-fn in_force(view: &View) -> Vec<String> {
+pub(super) fn in_force(view: &View) -> Vec<String> {
     let frozen = view.epochs.iter().filter(|epoch| epoch.frozen && epoch.state <= EpochState::Retired);
     let paused = view.paused.iter().map(|service| format!("{} are paused", service.name()));
     frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)).chain(paused).collect()
