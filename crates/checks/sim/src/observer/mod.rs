@@ -341,9 +341,13 @@ impl Observer {
                     Some(stamp) => self.holding_mints.contains(&stamp.mark.generation()),
                     None => !self.holding_mints.is_empty(),
                 };
+                let knows_time = || {
+                    self.ordered_losses.is_empty()
+                        || verdicts.stamp.is_some_and(|it| self.tree.had_regained_time(it.mark))
+                };
                 let is_alarming = |objection| match objection {
                     Objection::MintsHeld => !may_hold,
-                    Objection::HadExpired => !self.tree.has_noted_furthest_time() && self.ordered_losses.is_empty(),
+                    Objection::HadExpired => !self.tree.has_noted_furthest_time() && knows_time(),
                     Objection::Restricted(_) => false,
                     _ => true,
                 };

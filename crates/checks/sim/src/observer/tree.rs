@@ -228,6 +228,14 @@ impl Tree {
         self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_note(bytes)))
     }
 
+    /// Whether the generation of this entry had noted by then that log time is past any lost history's.
+    pub(super) fn had_regained_time(&self, by: Mark) -> bool {
+        let note = borsh::to_vec(&Entry::Command(Command::TimeRegained)).expect("a vector takes any write");
+        std::iter::successors(self.find(by), |sent| self.find(sent.parent))
+            .take_while(|sent| sent.mark.generation() == by.generation())
+            .any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if bytes[..] == note))
+    }
+
     /// Whether any leader has moved log time past this second.
     pub(super) fn has_passed(&self, second: u64) -> bool {
         let is_past =
