@@ -17,7 +17,7 @@ PAST_OVERLAP_SECONDS = EPOCH_SECONDS / 5
 @pytest.fixture
 def bank(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Bank]:
     """A bank with short epochs, whose coins outlive the test."""
-    flags = ["--epoch", f"{EPOCH_SECONDS}s", "--spendable", "120s", "--retry-window", "20s"]
+    flags = ["--epoch", f"{EPOCH_SECONDS}s", "--spendable", "1h", "--retry-window", "20s"]
     with running_bank(tmp_path_factory.mktemp("bank"), *flags) as running:
         yield running
 
