@@ -66,6 +66,12 @@ const fn lossy(scenario: Scenario) -> Scenario {
 
 /// The longest come first, so that they start first.
 pub const SCENARIOS: &[Scenario] = &[
+    lossy(plain("stray", "Recovers without a zone that alone holds spends, and then starts it", |stage| {
+        recovery::stray(stage, Signal::KILL)
+    })),
+    lossy(plain("frozen-stray", "Recovers without a zone that alone holds spends, and then wakes it", |stage| {
+        recovery::stray(stage, Signal::STOP)
+    })),
     proxied("cut-zones", "Cuts each zone off", |stage| links::cut_zones(stage, true, true)),
     proxied("mute-zones", "Loses all that each zone sends to the others", |stage| links::cut_zones(stage, true, false)),
     proxied("deaf-zones", "Loses all that is sent to each zone", |stage| links::cut_zones(stage, false, true)),
@@ -173,12 +179,6 @@ pub const SCENARIOS: &[Scenario] = &[
     lossy(proxied("short-range", "Loses spends from the logs and from some ranges", recovery::short_range)),
     lossy(proxied("empty-range", "Empties every replica of some ranges", recovery::empty_range)),
     lossy(plain("restored-logs", "Restores all three logs from backups after a power cut", recovery::restored_logs)),
-    lossy(plain("stray", "Recovers without a zone that alone holds spends, and then starts it", |stage| {
-        recovery::stray(stage, Signal::KILL)
-    })),
-    lossy(plain("frozen-stray", "Recovers without a zone that alone holds spends, and then wakes it", |stage| {
-        recovery::stray(stage, Signal::STOP)
-    })),
     upgrading("upgrade", "Kills an earlier release under load, and starts this one", upgrade::plain),
     upgrading("upgrade-dead-nodes", "Upgrades while a store and a signer are dead", upgrade::dead_nodes),
     upgrading("upgrade-recovered", "Upgrades a bank that was recovered twice, and restores a zone", upgrade::recovered),
