@@ -36,4 +36,7 @@ We guess that queries wait behind restores for the signers' background threads.
 
 From the start of the run either change passes, which shows only that it moves the seed. Neither was adopted. Next we would let small queries go before restores at the signer.
 
-**Test.** No sure test: any change moves the seed.
+**And in `175 --market`** at 47d206b9, which is in CI's range and passed at 32d1b9f9. The bank is again 16 times as slow. Most of a restored user's queries get a 503 or no answer,
+and it is still walking at 90 s. We read only that much of the trace, tried no fix, and did not find which commit moved the seed. So a regression is not ruled out.
+
+**Test.** `.ci/run` expects that seed to fail in this way. Any change can move it.
