@@ -76,3 +76,21 @@ The check now excuses an entry if the recovery accepts a loss, and goes on from 
 
 A second reader (a model) agreed that the check was wrong, but found the excuse wider than it need be: it should also require that no answer or folder shows a later term. That is not done.
 The same reader found the fix of sim-41350066 sound, but for a late answer to an earlier order, which would release the other logs early.
+
+## After `32d1b9f9`
+
+Readers (models) who wrote none of these changes compared them by reading. The changed tests that are not listed were found as strict, or stricter.
+
+| Check | Verdict |
+|---|---|
+| Simulator, `HadExpired` | relic-5's fix gives this 503 after a loss. The first excuse lasted for the whole run, which was too wide. It now ends at `TimeRegained`, but still covers bounded losses and older generations. |
+| Simulator, `was_ended_by_loss` | Needed, since a loss replaces the active keyset. But it also excuses a 12002 from before the loss. |
+| Simulator, `salvage.rs` | It accepts a stand-in for any two claims of a serial, even uncommitted ones, and never demands one. `accounts.rs` copies stitch-1's double count. |
+| The simulated operator | After seeds 1774 and `9 --at-risk` failed, it ends the freezes that a loss passes on. In the version that was read, that could hide one that nobody ordered. It also gives up every spare seed, so it never meets relic-10's refusal. |
+| `verdict()` of the process tests | It goes on to the active keyset after a 12002. That is stricter where a 400 is expected, but misses a keyset that was wrongly retired. |
+| assay-6's test, and the first promise | Both ask for less: a lock that names its keyset can be spent under another, as a coin of its own. Two readers agreed that each coin still clears once. The simulator never spends both. |
+| roll-3's test | Weaker for two rotations by 0.5.0: no key then survives, where the third did. |
+| quote-1's test; two of the teller | Narrower. The first no longer covers a withdrawal with an id. No test sees "All is well" on the status page. |
+| `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry` | It demands the filing that causes stitch-4. |
+| `test_rotation.py` | Its coins lived 120 s, and expired in one run on a busy machine. They now live an hour. As strict. |
+| `old_data/recovered.rs` | It now gives `--without archive` for its relocated archive. As strict. |
