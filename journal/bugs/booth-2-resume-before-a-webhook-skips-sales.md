@@ -13,3 +13,5 @@ replaced first. The fix of awning-11 misses this, and did not cause it.
 **A fix to try.** Keep the cursor if the shop has had any hold: `restores::hold` can set `WAS_SET` once it has placed it. A first webhook that is set long after a move would then get old events.
 
 It is **open**. No fix was tried, and it has no test yet.
+
+[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.

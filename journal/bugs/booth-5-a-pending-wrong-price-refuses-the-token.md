@@ -12,3 +12,5 @@ Post the token that paid to `orders/1/token`. It gets 400, `wrong_amount`. With 
 **A fix to try.** While the order `is_unconfirmed`, turn `WrongAmount` into `not_known_yet()`, as `refuse_excess` does for `overpaid`.
 
 It is **open**. No fix was tried, and it has no test yet.
+
+[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.

@@ -12,3 +12,5 @@ After `unfreeze` it is `returned`. With `pause deposits` in place of the freeze 
 **A fix to try.** Save in the payout that its refund is paid as soon as the bank says so, and let the state and `tied_up` go by that.
 
 It is **open**. No fix was tried, and it has no test yet.
+
+[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.
