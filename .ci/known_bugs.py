@@ -12,11 +12,12 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
 
-from bug_scripts import ROOT, list_scripts, run_scripts
-
+ROOT = Path(__file__).resolve().parent.parent
+PYTEST = ROOT / "interop/.tools/python/bin/pytest"
 PAGE = "README.md"
 ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
-MARK = re.compile(
+PYTHON_MARK = re.compile(rf'@known_bug\("(?P<ids>{ID}(?:, {ID})*)"\)\ndef (?P<test>\w+)')
+RUST_MARK = re.compile(
     rf'#\[ignore = "known bug: (?P<ids>{ID}(?:, {ID})*)"\]\s*'
     r'#\[should_panic\(\s*expected = "[^"]{10,}"\s*\)\]\s*'
     r"(?:async )?fn (?P<test>\w+)"
@@ -30,11 +31,11 @@ class Mark:
     file: Path
 
 
-def read_marks() -> Iterator[Mark]:
-    for file in sorted(ROOT.glob("crates/**/*.rs")):
+def read_marks(files: str, opening: str, form: re.Pattern[str]) -> Iterator[Mark]:
+    for file in sorted(ROOT.glob(files)):
         text = file.read_text()
-        for start in re.finditer(r'#\[ignore = "known', text):
-            mark = MARK.match(text, start.start())
+        for start in re.finditer(re.escape(opening), text):
+            mark = form.match(text, start.start())
             if mark is None:
                 line = text.count("\n", 0, start.start()) + 1
                 sys.exit(f"{file.relative_to(ROOT)}:{line}: this mark is not of the form in CONTRIBUTING.md")
@@ -78,7 +79,7 @@ def run_program(program: str, folder: Path, marks: list[Mark]) -> tuple[list[str
     return list(paths.values()), ran.returncode == 0
 
 
-def run(marks: list[Mark], whole: bool) -> bool:
+def run_in_rust(marks: list[Mark], whole: bool) -> bool:
     programs, began = list(build(marks, whole)), time.monotonic()
     with ThreadPoolExecutor(len(programs) or 1) as pool:
         results = list(pool.map(lambda built: run_program(built[0], built[1], marks), programs))
@@ -89,7 +90,12 @@ def run(marks: list[Mark], whole: bool) -> bool:
     return not missed and all(passed for _, passed in results)
 
 
-def compare_with_page(marks: list[Mark], scripts: dict[str, Path]) -> Iterator[str]:
+def run_in_python(marks: list[Mark]) -> bool:
+    tests = [f"{mark.file}::{mark.test}" for mark in marks]
+    return not tests or subprocess.run([PYTEST, *tests], cwd=ROOT, check=False).returncode == 0
+
+
+def compare_with_page(marks: list[Mark]) -> Iterator[str]:
     section = (ROOT / PAGE).read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
     described: set[str] = set()
     for lines in re.findall(r"(?ms)^- (.*?)(?=^- |^#|\Z)", section):
@@ -101,11 +107,11 @@ def compare_with_page(marks: list[Mark], scripts: dict[str, Path]) -> Iterator[s
         ids = set(heading[1].split(", "))
         described |= ids
         tests = [mark.test for mark in marks if ids.intersection(mark.ids)]
-        if not tests and ids.isdisjoint(scripts) and not re.search("No sure test|No test yet", item):
-            yield f"{heading[1]} is in {PAGE}, but has neither a marked test nor a script."
+        if not tests and not re.search("No sure test|No test yet", item):
+            yield f"{heading[1]} is in {PAGE}, but has no marked test."
         if tests and not any(f"`{test}`" in item for test in tests):
             yield f"{PAGE} does not name the test of {heading[1]}, `{tests[0]}`."
-    places = {bug: mark.file for mark in marks for bug in mark.ids} | scripts
+    places = {bug: mark.file for mark in marks for bug in mark.ids}
     for bug in sorted(places.keys() - described):
         yield f"{bug} has a test in {places[bug]}, but is not in {PAGE}."
 
@@ -115,21 +121,24 @@ def main() -> None:
     parser.add_argument("action", choices=["list", "run", "check"])
     parser.add_argument("ids", nargs="*", help="list or run only the tests of these bugs")
     arguments = parser.parse_args()
-    marks, wanted = list(read_marks()), set(arguments.ids)
-    scripts = {bug: script for bug, script in list_scripts().items() if not wanted or bug in wanted}
-    if unknown := wanted.difference(scripts, *(mark.ids for mark in marks)):
+    in_rust = list(read_marks("crates/**/*.rs", '#[ignore = "known', RUST_MARK))
+    in_python = list(read_marks("interop/*.py", "@known_bug", PYTHON_MARK))
+    marks, wanted = in_rust + in_python, set(arguments.ids)
+    if unknown := wanted.difference(*(mark.ids for mark in marks)):
         sys.exit(f"No test is marked with {', '.join(sorted(unknown))}.")
     chosen = [mark for mark in marks if not wanted or wanted.intersection(mark.ids)]
     if arguments.action == "list":
         for mark in chosen:
             print(", ".join(mark.ids), mark.test, mark.file, sep="\t")
-        for bug, script in scripts.items():
-            print(bug, "a script", script.relative_to(ROOT), sep="\t")
     elif arguments.action == "run":
-        passed = [run(chosen, whole=not wanted), run_scripts(list(scripts.values()))]
+        passed = [
+            run_in_rust([mark for mark in chosen if mark in in_rust], whole=not wanted),
+            # With no id they are left to `pytest interop`, which runs them with the rest.
+            run_in_python([mark for mark in in_python if wanted.intersection(mark.ids)]),
+        ]
         sys.exit(0 if all(passed) else 1)
     else:
-        sys.exit("\n".join(compare_with_page(marks, list_scripts())) or None)
+        sys.exit("\n".join(compare_with_page(marks)) or None)
 
 
 if __name__ == "__main__":

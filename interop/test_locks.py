@@ -1,8 +1,15 @@
 """Coins locked to a public key (NUT-11)."""
 
+from contextlib import suppress
+from functools import partial
+from pathlib import Path
+
 import pytest
 
 from conftest import Wallets
+from marks import KnownBugError, known_bug
+from proxy import running_proxy
+from test_own_wallet import tallow_wallet
 from wallets import STOCK_WALLETS, CashuTs, Nutshell, Wallet, WalletError
 
 # The bank's code, cdk-cli's name for it, or a wallet's own complaint that it cannot sign.
@@ -45,3 +52,23 @@ def test_the_bank_accepts_that_signature_by_the_right_key(wallets: Wallets) -> N
     payee = wallets.empty(CashuTs)
     payee.receive_with_own_signature(wallets.funded(CashuTs, 100).send(37, lock_to=payee.public_key()))
     assert payee.balance() == 37
+
+
+@known_bug("trail-22, kc-10")
+def test_nutshell_loses_nothing_with_the_reply_to_a_locked_payment(wallets: Wallets, tmp_path: Path) -> None:
+    with running_proxy(wallets.bank) as proxy:
+        shop = partial(tallow_wallet, tmp_path)
+        payer = Nutshell(wallets.folders.mktemp("payer"), proxy.url)
+        # A stock wallet goes to the URL in its token, so this one must name the proxy.
+        shop("init", "--url", proxy.url)
+        shop("receive", wallets.bank.issue(4096))
+        payer.receive(shop("send", "4096"))
+
+        proxy.losing.set()
+        with suppress(WalletError):
+            shop("receive", payer.send(1000, lock_to=shop("keys").split()[1]), "--locked-to-key=1000")
+        assert not proxy.losing.is_set(), "no reply was lost"
+
+        payer.restore()
+        if (left := payer.balance() + int(shop("balance").split()[0])) != 4096:
+            raise KnownBugError(f"payer and payee have {left} of 4096")

@@ -8,7 +8,8 @@ import pytest
 
 from bank import TALLOW
 from conftest import Wallets
-from wallets import STOCK_WALLETS, Wallet
+from marks import KnownBugError, known_bug
+from wallets import STOCK_WALLETS, CashuTs, Nutshell, Wallet
 
 
 def tallow_wallet(folder: Path, *arguments: str, status: int = 0) -> str:
@@ -75,3 +76,21 @@ def test_payments_that_were_settled_early_hide_nothing_from_a_restore(
     theirs = wallets.empty(kind)
     theirs.restore_from(words)
     assert theirs.balance() == 1042
+
+
+@known_bug("kc-26")
+def test_nutshell_restores_the_coins_behind_a_gap_that_nut_13_allows(wallets: Wallets, tmp_path: Path) -> None:
+    words = tallow_wallet(tmp_path, "init", "--url", wallets.bank.url)
+    owner, theirs = wallets.empty(CashuTs), wallets.empty(Nutshell)
+    owner.restore_from(words)
+    owner.receive(wallets.bank.issue(100))
+    # The unpaid invoices of release 0.4.0 left such gaps.
+    owner.skip_counters(200)
+    owner.receive(wallets.bank.issue(37))
+    owner.restore()
+    assert owner.balance() == 137
+
+    theirs.restore_from(words)
+    if theirs.balance() == 100:
+        raise KnownBugError("the restore stopped at the gap")
+    assert theirs.balance() == 137

@@ -7,6 +7,7 @@ import pytest
 
 from bank import Bank, running_bank
 from conftest import Wallets
+from marks import KnownBugError, known_bug
 from wallets import STOCK_WALLETS, CashuTs, CdkCli, Nutshell, Wallet, WalletError
 
 EPOCH_SECONDS = 15
@@ -100,3 +101,15 @@ def test_a_long_dormant_cdk_cli_must_swap_before_it_can_receive(bank: Bank, wall
     dormant.receive(dormant.send(1, lock_to=dormant.public_key()))
     dormant.receive(token)
     assert_can_spend(wallets, dormant, 137)
+
+
+@known_bug("kc-26")
+def test_a_long_dormant_cdk_cli_receives_at_once(bank: Bank, wallets: Wallets) -> None:
+    dormant = wallets.funded(CdkCli, 100)
+    wait_for_an_unannounced_keyset(bank)
+    try:
+        dormant.receive(bank.issue(37))
+    except WalletError as error:
+        if "keyset id does not match" in str(error):
+            raise KnownBugError from error
+        raise

@@ -1,6 +1,7 @@
 """One small adapter for each stock wallet. Every operation is a new process, so all state is the wallet's own."""
 
 import hashlib
+import json
 import re
 import shutil
 import subprocess
@@ -94,6 +95,13 @@ class CashuTs(Wallet):
     def receive_with_own_signature(self, token: str) -> None:
         """Signs for locked coins whatever their lock says, which no stock wallet does by itself."""
         self._run("receive-with-own-signature", token)
+
+    def skip_counters(self, count: int) -> None:
+        """Leaves that many counters unused, in each keyset that it has used."""
+        file = self.folder / "wallet.json"
+        saved = json.loads(file.read_text())
+        saved["counters"] = {keyset: counter + count for keyset, counter in saved["counters"].items()}
+        file.write_text(json.dumps(saved))
 
     def mint_quote(self, amount: int) -> tuple[str, str]:
         """Returns a quote that is locked to the wallet's key, and the request that pays it."""

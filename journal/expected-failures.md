@@ -14,7 +14,7 @@ does fail it once the bug is gone. A test that merely fails somehow would go on 
 | **`#[ignore = "known bug: ID"]` and `#[should_panic(expected = "…")]`** | Chosen. The message picks out one assertion, and a fix deletes two lines. |
 
 Cargo cannot select tests by the reason for ignoring them, and runs test programs one after another. So `.ci/known_bugs.py` finds the marks, runs
-the programs side by side, and compares the ids with the README. The two tests of Nutshell are in Rust so that there is only one mark.
+the programs side by side, and compares the ids with the README. A bug that needs a stock wallet is in `interop/`, under pytest's strict `xfail` for one exception of its own.
 
 ## Making them sure
 

@@ -7,4 +7,4 @@
 **No fix is possible here.** The locked outputs' secrets were random, and only in Nutshell's memory. The bank saw them blinded, so it cannot give them back.
 Nor can it undo the swap: it cannot tell a lost reply from one that arrived, whose coins may be anywhere. Nutshell must save its outputs first.
 
-**Test.** `known-bugs/trail-22.py`, which stays a script since only Nutshell itself shows the bug.
+**Test.** `test_nutshell_loses_nothing_with_the_reply_to_a_locked_payment` in `interop/`, which is expected to fail. Only Nutshell itself shows the bug.
