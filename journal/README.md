@@ -33,6 +33,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Noticing that disks have gone back in time](old-disks.md)
 - [Bringing a stopped bank back](recovery.md)
 - [Generations that know nothing of each other](rival-generations.md)
+- [A loss opens no keyset](no-new-keyset-at-a-loss.md)
 - [What a fork within one term leaves behind](forks-within-a-term.md)
 - [A window for replication](replication-window.md)
 - [Failover timing](failover-timing.md)

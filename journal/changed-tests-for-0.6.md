@@ -84,10 +84,10 @@ Readers (models) who wrote none of these changes compared them by reading. The c
 | Check | Verdict |
 |---|---|
 | Simulator, `HadExpired` | relic-5's fix gives this 503 after a loss. The first excuse lasted for the whole run, which was too wide. It now ends at `TimeRegained`, but still covers bounded losses and older generations. |
-| Simulator, `was_ended_by_loss` | Needed, since a loss replaces the active keyset. But it also excuses a 12002 from before the loss. |
+| Simulator, `was_ended_by_loss` | It also excused a 12002 from before the loss. It is gone, since a loss [opens no keyset](no-new-keyset-at-a-loss.md) now. |
 | Simulator, `salvage.rs` | It accepts a stand-in for any two claims of a serial, even uncommitted ones, and never demands one. `accounts.rs` copies stitch-1's double count. |
-| The simulated operator | After seeds 1774 and `9 --at-risk` failed, it ends the freezes that a loss passes on. In the version that was read, that could hide one that nobody ordered. It also gives up every spare seed, so it never meets relic-10's refusal. |
-| `verdict()` of the process tests | It goes on to the active keyset after a 12002. That is stricter where a 400 is expected, but misses a keyset that was wrongly retired. |
+| The simulated operator | After seeds 1774 and `9 --at-risk` failed, it ended the freezes that a loss passed on, which could hide one that nobody ordered. That is undone. It gives up every spare seed, so it never meets relic-10's refusal. |
+| `verdict()` of the process tests | It went on to the active keyset after a 12002, and so missed a keyset that was wrongly retired. That is undone. |
 | assay-6's test, and the first promise | Both ask for less: a lock that names its keyset can be spent under another, as a coin of its own. Two readers agreed that each coin still clears once. The simulator never spends both. |
 | roll-3's test | Weaker for two rotations by 0.5.0: no key then survives, where the third did. |
 | quote-1's test; two of the teller | Narrower. The first no longer covers a withdrawal with an id. No test sees "All is well" on the status page. |

@@ -1,6 +1,6 @@
 # signet-2: a restore that forgets a recovery strands that recovery's coins
 
-**Found by** a tester of the fix of [basket-1](basket-1-after-bank-accepts-loss-shops-words.md) (a model). That fix caused it, and no release has it. It is the same bug as [darn-1](darn-1-a-restore-strands-the-keysets-of-forgotten-recoveries.md), which has the fix and what that leaves.
+**Found by** a tester of the fix of [basket-1](basket-1-after-bank-accepts-loss-shops-words.md) (a model). That fix caused it, and no release has it. It is the same bug as [darn-1](darn-1-a-restore-strands-the-keysets-of-forgotten-recoveries.md), which has the fix.
 
 **Steps.** Back up every disk and the operator's folder. Accept a loss twice, and issue a coin. Put all the backups back, and accept a loss that covers the coin.
 Its swap gets 12001. After only one forgotten loss, or before that fix, it clears.

@@ -5,7 +5,6 @@
 - **Cause.** A loss replaces the active keyset, and the new one inherits its freeze. That is right, or a recovery would restart a bank that was stopped after a theft.
   But the report took its list of freezes from the plan, which lacks the new keysets, so it named only epoch 1.
   The simulator's operator missed the freeze too. It looked for one only once history had forked, and here nothing was in fact lost.
-- **Fix.** The final report lists the freezes in the new leader's view. The simulator's operator ends inherited freezes even without a fork.
-  It reads the log, not the report, so that change alone makes the seed pass. No judge, limit or seed changed.
-- **Not covered.** A dry run still lists only the keysets that exist before the recovery.
-- **Tests.** `payments_clear_once_the_freezes_that_recover_lists_are_ended` for the report, and seed 1774 for the simulator's operator.
+- **The first fix.** The final report lists the freezes in the new leader's view. The simulator's operator also ended inherited freezes without a fork, which could hide one that nobody had ordered.
+- **Fix.** A loss [opens no keyset](../no-new-keyset-at-a-loss.md) any more. The simulator's operator is as it was before.
+- **Tests.** `payments_clear_once_the_freezes_that_recover_lists_are_ended`, and seed 1774.

@@ -48,14 +48,6 @@ pub struct Amendment {
     pub controls: crate::Controls,
 }
 
-/// One that changes nothing.
-impl From<View> for Amendment {
-    fn from(view: View) -> Self {
-        let View { treasury_keys, epochs, members, placement, terms, paused, later_receipt_keys, controls, .. } = view;
-        Self { treasury_keys, epochs, members, placement, terms: Some(terms), paused, later_receipt_keys, controls }
-    }
-}
-
 impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {

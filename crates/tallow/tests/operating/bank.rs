@@ -213,20 +213,13 @@ fn has_ended(client: &Client, keyset: &Keyset, outcome: &Outcome<Vec<Coin>>) -> 
         && client.active_keyset().into_result().unwrap().info.id != keyset.info.id
 }
 
-/// Spends these coins for fresh outputs, of their own keyset if that still signs. Returns 200, 400, or `None` if this time
-/// brings neither.
+/// Spends these coins for fresh outputs of their own keyset. Returns 200, 400, or `None` if this time brings neither.
 pub fn verdict(client: &Client, coins: &[Coin], time: Duration) -> Option<u16> {
-    let amount = coins.iter().map(|coin| coin.amount).sum();
-    let request_in = |keyset| serde_json::to_vec(&Swap::exchange(coins, keyset, amount, random).request()).unwrap();
-    let (mut request, mut verdict) = (request_in(coins[0].id), None);
+    let swap = Swap::exchange(coins, coins[0].id, coins.iter().map(|coin| coin.amount).sum(), random);
+    let (request, mut verdict) = (serde_json::to_vec(&swap.request()).unwrap(), None);
     within(time, || {
-        match client.attempt("/v1/swap", Some(&request), time) {
-            Ok((400, body)) if serde_json::from_slice::<serde_json::Value>(&body).unwrap()["code"] == 12002 => {
-                request = request_in(client.active_keyset().into_result().unwrap().info.id);
-            }
-            Ok((status @ (200 | 400), _)) => verdict = Some(status),
-            _ => {}
-        }
+        let reply = client.attempt("/v1/swap", Some(&request), time);
+        verdict = reply.ok().map(|(status, _)| status).filter(|status| [200, 400].contains(status));
         verdict.is_some()
     });
     verdict

@@ -23,20 +23,6 @@ impl Crowd {
         !world.log().view().later_receipt_keys.is_empty() && self.steal_key(id, 1, world).is_some_and(|it| it.0.revoked)
     }
 
-    /// Whether a recovery with a loss has put a new keyset in the place of this one, or of a later one.
-    pub(super) fn was_ended_by_loss(&self, id: &KeysetId, world: &World) -> bool {
-        let Some((own, _)) = self.steal_key(id, 1, world) else { return false };
-        let epochs = &world.log().view().epochs;
-        // An heir that still waits is listed before the active one.
-        let is_later = |new: &&Epoch| new.starts_at != own.starts_at || new.expires_at > own.expires_at;
-        epochs
-            .iter()
-            .skip_while(|it| it.number != own.number)
-            .skip(1)
-            .filter(is_later)
-            .any(|it| world.log().is_heir(it))
-    }
-
     pub(super) fn forge(&mut self, world: &mut World, keyset: KeysetId) -> Option<()> {
         let (spend, place, _) = *world.random.choice(&self.purse)?;
         let real = Some(&self.spends[spend].outputs[place]).filter(|it| !lock::is_condition(&it.secret))?;

@@ -320,11 +320,6 @@ impl Operator {
                 self.rests_until = world.now();
             }
         }
-        // A recovery passes a freeze on to new keysets even if no history turns out to be lost.
-        if self.tasks.is_empty() && world.observer.tree.branches.len() == 1 {
-            let heirs = world.log().view().epochs.iter().filter(|it| it.frozen && world.log().is_heir(it));
-            self.tasks.extend(heirs.map(|heir| Task::Freeze(heir.number, false)));
-        }
         let Some(task) = self.tasks.front().filter(|_| world.now() >= self.rests_until) else { return };
         let Some(admin) = self.admin else {
             tracing::info!("the operator runs {task:?} at {:?}", world.now());

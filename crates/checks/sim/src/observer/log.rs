@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, Epoch, EpochNumber, Generation, Source, Totals, is_money};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Generation, Source, Totals, is_money};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 use tallow_runs::Tombstone;
 
@@ -123,12 +123,6 @@ impl Log {
     /// The view at the end of the log.
     pub fn view(&self) -> &View {
         &self.ledger.view
-    }
-
-    /// Whether a recovery with a loss opened this keyset in the place of another.
-    pub(crate) fn is_heir(&self, new: &Epoch) -> bool {
-        !self.ledger().losses.is_empty()
-            && self.view().epochs.iter().any(|old| (old.ends_at, old.expires_at + 1) == (new.ends_at, new.expires_at))
     }
 
     /// The spends that are committed.

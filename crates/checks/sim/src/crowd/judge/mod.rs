@@ -362,7 +362,6 @@ impl Judge<'_> {
             };
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;
             reseeded
-                || outputs.iter().any(|id| self.crowd.was_ended_by_loss(id, self.world))
                 || spend.outputs.iter().any(|output| has_come(self.world, retires_at(&output.message.id), exchange))
         } else if refused.is(Code::KeysetRevoked) {
             let mut bare = spend.inputs.iter().map(|input| &input.proof).filter(|it| it.backing.factor().is_none());

@@ -7,14 +7,12 @@ mod amend;
 mod loss;
 mod lots;
 mod missed;
-mod renewal;
 mod sources;
 
 pub use amend::LostKeyset;
 pub(super) use amend::{describe, later_stages};
 pub use loss::Exposure;
 pub(super) use loss::Numbering;
-pub(super) use renewal::renewed;
 pub(super) use sources::Books;
 
 use super::choose::{Choice, Doubt, choose};

@@ -1,4 +1,4 @@
-//! What the keyset that an accepted loss opens does to earlier requests and coins.
+//! An accepted loss leaves the keysets as they were, so that earlier requests and coins stay good.
 
 use crate::bank::{PATIENCE, copy_folder, verdict};
 use crate::rig::{Backup, Rig};
@@ -27,9 +27,8 @@ fn restore_all(rig: &mut Rig, (backup, saved): &(Backup, TempDir)) {
     accept(rig, &["--accept-loss=100"]);
 }
 
+/// signet-1
 #[test]
-#[ignore = "known bug: signet-1"]
-#[should_panic(expected = "one order has two tokens")]
 fn an_order_that_the_bank_and_the_treasury_have_both_lost_gives_the_same_token() {
     let mut rig = Rig::new(&[]);
     let backup = back_up_all(&mut rig);
@@ -38,23 +37,26 @@ fn an_order_that_the_bank_and_the_treasury_have_both_lost_gives_the_same_token()
     assert!(rig.run(&["issue", "100", "--order=7"]) == first, "one order has two tokens");
 }
 
+/// signet-2, darn-1, darn-2
 #[test]
 fn a_restore_from_before_other_losses_honours_the_coins_issued_since() {
     let mut rig = Rig::new(&[]);
     let backup = back_up_all(&mut rig);
+    let active = |rig: &Rig| rig.client().active_keyset().into_result().unwrap().info.id;
+    let before = active(&rig);
     for _ in 0..2 {
         restore(&mut rig, &backup.0);
         accept(&rig, &["--accept-loss=100"]);
     }
+    assert_eq!(active(&rig), before, "a loss has opened a keyset that no backup has");
     let coins = rig.issue(64);
     restore_all(&mut rig, &backup);
     let answer = verdict(&rig.client(), &coins, PATIENCE).unwrap();
     assert!(answer == 200, "a forgotten recovery strands its coins");
 }
 
+/// signet-5
 #[test]
-#[ignore = "known bug: signet-5"]
-#[should_panic(expected = "a paid melt gets 12002")]
 fn a_melt_with_change_whose_payout_is_on_file_is_not_refused_for_its_keyset() {
     let mut rig = Rig::new(&["--stores=3"]);
     let coins = Vec::from_iter((0..4).flat_map(|_| rig.issue((1 << 21) - 2)));
@@ -95,7 +97,7 @@ fn payments_clear_once_the_freezes_that_recover_lists_are_ended() {
     for (end, _) in report.match_indices(" is frozen") {
         rig.run(&["unfreeze", report[..end].rsplit(' ').next().unwrap()]);
     }
-    assert!(report.matches(" is frozen").count() > 1, "only the old keyset's freeze is listed: {report}");
+    assert!(report.contains("epoch 1 is frozen"), "the freeze is not listed: {report}");
     rig.await_health();
     assert_eq!(verdict(&rig.client(), &coins, PATIENCE).unwrap(), 200);
 }
