@@ -5,7 +5,7 @@ use super::disk;
 use super::node::Process;
 use anyhow::{Context, Result};
 use std::fs;
-use std::net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream};
+use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use toml::{Table, Value};
 
@@ -75,9 +75,9 @@ impl Bank {
         disk::copy(Path::new(&copy.command[2]), &bundle)?;
         disk::copy(disk, &data)?;
 
-        let free = [(); 2].map(|()| TcpListener::bind((Ipv4Addr::LOCALHOST, 0)));
-        let [address, metrics] = free.map(|listener| listener?.local_addr());
-        let (address, metrics): (SocketAddr, _) = (address?, metrics?);
+        // These lie in the bank's own block. A port from the system could go to a proxy before the copy starts.
+        let last = self.nodes.iter().map(|node| node.address.port()).max().context("the bank has no nodes")?;
+        let [address, metrics] = [2, 3].map(|step| SocketAddr::from((Ipv4Addr::LOCALHOST, last + step)));
         let mut settings: serde_json::Value = serde_json::from_slice(&fs::read(bundle.join("node.json"))?)?;
         settings["listen"] = address.to_string().into();
         settings["metrics_listen"] = metrics.to_string().into();
