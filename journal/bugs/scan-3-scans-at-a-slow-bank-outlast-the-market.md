@@ -1,10 +1,10 @@
-# scan-3: scans at a very slow bank outlast the market's time (open)
+# scan-3: scans at a very slow bank outlast the market's time
 
 **Found by** `tallow-sim 138 --market` at 939d792a, and traced at df8bf16b. The other 99 seeds of `100..200` passed.
 
 **How it shows.** Stuck: a user who restored its words is still scanning at the run's limit. With coins that last seconds, the same overload can let one expire.
 
-**Causes.** The bank is 16 times slower than usual, and clients wait 0.1 to 1 s for an answer.
+**The first guesses.** The bank is 16 times slower than usual, and clients wait 0.1 to 1 s for an answer.
 1. A gateway's status queue had room for at least 256 units of work, which was 2 s here. Clients left before their turn: from 10 s to 60 s, under 3% of state checks were answered.
    Walks wait for the check of the purse, which once took 18 s. [A patch](../../experiments/status-room/README.md), not adopted, shrinks that room.
 2. The bank answers at most about ten restores a second, and 14 wallets share them, most of which seem only to be searching retired keysets. The scan gets one or two a second and needs dozens,
@@ -36,7 +36,23 @@ We guess that queries wait behind restores for the signers' background threads.
 
 From the start of the run either change passes, which shows only that it moves the seed. Neither was adopted. Next we would let small queries go before restores at the signer.
 
-**And in `175 --market`** at 47d206b9, which is in CI's range and passed at 32d1b9f9. The bank is again 16 times as slow. Most of a restored user's queries get a 503 or no answer,
-and it is still walking at 90 s. We read only that much of the trace, tried no fix, and did not find which commit moved the seed. So a regression is not ruled out.
+**Traced** in `175 --market` at 2aecc56e. It passed at 32d1b9f9 by the luck of its draws: both causes are in the code of 0.5.0.
 
-**Test.** `.ci/run` expects that seed to fail in this way. Any change can move it.
+1. **A scan waited for walks that were not its own.** It ends when no walk is left, and each keyset that retires adds the walk of a search. That happened every 6 s, most searches took longer,
+   and they went before the scan's walks of expired keysets. This is [seed-3](seed-3-the-market-runs-out-of-time.md) again.
+   Its test never asked for upkeep, so it missed the searches of the wallet's new core.
+2. **Status queries waited behind whole restores,** not for the signers' threads as we had guessed, but at the stores, which serve bulk reads in order. A store held a read of six keys for 671 ms.
+   Going by the code, a signer takes such a wait for a queue, and gives status queries its least room. From 20 s to 25 s, 37 of 2,517 state checks were answered.
+   Stores also read each restore to its end, though two in three had lost their client.
+
+**Fix.**
+1. During a scan, a keyset that has no walk left is searched only once the scan has ended.
+2. A signer sends a large query to the stores in turns of 64 keys, so a small one waits for a turn of each and not for the whole. What is unsent when the client leaves is dropped.
+   Turns that fit a store's window still travel in one read. Spends are not cut, and payments have their own line.
+
+Eleven of the 19 seeds of `0..200` that have the slowest bank and expiring coins were then run, and passed. Seed 175 ended at 45 s. That proves little by itself, since the changes move the seeds.
+
+**Cost.** A lost copy's late coins in a keyset that retires during a scan are found after that scan. A bank that cannot do its wallets' work is still slow for all of them.
+
+**Tests.** `a_scan_does_not_wait_for_the_search_of_keysets_that_retire_meanwhile` and `a_small_query_does_not_wait_for_whole_restores_at_slow_stores`.
+`a_keyset_that_retires_during_a_scan_is_searched_after_it` guards the other side.

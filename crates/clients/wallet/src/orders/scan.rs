@@ -161,10 +161,15 @@ impl Shop<'_> {
 
     /// Walks once along the unsigned counters of each keyset that has stopped issuing. No swap will collide there with
     /// those of a lost copy, whose coins would otherwise expire unnoticed.
+    ///
+    /// A scan ends only when no walk is left, and keysets may retire faster than they are walked. So a search that would
+    /// add a walk waits for its end.
     pub(super) fn search_retired_keysets(&mut self) -> Result<(), Error> {
         let active = self.keysets().active()?;
-        let (id, expiry) = (active.info.id, active.expiry());
-        for entry in self.memory.stored.keysets.0.values_mut().filter(|it| it.info.id != id && it.expiry() <= expiry) {
+        let (id, expiry, is_scanning) = (active.info.id, active.expiry(), self.scan_gap().is_some());
+        let is_due =
+            |it: &&mut Entry| it.info.id != id && it.expiry() <= expiry && !(is_scanning && it.walks.is_empty());
+        for entry in self.memory.stored.keysets.0.values_mut().filter(is_due) {
             if !std::mem::replace(&mut entry.is_searched, true) && !entry.info.expired {
                 entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
             }

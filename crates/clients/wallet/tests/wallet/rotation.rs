@@ -126,6 +126,41 @@ fn a_scan_ends_though_keysets_open_faster_than_it_walks_them() {
     assert_eq!((restored.available(), restored.wallet.scan_gap()), (1000, None));
 }
 
+/// scan-3
+#[test]
+fn a_scan_does_not_wait_for_the_search_of_keysets_that_retire_meanwhile() {
+    let (mut bank, _, _) = world(0);
+    let mut restored = restoring(&bank, 1001);
+    for _ in 0..13 {
+        if answer_one_restore(&mut restored, &mut bank) && restored.wallet.scan_gap().is_some() {
+            bank.now += 1;
+            bank.rotate();
+            restored.wallet.look_for_new_keysets();
+            restored.wallet.read(|shop| shop.upkeep());
+        }
+    }
+    assert_eq!((restored.available(), restored.wallet.scan_gap()), (1000, None));
+}
+
+#[test]
+fn a_keyset_that_retires_during_a_scan_is_searched_after_it() {
+    let (mut bank, _, _) = world(0);
+    // These words have no coins yet, so the scan has no second round.
+    let (mut lost, disk) = (User::create(&mut bank, 3), SimDisk::new(0));
+    let mut restored = User { wallet: Driver::restore(&disk, &bank, 3, Origin::Current, 1001), disk };
+    assert!(answer_one_restore(&mut restored, &mut bank));
+    for amount in [7, 1] {
+        bank.now += 1;
+        bank.rotate();
+        lost.restart(&mut bank);
+        lost.fund(&mut bank, amount);
+    }
+    restored.wallet.look_for_new_keysets();
+    restored.wallet.read(|shop| shop.upkeep());
+    restored.work(&mut bank).unwrap();
+    assert_eq!(restored.available(), 8);
+}
+
 #[test]
 fn a_snapshot_from_the_middle_of_a_scan_walks_the_keysets_that_have_opened_since() {
     let (mut bank, _, _) = world(0);

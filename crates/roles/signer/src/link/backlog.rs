@@ -1,11 +1,15 @@
 //! Look-ups that have not been sent, in one line for each class and set of replicas.
 
-use super::rounds::{Indexes, Round, RoundId};
+use super::rounds::{Indexes, Query, Round, RoundId};
 use smallvec::SmallVec;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::read::LOOKUPS_MAX;
 use tallow_protocol::{Class, NodeId, Placement};
+
+/// The look-ups that a query sends while others wait. A store serves its bulk reads in order, so a whole restore would hold
+/// up every status query, and would be read to its end though its client had left.
+const TURN_LOOKUPS: usize = 64;
 
 /// Those look-ups of one round that the same stores can answer.
 pub(super) struct Part {
@@ -89,5 +93,13 @@ impl Line {
 
     pub fn pop(&mut self) -> Option<Part> {
         self.parts.pop_front()
+    }
+
+    /// Cuts the part of a large query down to one turn, and puts the rest at the end of the line.
+    pub fn take_turn(&mut self, part: &mut Part, query: &Query, now: Duration) {
+        if self.class == Class::Bulk && query.input_count == 0 && part.indexes.len() > TURN_LOOKUPS {
+            let indexes = part.indexes.drain(TURN_LOOKUPS..).collect();
+            self.parts.push_back(Part { round: part.round, indexes, since: now });
+        }
     }
 }

@@ -247,10 +247,11 @@ impl Reads {
                 let store = self.stores.get(id).expect("only known stores are chosen");
                 is_answering |= store.is_answering(cx.now);
                 let mut spare = store.window(line.class).spare(cx.now);
-                while let Some(part) = (spare > 0).then(|| line.pop()).flatten() {
+                while let Some(mut part) = (spare > 0).then(|| line.pop()).flatten() {
                     let Some(round) = self.rounds.get(part.round).filter(|it| is_alive(it.query.task)) else {
                         continue;
                     };
+                    line.take_turn(&mut part, &round.query, cx.now);
                     let draft = drafts.entry((line.class, id, round.query.position_min > 0)).or_default();
                     if draft.lookups.len() + part.indexes.len() > LOOKUPS_MAX {
                         full.push((id, std::mem::take(draft)));

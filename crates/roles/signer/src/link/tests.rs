@@ -51,6 +51,15 @@ impl Rig {
         self.stores.get_mut(&id).unwrap()
     }
 
+    /// Begins a query of so many keys.
+    fn ask(&mut self, keys: u64) {
+        let task = self.began.len() as u64;
+        self.began.push(self.millis);
+        let lookups = (0..keys).map(|n| Lookup { key: fixture::key(1000 * task + n), scope: Scope::AllSerials });
+        let query = Query { task, class: Class::Bulk, lookups: lookups.collect(), input_count: 0, position_min: 0 };
+        self.reads.push(query, self.cx.now, &mut Vec::new());
+    }
+
     /// Begins this many spends of five inputs and five outputs in each millisecond. Returns the longest wait.
     fn run(&mut self, millis: u64, spends: usize) -> u64 {
         self.waits.clear();
@@ -127,6 +136,19 @@ fn stores_that_are_too_slow_get_no_more_than_their_windows_and_little_work_twice
     let (sent, useful) = (rig.take_received().iter().sum::<usize>(), 10 * rig.waits.len());
     assert!(useful > 9 * sent / 10 && useful > 20_000 * 13, "{useful} of {sent} look-ups were of use");
     assert!(rig.reads.delay(Class::Payment, rig.cx.now) > Duration::from_secs(1), "the gateways are told to hold back");
+}
+
+/// scan-3. The stores need five seconds for the restores.
+#[test]
+fn a_small_query_does_not_wait_for_whole_restores_at_slow_stores() {
+    let mut rig = Rig::new(|_| 2);
+    (0..30).for_each(|_| rig.ask(1000));
+    rig.run(2000, 0);
+    rig.ask(5);
+    rig.run(1000, 0);
+    assert!(rig.waits.iter().any(|wait| *wait <= 1000), "the query is not answered within a second");
+    rig.run(20_000, 0);
+    assert_eq!(rig.reads.delay(Class::Bulk, rig.cx.now), Duration::ZERO);
 }
 
 /// load-2.
