@@ -49,7 +49,7 @@ paths:
                   maximum: 604800
                   description: |
                     Asks that the coins be locked to this order, so that nobody who sees the token on its way can spend it. A payer of the `request`
-                    can take them back so many seconds after `expires_at`, which it needs, so keep that near. A payer of the `invoice` can so long after paying.
+                    can take them back so many seconds after `expires_at`, which it needs, so keep that near. `tallow wallet` locks them for a week at most. A payer of the `invoice` can so long after paying.
       responses:
         "200": { $ref: "#/components/responses/Order" }
         default: { $ref: "#/components/responses/Problem" }

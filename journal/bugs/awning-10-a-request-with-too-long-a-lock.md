@@ -8,6 +8,9 @@
 
 **Cause.** The server bounds only lock_seconds, and the payer the whole lock.
 
-It is **open**, and no fix was tried. To refuse such an order would break shops that use only its invoice or its checkout, and its request can be paid in its last week.
+**Fix.** If a request has a mark key, its payee runs Tallow, and needs the lock only from when the token comes, for a week at most. So the payer locks its coins for a week
+in place of refusing. Any other payee may insist on its very locktime, so such a request is still refused.
 
-**Test.** `a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid`, which is expected to fail.
+**Not chosen.** To refuse the order would break shops that use only its invoice or its checkout.
+
+**Test.** `a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid`.

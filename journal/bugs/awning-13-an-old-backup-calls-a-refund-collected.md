@@ -6,10 +6,12 @@
 
 **How bad.** Needs a backup over two years old at the defaults.
 
-**Cause.** conclude takes a spend without receipts for another's.
+**Cause.** The bank keeps no receipts of an archived keyset, and `conclude` took a spend without receipts for another's.
 
-It is **open**, and no fix was tried. The bank keeps no receipts of an archived keyset, so the right answer is `untraced`. But a shop cannot tell which payments a lost copy has worked on, and would say that of every token that was collected while it was off.
+**Fix.** A wallet that has ever had cause to scan may have had a copy, so it ends such a payment as `untraced`. Any other still says `collected`, since only it could have taken the token back.
 
-**Test.** `a_very_old_backup_does_not_call_a_returned_refund_collected`, which is expected to fail.
+**Cost.** After any scan, a token that its payee did collect is `untraced` too, if the wallet first asks once the keyset is archived. A wallet that is run takes tokens back before then.
 
-To repeat it by hand, run `tallow merchant resume` after the restore.
+**Limit.** A disk snapshot knows that it is one only once it has met a trace of its lost self, or has run `rescan`, as the manual asks.
+
+**Test.** `a_very_old_backup_does_not_call_a_returned_refund_collected`.

@@ -10,8 +10,8 @@ replaced first. The fix of awning-11 misses this, and did not cause it.
 
 **Cause.** `webhooks::place_cursor` keeps the restored cursor only while the shop is held.
 
-**A fix to try.** Keep the cursor if the shop has had any hold: `restores::hold` can set `WAS_SET` once it has placed it. A first webhook that is set long after a move would then get old events.
+**Fix.** The hold places the cursor where the copy ended, and notes that the shop has had a webhook. So neither `resume` nor a later `configure` moves it.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** A first webhook that is set long after a restore or a move gets every event since then.
 
-[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.
+**Test.** `a_webhook_that_is_set_again_after_resume_skips_no_sale`.

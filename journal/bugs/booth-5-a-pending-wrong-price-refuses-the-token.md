@@ -9,8 +9,8 @@ Post the token that paid to `orders/1/token`. It gets 400, `wrong_amount`. With 
 
 **Cause.** `sales.rs` gives `order_lost` only once the order has ended as `OtherTerms`. Before that, the token is compared with a price that the bank has not confirmed.
 
-**A fix to try.** While the order `is_unconfirmed`, turn `WrongAmount` into `not_known_yet()`, as `refuse_excess` does for `overpaid`.
+**Fix.** While the bank has yet to confirm that an order is open, a token of another amount gets 503 in place of `wrong_amount`.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** A token that really is too small is refused only after that answer.
 
-[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.
+**Test.** `a_price_that_the_bank_has_not_confirmed_refuses_no_token`.

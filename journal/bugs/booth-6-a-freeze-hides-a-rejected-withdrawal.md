@@ -7,10 +7,10 @@ After `unfreeze` it is `returned`. With `pause deposits` in place of the freeze 
 
 **How bad.** It misleads while the freeze lasts: docs/merchant.md says that a rejected one is `pending` until its money is back. The fix of awning-4 misses this, and did not cause it.
 
-**Cause.** The server knows of a rejection only by `order.swap`. Going by the code, `Shop::mint` hears that the refund is paid, but waits for a usable keyset before it saves a swap.
+**Cause.** The server knew of a rejection only by the swap that mints the refund. The wallet hears that the refund is paid, but saves that swap only once the keyset has thawed.
 
-**A fix to try.** Save in the payout that its refund is paid as soon as the bank says so, and let the state and `tied_up` go by that.
+**Fix.** The payment's row notes the rejection as soon as the bank tells of it. The state and `tied_up` both go by `Order::is_rejected`.
 
-It is **open**. No fix was tried, and it has no test yet.
+**Cost.** One field in the row of a rejected withdrawal.
 
-[A patch](booth-2-5-6.patch) has a test that was seen to fail, and for booth-2 and booth-5 a fix that was never run. It is not merged.
+**Test.** `a_withdrawal_that_is_rejected_in_a_freeze_is_pending`.

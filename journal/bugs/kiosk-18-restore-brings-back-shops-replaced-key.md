@@ -17,7 +17,15 @@ Reading a refund is held too, since it shows a token. The hold is saved with the
 
 **Cost.** One more command after each restore, and after a move to another disk.
 
-**What is open.** A snapshot of the whole disk keeps its stamp, and has the very bytes of a server that was only stopped. Nothing on that machine can tell.
-The bank could, if a new key used up a name there. That takes a swap, so a shop without coins or without its bank could not replace a leaked key. It was not tried.
+**A snapshot of the whole disk** keeps its stamp, and has the very bytes of a server that was only stopped. Nothing on that machine can tell, so the bank is told.
+`configure --new-key` saves, with the new key, an order to use up a name that follows from the seed and the old key. That takes a swap of one coin, which the server makes
+as soon as it can. The key is replaced at once, whatever becomes of the swap. After each start, a shop's first refund or withdrawal asks whether its key's name is used, and if so all get 503, `restored`,
+until the key is replaced again. This also stops a backup that was resumed without a new key.
 
-**Tests.** `a_restore_does_not_bring_back_a_replaced_key`, and `a_snapshot_does_not_bring_back_a_replaced_key`, which is expected to fail.
+**Its cost.** A swap's fee for each new key, and one round trip after each start. If the bank is away then, those calls get 503, also for a payment that is saved or has ended.
+
+**What is open.** A shop that has had no coins or no bank since the replacement has told nobody, and its snapshot brings the old key back. No fix is possible for one
+without a bank, since all that knew is on the lost disk. One without coins would need the bank to keep a name for nothing, which anybody could then fill it with.
+
+**Tests.** `a_restore_does_not_bring_back_a_replaced_key` and `a_snapshot_does_not_bring_back_a_replaced_key`.
+`a_snapshot_does_not_bring_back_a_key_that_was_replaced_while_the_shop_had_no_coins` is expected to fail.

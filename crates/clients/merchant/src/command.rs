@@ -101,6 +101,10 @@ async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<
     let saved = profile.clone();
     shop.write(move |shop| {
         webhooks::place_cursor(shop, secret.is_some())?;
+        let old = Profile::of(shop)?.key_digest;
+        if old != saved.key_digest {
+            shop.note_replaced(&old)?;
+        }
         saved.save(shop)
     })
     .await?;

@@ -1,6 +1,7 @@
 //! What a shop notes when its folder turns out to be a copy. Its coins are the wallet's concern.
 
 use crate::problem::{Code, Reply};
+use crate::profile::Profile;
 use crate::webhooks;
 use tallow_wallet::{Error, Event, EventKind, Order, Shop, Task, unix_now};
 
@@ -37,8 +38,8 @@ pub fn may_be_repeat(shop: &mut Shop, event: &Event) -> Result<bool, Error> {
 
 /// Keeps the shop's key from spending, since the copy may have one that was replaced.
 pub fn hold(shop: &mut Shop) -> Result<(), Error> {
-    let has_webhook = crate::profile::Profile::of(shop)?.webhook.is_some();
-    webhooks::place_cursor(shop, has_webhook)?;
+    let has_webhook = Profile::of(shop)?.webhook.is_some();
+    webhooks::pin_cursor(shop, has_webhook)?;
     shop.set_remark(HELD, &true)
 }
 
@@ -54,11 +55,19 @@ pub fn resume(shop: &mut Shop) -> Result<bool, Error> {
 
 /// Comes before each call that can spend the shop's money, or show a refund's token.
 pub fn check_key(shop: &mut Shop) -> Reply<()> {
-    if !is_held(shop)? {
-        return Ok(());
+    if is_held(shop)? {
+        return Err(Code::Restored.because(
+            "the server runs from a copy, whose key may be a replaced one, so send the same request once its operator \
+             has run `tallow merchant resume`",
+        ));
     }
-    Err(Code::Restored.because(
-        "the server runs from a copy, whose key may be a replaced one, so send the same request once its operator has \
-         run `tallow merchant resume`",
-    ))
+    // Only the bank can give away a snapshot of the whole disk.
+    let key = Profile::of(shop)?.key_digest;
+    if shop.is_replaced(&key)? {
+        return Err(Code::Restored.because(
+            "the server runs from a copy, and this key has since been replaced, so its operator must run `tallow \
+             merchant configure --new-key`",
+        ));
+    }
+    Ok(())
 }

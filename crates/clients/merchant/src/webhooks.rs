@@ -42,12 +42,14 @@ pub fn place_cursor(shop: &mut Shop, has_webhook: bool) -> Result<(), Error> {
     if has_webhook || shop.remark(WAS_SET)? == Some(true) {
         return shop.set_remark(WAS_SET, &true);
     }
-    // The lost server may have had one, so that of a restored shop begins where its copy ended.
-    if crate::restores::is_held(shop)? {
-        return Ok(());
-    }
     let last = shop.last_cursor()?;
     shop.set_remark(DELIVERED, &last)
+}
+
+/// The lost server may have had a webhook that its copy lacks. So a restored shop's first one begins where the copy ended.
+pub fn pin_cursor(shop: &mut Shop, has_webhook: bool) -> Result<(), Error> {
+    place_cursor(shop, has_webhook)?;
+    shop.set_remark(WAS_SET, &true)
 }
 
 /// Delivers to the shop's present webhook, if it has one, and to no earlier one.

@@ -82,6 +82,11 @@ impl Seed {
         Hex(self.derive(&[b"Tallow_CalledOff_v1", &payment.0]))
     }
 
+    /// The name which says that the owner has replaced the credential with this digest.
+    pub(crate) fn replaced_name(&self, credential: &Digest) -> SaleId {
+        Hex(self.derive(&[b"Tallow_Replaced_v1", &credential.0]))
+    }
+
     /// The name which says that the caller's `order` was the id of this payment.
     pub(crate) fn pairing_name(&self, payment: Id, order: Id) -> SaleId {
         Hex(self.derive(&[b"Tallow_PaymentOrder_v1", &payment.0, &order.0]))

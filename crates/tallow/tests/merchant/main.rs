@@ -18,3 +18,4 @@ mod rig;
 mod teller;
 mod trial;
 mod webhooks;
+mod withdrawals;

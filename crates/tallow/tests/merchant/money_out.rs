@@ -231,9 +231,8 @@ fn a_running_server_takes_back_a_short_lived_refund() {
     assert!(refund["state"] == "returned", "a running server let a refund expire");
 }
 
+/// awning-13
 #[test]
-#[ignore = "known bug: awning-13"]
-#[should_panic(expected = "a refund that came back was called collected")]
 fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
     let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=15s"]);
     let has_expired = short_lived_refund(&market, &till);
@@ -242,7 +241,7 @@ fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
     until("its keyset to be archived", || has_expired().is_none());
     market.restore("backup");
     let reply = till.insist("PUT", "orders/1/refunds/r", json!({ "amount": 10 }));
-    assert!(reply.body["state"] != "collected", "a refund that came back was called collected");
+    assert!(reply.body["code"] == "untraced", "a refund that came back was called collected");
 }
 
 /// clasp-6

@@ -349,9 +349,8 @@ fn a_key_opens_one_shop_and_mistakes_are_named() {
     till.ok("POST", "orders/1/token", with(&token));
 }
 
+/// awning-10
 #[test]
-#[ignore = "known bug: awning-10"]
-#[should_panic(expected = "the wallet cannot pay the server's request")]
 fn a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid() {
     let (market, till) = Market::with_shop(&[]);
     market.run(&["wallet", "init", "--url", market.url()]);
@@ -360,4 +359,22 @@ fn a_locked_order_that_expires_in_over_a_week_is_refused_or_can_be_paid() {
     let order = till.insist("PUT", "orders/1", terms);
     let is_paid = || market.tallow(&["wallet", "pay", text(&order.body["request"])]).status.success();
     assert!(order.status == 400 || is_paid(), "the wallet cannot pay the server's request");
+}
+
+/// booth-5
+#[test]
+fn a_price_that_the_bank_has_not_confirmed_refuses_no_token() {
+    let (market, till) = Market::with_shop(&[]);
+    let token = market.issue(21);
+    market.merchant(&["backup", "backup"]);
+    till.sell("1", 21, &token);
+    market.restore("backup");
+    assert_eq!(till.balance(), 21);
+    market.merchant(&["gateways", "--url", &crate::link::proxy_without(market.url(), "/v1/sales")]);
+    until("the order", || till.call("PUT", "orders/1", json!({ "amount": 22 })).body["state"] == "open");
+    let reply = till.call("POST", "orders/1/token", with(&token));
+    assert!(!reply.is_final(), "{reply:?}");
+    market.merchant(&["gateways", "--url", market.url()]);
+    until("the bank's answer", || till.call("POST", "orders/1/token", with(&token)).body["code"] == "order_lost");
+    till.sell("1", 21, &token);
 }

@@ -190,21 +190,46 @@ fn a_restore_does_not_bring_back_a_replaced_key() {
     assert_eq!(owner.ok("PUT", "withdrawals/a", withdrawal(100))["state"], "sent");
 }
 
+/// Whether a withdrawal is refused for its key.
+fn is_key_refused(till: &Till) -> bool {
+    let mut is_refused = false;
+    until("the withdrawal or its refusal", || {
+        let reply = till.call("PUT", "withdrawals/a", withdrawal(100));
+        is_refused = reply.body["code"] == "restored";
+        is_refused || reply.status == 200
+    });
+    is_refused
+}
+
+/// kiosk-18
+#[test]
+fn a_snapshot_does_not_bring_back_a_replaced_key() {
+    let ((market, thief), has_swapped) = (with_money(), Arc::new(AtomicBool::new(false)));
+    crate::operating::take_snapshot(&market);
+    let shared = has_swapped.clone();
+    let url = proxy_with(market.url(), move |path| {
+        shared.fetch_or(path.starts_with("/v1/swap"), Relaxed);
+        None
+    });
+    market.merchant(&["gateways", "--url", &url]);
+    let owner = with_new_key(&market, &thief);
+    until("the bank to be told", || has_swapped.load(Relaxed));
+    assert_eq!(owner.balance(), 100);
+    market.serve_backup("snapshot");
+    assert!(is_key_refused(&thief), "a replaced key withdrew the shop's money");
+    assert!(!is_key_refused(&with_new_key(&market, &thief)));
+}
+
 #[test]
 #[ignore = "known bug: kiosk-18"]
 #[should_panic(expected = "a replaced key withdrew the shop's money")]
-fn a_snapshot_does_not_bring_back_a_replaced_key() {
-    let (market, thief) = with_money();
+fn a_snapshot_does_not_bring_back_a_key_that_was_replaced_while_the_shop_had_no_coins() {
+    let (market, thief) = Market::with_shop(&[]);
     crate::operating::take_snapshot(&market);
     with_new_key(&market, &thief);
     market.serve_backup("snapshot");
-    let mut status = 0;
-    until("an answer", || {
-        let reply = thief.call("PUT", "withdrawals/a", withdrawal(100));
-        status = reply.status;
-        reply.is_final() || reply.body["code"] == "restored"
-    });
-    assert!(status != 200, "a replaced key withdrew the shop's money");
+    thief.sell("1", 100, &market.issue(100));
+    assert!(is_key_refused(&thief), "a replaced key withdrew the shop's money");
 }
 
 /// kiosk-24

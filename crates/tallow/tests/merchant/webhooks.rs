@@ -116,3 +116,16 @@ fn a_webhook_that_the_backup_lacks_begins_where_the_backup_ends() {
     till.sell("after", 5, &market.issue(5));
     assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "meanwhile");
 }
+
+/// booth-2
+#[test]
+fn a_webhook_that_is_set_again_after_resume_skips_no_sale() {
+    let ((market, till), receiver) = (Market::with_shop(&[]), Receiver::new());
+    till.sell("before", 5, &market.issue(5));
+    market.merchant(&["backup", "backup"]);
+    market.restore("backup");
+    till.sell("meanwhile", 5, &market.issue(5));
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
+    till.sell("after", 5, &market.issue(5));
+    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "meanwhile");
+}

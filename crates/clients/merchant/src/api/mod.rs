@@ -103,7 +103,7 @@ async fn shop(caller: Caller) -> Reply<Json<ShopView>> {
             let Task::Pay(Payment { token, payout: Some(Payout { refund, .. }), .. }) = &order.task else { continue };
             balance.tied_up += match refund {
                 None => token.iter().map(|coin| u128::from(coin.amount)).sum::<u128>(),
-                Some(refund) if order.swap.is_some() => u128::from(refund.amount),
+                Some(refund) if order.is_rejected() => u128::from(refund.amount),
                 Some(_) => 0,
             };
         }

@@ -7,11 +7,11 @@ use super::order::digest;
 use super::purse::fewest_coins;
 use super::question::{Heard, Step};
 use super::shop::Job;
-use super::{Ending, EventKind, Key, Obstacle, Shop};
+use super::{Ending, Error, EventKind, Key, Obstacle, Order, Shop, Task};
 use crate::Swap;
 use crate::invoice::id_of;
 use tallow_cashu::token::Coin;
-use tallow_cashu::{Code, Sale, SaleId, SaleNames};
+use tallow_cashu::{Code, Digest, Sale, SaleId, SaleNames};
 
 /// Where the [order](super::Task::Naming) is filed that uses up names for another.
 pub fn naming_key(order: Key) -> Key {
@@ -27,6 +27,24 @@ impl Job {
 }
 
 impl Shop<'_> {
+    /// Starts to tell every copy of the wallet that a caller's credential, which has this digest, is replaced.
+    pub fn note_replaced(&mut self, credential: &Digest) -> Result<(), Error> {
+        let name = self.seed().replaced_name(credential);
+        let order = Order::new(None, self.memory.facts.now(), Task::Naming(vec![name]));
+        self.file(Key::Out(id_of(&[b"replaced", &name.0])), order)
+    }
+
+    /// Whether any copy has [said so](Self::note_replaced). The bank is asked once after the shop is opened, and until it
+    /// has answered this is [not ready](Error::NotReady).
+    pub fn is_replaced(&mut self, credential: &Digest) -> Result<bool, Error> {
+        if let Some((_, is_replaced)) = self.memory.credential.filter(|(known, _)| known == credential) {
+            return Ok(is_replaced);
+        }
+        let is_replaced = self.are_used(vec![self.seed().replaced_name(credential)])? == [true];
+        self.memory.credential = Some((*credential, is_replaced));
+        Ok(is_replaced)
+    }
+
     /// Saves a swap that has these names. It returns only what stands in the way of that.
     pub(super) fn save_naming_swap(
         &mut self,
