@@ -5,11 +5,10 @@ Each melt now writes two *tabs*: records under a key from its quote, in the slot
 
 | What is left | The melt's retry | Another coin for its quote |
 |---|---|---|
-| A tab, and an input or its allotment | Gets its answer | 20006 |
-| A tab and an output | Gets its answer, or a refusal if it needs its allotment. Its coins stay unspent. | 20006 |
-| Only a tab | Clears again, and files nothing | 20006 |
-| An input, and no tab | Files the payout as doubtful, and gets its answer | Clears, if it comes first and no output is left |
-| Only its output in the books | Files the payout as doubtful, and gets 20006 | The same |
+| A tab | [Writes](torn-spends.md) any missing input, and gets its answer | 20006 |
+| An input or its allotment, and no tab | The same, and files the payout as doubtful | Clears, if it comes first |
+| Only its output in the books | Clears, and files the payout as doubtful | The same |
+| Only change, with or without that output | 11003. The quote is `UNPAID`, and its coins are unspent. | Clears |
 
 | Option | Why not |
 |---|---|

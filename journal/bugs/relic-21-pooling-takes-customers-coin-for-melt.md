@@ -6,8 +6,8 @@
 
 **Cause.** A payout is filed only in the first and last ranges. A retry has the whole quote, but filed nothing.
 
-**Fix.** In a recovered bank, no answer calls a quote paid until one of its [tabs](../tabs.md) is found. If there is none, the payout is first filed as doubtful.
+**Fix.** In a recovered bank, no answer calls a quote paid until one of its [tabs](../tabs.md) is found. If there is none, the melt's retry first files the payout as doubtful. Questions about the quote did so too, which caused stitch-4.
 
 **Cost.** One more read for such an answer.
 
-**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once`, which tries every set of lost slots.
+**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins`, which tries every set of lost slots.

@@ -9,6 +9,8 @@ Start that store, recover again, and repeat the melts.
 
 **Cause, by reading.** The recount books an input that is pooled alone as a fee, and [refiling](../tabs.md) adds nothing. The books and lists disagreed before tabs too.
 
-**Not tried.** Refiling would have to know whether the books count the melt.
+The same holds if a pooled tab is all that is left: its retry [moves no balance](../torn-spends.md), so the books overstate the coins and lack the payout.
+
+**Not built.** A retry would have to know whether the books count the melt. [torn-spends.md](../torn-spends.md) has the design that was weighed.
 
 **Test.** `a_payout_that_is_filed_for_a_pooled_input_is_in_the_books`, which is expected to fail.

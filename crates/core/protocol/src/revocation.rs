@@ -18,7 +18,8 @@ impl Epoch {
     /// Whether its stage or a revocation refuses this write of a claim for good.
     #[inline]
     pub fn refuses(&self, write: &Write, claim: &Claim) -> bool {
-        let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
+        let issues = write.kind == Kind::Output && !write.is_filler();
+        let latest = if issues { EpochState::Issuing } else { EpochState::Retired };
         self.state > latest || self.bars(write, claim)
     }
 
@@ -29,7 +30,7 @@ impl Epoch {
         self.revoked
             && match write.kind {
                 Kind::Coin => !claim.writes.iter().rev().any(is_voucher),
-                Kind::Output => true,
+                Kind::Output => !write.is_filler(),
                 Kind::Note => false,
             }
     }

@@ -31,8 +31,8 @@ fn a_payment_whose_deposit_is_pooled_funds_no_other_request() {
     assert_eq!((listed(&rig, "deposits", 0).len(), &money(&rig)["deposits_owed"]), (1, &0.into()));
 }
 
-/// Spends 48 coins in a bank of three ranges. Then the logs are lost, and the `lost` ranges go back to before that.
-fn after_losing<T>(lost: &[usize], spend: impl Fn(&Bank, Vec<Coin>) -> T) -> (Rig, Vec<T>) {
+/// Spends 48 coins, `size` at a time, in a bank of three ranges. Then the logs are lost, and the `lost` ranges go back to before that.
+fn after_losing<T>(lost: &[usize], size: usize, spend: impl Fn(&Bank, Vec<Coin>) -> T) -> (Rig, Vec<T>) {
     let mut rig = Rig::new(&["--stores=3"]);
     let coins = Vec::from_iter((0..6).flat_map(|_| Paid::new(&rig.client(), rig.issue(255)).coins));
     let stores = rig.pick("store");
@@ -41,7 +41,7 @@ fn after_losing<T>(lost: &[usize], spend: impl Fn(&Bank, Vec<Coin>) -> T) -> (Ri
     let victims = Vec::from_iter(victims).join(" ");
     money(&rig);
     let backup = rig.back_up(&victims);
-    let spends = Vec::from_iter(coins.into_iter().map(|coin| spend(&rig, vec![coin])));
+    let spends = Vec::from_iter(coins.chunks(size).map(|coins| spend(&rig, coins.to_vec())));
     rig.await_health();
     money(&rig);
     rig.erase("sequencer");
@@ -65,15 +65,18 @@ fn send(bank: &Bank, melt: &Value) -> Outcome<Value> {
     bank.client().post("/v1/melt/treasury", melt)
 }
 
-/// Repeats each melt twice, and counts the numbers that each quote then has in the two lists.
-fn filings_after_retries(bank: &Bank, melts: &[Value], may_refuse: bool) -> Vec<usize> {
+/// Repeats each melt twice, which must spend its coin, and counts the numbers that each quote then has in the two lists.
+fn filings_after_retries(bank: &Bank, melts: &[Value]) -> Vec<usize> {
     for melt in melts.iter().chain(melts) {
         match send(bank, melt) {
             Outcome::Cleared(answer) => assert_eq!(answer["state"], "PAID"),
-            // Only its output in the books is left, which names no spend.
-            Outcome::Refused(refused) if may_refuse && refused.is(Code::QuotePaid) => {}
             other => panic!("a melt that was confirmed gets {other:?}"),
         }
+    }
+    for melt in melts {
+        let y = tallow_wallet::serial(text(&melt["inputs"][0]["secret"]));
+        let states: Value = bank.client().post("/v1/checkstate", &json!({ "Ys": [y] })).into_result().unwrap();
+        assert_eq!(states["states"][0]["state"], "SPENT", "a coin that has paid can pay again");
     }
     let lists = [listed(bank, "payouts", 0), listed(bank, "doubtful", 1 << 62)].concat();
     bank.run(&[
@@ -90,11 +93,11 @@ fn filings_after_retries(bank: &Bank, melts: &[Value], may_refuse: bool) -> Vec<
     melts.iter().map(numbers).collect()
 }
 
-/// relic-24
+/// relic-24, stitch-1
 #[test]
 fn a_quote_whose_payout_is_on_file_takes_no_second_coin_and_is_filed_once() {
-    let (rig, melts) = after_losing(&[0, 1], melt);
-    let spares = rig.issue(255);
+    let (rig, melts) = after_losing(&[0, 1], 1, melt);
+    let (spares, owed) = (rig.issue(255), money(&rig)["payouts_owed"].take());
     for melt in &melts {
         let path = format!("/v1/melt/quote/treasury/{}", text(&melt["quote"]));
         assert_eq!(rig.client().call::<Value>(&path, None).into_result().unwrap()["state"], "PAID");
@@ -102,40 +105,47 @@ fn a_quote_whose_payout_is_on_file_takes_no_second_coin_and_is_filed_once() {
         let second = send(&rig, &json!({ "quote": melt["quote"], "inputs": [spare.to_input()] }));
         assert!(matches!(&second, Outcome::Refused(it) if it.is(Code::QuotePaid)), "{second:?}");
     }
-    assert_eq!(filings_after_retries(&rig, &melts, false), [1; 48]);
+    assert_eq!(filings_after_retries(&rig, &melts), [1; 48]);
+    assert_eq!(money(&rig)["paid_out"], owed, "the books count a payout twice");
 }
 
-/// relic-21
+/// relic-21, stitch-4
 #[test]
 fn a_melt_whose_payout_is_lost_is_filed_once_by_its_retry() {
-    let (rig, melts) = after_losing(&[0, 2], melt);
-    assert_eq!(filings_after_retries(&rig, &melts, true), [1; 48]);
+    let (rig, melts) = after_losing(&[0, 2], 1, melt);
+    assert_eq!(filings_after_retries(&rig, &melts), [1; 48]);
+}
+
+/// relic-19
+#[test]
+fn a_retry_that_is_answered_spends_the_coins_that_a_loss_had_freed() {
+    // Each swap keeps the record of some input, but for a chance of 3^-24.
+    let (rig, swaps) = after_losing(&[0], 24, |bank, coins| Paid::new(&bank.client(), coins));
+    let before = money(&rig);
+    for swap in swaps {
+        assert_eq!(retry(&rig, &swap), 200);
+        for coin in swap.spent.chunks(1) {
+            assert_eq!(verdict(&rig.client(), coin, PATIENCE), Some(400), "a retry leaves its coins unspent");
+        }
+    }
+    assert_eq!(money(&rig), before);
+}
+
+fn retry(bank: &Bank, swap: &Paid) -> u16 {
+    let mut status = 0;
+    until("an answer to the retry", || {
+        status = bank.client().attempt("/v1/swap", Some(&swap.request), PATIENCE).map_or(0, |(status, _)| status);
+        matches!(status, 200 | 400)
+    });
+    status
 }
 
 #[test]
 #[ignore = "known bug: relic-19, kb-22"]
-#[should_panic(expected = "a retry leaves its swap torn")]
+#[should_panic(expected = "a retry is refused for its own output")]
 fn a_retry_makes_a_torn_swap_whole() {
-    let (rig, swaps) = after_losing(&[0], |bank, coins| Paid::new(&bank.client(), coins));
-    for swap in swaps {
-        let mut status = None;
-        until("an answer to the retry", || {
-            status = rig.client().attempt("/v1/swap", Some(&swap.request), PATIENCE).ok().map(|(status, _)| status);
-            matches!(status, Some(200 | 400))
-        });
-        let rival = verdict(&rig.client(), &swap.spent, PATIENCE);
-        assert!((status, rival) == (Some(200), Some(400)), "a retry leaves its swap torn");
-    }
-}
-
-#[test]
-#[ignore = "known bug: stitch-1"]
-#[should_panic(expected = "the books count a payout twice")]
-fn a_torn_melt_that_clears_again_is_paid_out_once_in_the_books() {
-    let (rig, melts) = after_losing(&[0, 1], melt);
-    let owed = money(&rig)["payouts_owed"].take();
-    assert_eq!(filings_after_retries(&rig, &melts, false), [1; 48]);
-    assert_eq!(money(&rig)["paid_out"], owed, "the books count a payout twice");
+    let (rig, swaps) = after_losing(&[0], 1, |bank, coins| Paid::new(&bank.client(), coins));
+    swaps.iter().for_each(|swap| assert!(retry(&rig, swap) == 200, "a retry is refused for its own output"));
 }
 
 #[test]
@@ -180,20 +190,4 @@ fn a_payout_that_is_filed_for_a_pooled_input_is_in_the_books() {
     melts.iter().for_each(|melt| assert!(!matches!(send(&rig, melt), Outcome::Unknown(_))));
     assert_eq!(listed(&rig, "payouts", 0).len() + listed(&rig, "doubtful", 0).len(), melts.len());
     assert_eq!(money(&rig)["payouts_owed"], 8 * 255, "the books lack a payout");
-}
-
-#[test]
-#[ignore = "known bug: stitch-4"]
-#[should_panic(expected = "one coin has two payouts")]
-fn a_coin_whose_payout_is_filed_again_melts_no_more() {
-    let (rig, melts) = after_losing(&[0, 2], melt);
-    for melt in &melts {
-        assert!(!matches!(send(&rig, melt), Outcome::Unknown(_)));
-        let terms = json!({ "amount": melt["inputs"][0]["amount"], "unit": "sat", "request": "Alice" });
-        let quote: Value = rig.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
-        let second = send(&rig, &json!({ "quote": quote["quote"], "inputs": melt["inputs"] }));
-        assert!(!matches!(second, Outcome::Unknown(_)));
-    }
-    let count = listed(&rig, "payouts", 0).len() + listed(&rig, "doubtful", 0).len();
-    assert!(count <= melts.len(), "one coin has two payouts");
 }

@@ -32,7 +32,7 @@ impl Tally {
                 _ => {}
             }
         }
-        if let Some(&PayoutStep::Add(amount) | &PayoutStep::Recount(amount)) = claim.payout.as_deref() {
+        if let Some(&PayoutStep::Add(amount)) = claim.payout.as_deref() {
             self.payouts += i128::from(amount);
         }
     }

@@ -14,10 +14,7 @@ impl Ledger {
             all.filter(|it| (it.epoch == BOOKS) == in_books).map(|it| u128::from(it.denomination.amount())).sum()
         };
         let step = claim.payout.as_deref();
-        if let Some(
-            &PayoutStep::Add(amount) | &PayoutStep::Recount(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }),
-        ) = step
-        {
+        if let Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. })) = step {
             view.allows(Service::Payouts, amount.into())?;
         }
         // The bank owes a deposit once it is reported, so a limit that was lowered since does not keep it from its owner.

@@ -206,6 +206,10 @@ impl Ledger {
                     Some((_, sum)) => *sum += amount,
                     None => spent.push((write.epoch, amount)),
                 }
+            } else if write.is_filler()
+                && let Some((_, sum)) = spent.iter_mut().find(|(epoch, _)| *epoch == write.epoch)
+            {
+                *sum = sum.saturating_sub(write.denomination.amount().into());
             }
         }
         if repeats_key(&claim.writes) {
@@ -226,9 +230,11 @@ impl Ledger {
         }
         match claim.payout.as_deref() {
             // A payout must be paid for by what its claim issues into the books.
-            Some(
-                &PayoutStep::Add(amount) | &PayoutStep::Recount(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }),
-            ) if booked(claim) != u128::from(amount) => Err(Objection::CreatesValue),
+            Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. }))
+                if booked(claim) != u128::from(amount) =>
+            {
+                Err(Objection::CreatesValue)
+            }
             Some(PayoutStep::Add(_) | PayoutStep::File | PayoutStep::Refile(_)) if !self.is_next_payout(claim) => {
                 Err(Objection::Misnumbered)
             }

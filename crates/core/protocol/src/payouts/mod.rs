@@ -127,7 +127,6 @@ impl Payouts {
                 self.note_rejected(number, amount);
             }
             PayoutStep::RejectedElsewhere { number, amount } => self.note_rejected(number, amount),
-            PayoutStep::Recount(amount) => self.total += u128::from(amount),
             PayoutStep::Refile(_) => {
                 self.last += 1;
                 self.doubtful.own.insert(self.last);

@@ -40,8 +40,6 @@ pub enum PayoutStep {
         /// Its amount.
         amount: u64,
     },
-    /// Counts a payout of this amount that is on file already, since a loss took all else of its melt.
-    Recount(u64),
     /// Lists a payout that a loss took as doubtful, under the next number. The leader [adds](crate::Ledger::file_payout) its copies.
     Refile(MeltQuote),
 }

@@ -3,7 +3,7 @@
 //! The leading blank outputs get the powers of two of the change, smallest first, and are recorded like any outputs. The
 //! spend id covers neither the blanks' order, nor the inputs' kinds, on which the fee depends, nor the witnesses. If a retry
 //! worked its answer out from those, one blank could be signed for two amounts. So the melt records its allotment, in the
-//! epoch [`CHANGE`], and a retry goes by records alone.
+//! epoch [`CHANGE`] and in its tabs, and a retry goes by records alone.
 
 use super::deal::{self, Deal};
 use super::refund::Holder;
@@ -16,7 +16,7 @@ use tallow_cashu::treasury::PasswordSource;
 use tallow_cashu::{BlindedMessage, Code, Denomination, Point, SpendId, fee};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{CHANGE, EpochNumber, EpochState, Kind, Position, Shelf, Table, Write};
+use tallow_protocol::{CHANGE, Claim, EpochNumber, EpochState, Kind, Position, Shelf, TABS, Table, Write};
 
 /// Comes before a [`Recorded`]. Release 0.5.0 recorded only the ranks, as 16-bit numbers, and none is this high.
 const MARKER: [u8; 2] = [0xff; 2];
@@ -42,7 +42,8 @@ pub(super) struct Allotment {
 
 /// What a retry is reading.
 enum Retry {
-    Allotment(Survey),
+    /// The records that hold the allotment, if they are this spend's.
+    Allotment(Survey, SpendId),
     /// The records of the blanks with these indexes, which have the amounts that an allotment of release 0.5.0 lacks.
     Outputs(Survey, Vec<usize>),
 }
@@ -76,9 +77,11 @@ impl Allotment {
     }
 
     /// Forgets what the request asked for, and starts to read the allotment of a melt that committed by `found_by`.
-    pub fn look_up(&mut self, allotment: &Write, found_by: Position) -> Need {
-        let (survey, need) = Survey::start(vec![deal::lookup(allotment)], Some(found_by));
-        (self.paid, self.retry) = (Vec::new(), Some(Retry::Allotment(survey)));
+    pub fn look_up(&mut self, claim: &Claim, found_by: Position, known: &Known) -> Need {
+        let holds_it = |it: &&Write| it.epoch == CHANGE || it.epoch == TABS && known.may_have_lost_records();
+        let lookups = claim.writes.iter().rev().filter(holds_it).map(deal::lookup).collect();
+        let (survey, need) = Survey::start(lookups, Some(found_by));
+        (self.paid, self.retry) = (Vec::new(), Some(Retry::Allotment(survey, claim.spend)));
         if let Holder::Key(_) = self.holder {
             self.holder = Holder::Nobody;
         }
@@ -98,20 +101,29 @@ impl Allotment {
         known: &Known,
     ) -> Result<Option<Need>, Stop> {
         let mut retry = self.retry.take().expect("the allotment is being looked up");
-        let (Retry::Allotment(survey) | Retry::Outputs(survey, _)) = &mut retry;
+        let (Retry::Allotment(survey, _) | Retry::Outputs(survey, _)) = &mut retry;
         if let Some(need) = survey.advance(progress) {
             self.retry = Some(retry);
             return Ok(Some(need));
         }
         match retry {
-            Retry::Allotment(survey) => self.take_allotment(&survey, deal, blanks),
+            Retry::Allotment(survey, spend) => self.take_allotment(&survey, spend, deal, blanks),
             Retry::Outputs(survey, indexes) => self.take_outputs(&survey.answers, indexes, deal, known).map(|()| None),
         }
     }
 
-    fn take_allotment(&mut self, survey: &Survey, deal: Deal, blanks: &[Decoded]) -> Result<Option<Need>, Stop> {
-        // If an accepted loss took the allotment, no change is given here. Restore signs whatever outputs are left.
-        let bytes = if let [Answer::Found(record)] = &survey.answers[..] { record.witness.as_deref() } else { None };
+    fn take_allotment(
+        &mut self,
+        survey: &Survey,
+        spend: SpendId,
+        deal: Deal,
+        blanks: &[Decoded],
+    ) -> Result<Option<Need>, Stop> {
+        // If an accepted loss took every copy, no change is given here. Restore signs whatever outputs are left.
+        let bytes = survey.answers.iter().find_map(|answer| match answer {
+            Answer::Found(record) if record.spend == Some(spend) => record.witness.as_deref(),
+            _ => None,
+        });
         let bytes = bytes.unwrap_or_default();
         if let Some(bytes) = bytes.strip_prefix(&MARKER) {
             let Recorded { change, ranks, refund_key } = borsh::from_slice(bytes).map_err(|_| Doubt::Unavailable)?;
@@ -166,6 +178,12 @@ impl Allotment {
         };
         self.paid.iter().map(output).collect()
     }
+}
+
+/// Has a melt's tabs hold its allotment too, so that a retry gets its whole answer while its payout is on file.
+pub(super) fn copy_to_tabs(claim: &mut Claim) {
+    let (allotment, others) = claim.writes.split_last_mut().expect("the allotment comes last");
+    others.iter_mut().filter(|it| it.epoch == TABS).for_each(|tab| tab.witness.clone_from(&allotment.witness));
 }
 
 /// What a melt overpays, if it has enough blanks for that, and otherwise zero.

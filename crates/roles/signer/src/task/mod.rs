@@ -11,6 +11,7 @@ mod deposit_feed;
 mod deposit_sums;
 mod filing;
 mod mark;
+mod mending;
 mod paging;
 mod payout_feed;
 mod payout_search;
@@ -175,8 +176,8 @@ enum State {
     Mark(mark::MarkExchange),
     DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
-    /// It has its answer, which says that a payout is owed.
-    Filing(Box<filing::Filing>),
+    /// It is a retry, and has its answer.
+    Mending(Box<mending::Mending>),
     /// It signs its refusal.
     Refusing(Refusal),
 }
@@ -252,7 +253,7 @@ impl Task {
                 let (code, detail) = (refusal.code.number().into(), refusal.detail.to_string());
                 Ok(treasury::reply(api::Answer::Refused(SignedRefusal { code, detail, signature: signatures[0] })))
             }
-            (State::Filing(filing), _, progress) => return filing.advance(progress),
+            (State::Mending(mending), _, progress) => return mending.advance(progress, known),
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
             (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
                 task.advance(progress, report, known)
@@ -380,12 +381,13 @@ impl Task {
                 (self.state, self.has_doubted) = (State::Refreshing, true);
                 Need::Refresh
             }
-            Ok(Need::Reply(outcome)) | Err(Stop::Unsure(outcome))
-                if let Some((quote, found_by)) =
-                    filing::at_risk(&self.operation, &outcome, known).zip(self.found_by) =>
+            Ok(Need::Reply(outcome))
+                if let (State::Spend(spend), Some(found_by)) = (&self.state, self.found_by)
+                    && let deal = Deal::expect(&self.operation)
+                    && mending::Mending::is_due(deal, known) =>
             {
-                let (filing, need) = filing::Filing::start(quote, outcome, found_by, known);
-                self.state = State::Filing(filing.into());
+                let (mending, need) = mending::Mending::start(spend.claim(), deal, outcome, found_by, known);
+                self.state = State::Mending(mending.into());
                 need
             }
             Ok(need) => need,

@@ -14,6 +14,9 @@ use tallow_protocol::message::payouts::PayoutNumbers;
 use tallow_protocol::payout_file::FiledPayout;
 use tallow_protocol::{Numbers, Position};
 
+/// A payout has up to two [requests](refund::requests) for its refund.
+const SIFTED_MAX: usize = TraceSearch::REQUESTS_MAX / 2;
+
 pub(super) struct PayoutFeed {
     list: PayoutList,
     /// It covers every melt and rejection that was answered before the query arrived.
@@ -93,10 +96,11 @@ impl PayoutFeed {
                 if let Some(need) = search.advance(progress) {
                     return Ok(need);
                 }
-                let count = self.unsifted.len().min(TraceSearch::REQUESTS_MAX);
+                let count = self.unsifted.len().min(SIFTED_MAX);
                 let mut refunds = search.traces();
                 for payout in self.unsifted.drain(..count) {
-                    let is_rejected = refunds.next().is_some_and(|(_, traces)| traces.is_paid);
+                    let own = refunds.by_ref().take(refund::requests(&payout.quote, known).len());
+                    let is_rejected = own.filter(|(_, traces)| traces.is_paid).count() > 0;
                     if is_rejected { &mut self.page.rejected } else { &mut self.page.payouts }.push(payout);
                 }
                 drop(refunds);
@@ -153,8 +157,8 @@ impl PayoutFeed {
 
     /// Looks for the refunds of the next few. Any trace of one counts, since a loss can take its listing and leave its money.
     fn sift(&mut self, known: &Known) -> Need {
-        let count = if self.feed.has_rejections || self.feed.has_loss { TraceSearch::REQUESTS_MAX } else { 0 };
-        let refunds = self.unsifted.iter().take(count).map(|payout| refund::request(&payout.quote, known));
+        let count = if self.feed.has_rejections || self.feed.has_loss { SIFTED_MAX } else { 0 };
+        let refunds = self.unsifted.iter().take(count).flat_map(|payout| refund::requests(&payout.quote, known));
         let (search, need) = TraceSearch::start(refunds, Some(self.confirmed), known);
         self.stage = Stage::Sifting(search);
         need

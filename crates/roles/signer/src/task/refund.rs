@@ -1,9 +1,11 @@
 //! The quote that mints [a refund](PasswordSource), and who is given it.
 
+use super::traces::Traces;
 use super::{Known, Stop};
 use tallow_cashu::treasury::{DepositRequest, MeltQuote, MintQuote, PasswordSource, QuoteVersion};
 use tallow_cashu::{Code, Hex, Point, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::message::read::{Answer, Lookup};
 
 /// Who can mint the quote in a melt's answer.
 ///
@@ -18,11 +20,38 @@ pub(super) enum Holder {
     Nobody,
 }
 
-/// The deposit that the rejection of a payout makes, whoever holds it.
-pub(super) fn request(melted: &MeltQuote, known: &Known) -> DepositRequest {
-    match PasswordSource::of(&melted.nonce) {
-        PasswordSource::Unnamed => unnamed(melted, known).request(),
-        PasswordSource::Owner | PasswordSource::Seed(_) => melted.refund_request(),
+/// The deposits that the rejection of a payout can have made, whoever holds them. A new rejection makes the last.
+///
+/// Release 0.5.0 made an unnamed refund, whatever the nonce.
+pub(super) fn requests(melted: &MeltQuote, known: &Known) -> Vec<DepositRequest> {
+    let has_source = PasswordSource::of(&melted.nonce) != PasswordSource::Unnamed;
+    [unnamed(melted, known).request()].into_iter().chain(has_source.then(|| melted.refund_request())).collect()
+}
+
+/// Looks for the refund of one payout.
+pub(super) struct Search {
+    requests: Vec<DepositRequest>,
+    /// They have one amount, so each takes this many look-ups.
+    lookups_each: usize,
+}
+
+impl Search {
+    pub fn new(melted: &MeltQuote, known: &Known) -> (Self, Vec<Lookup>) {
+        let requests = requests(melted, known);
+        let lookups = Vec::from_iter(requests.iter().flat_map(|request| Traces::lookups(request, known)));
+        (Self { lookups_each: lookups.len() / requests.len(), requests }, lookups)
+    }
+
+    /// How many look-ups it has.
+    pub fn count(&self) -> usize {
+        self.lookups_each * self.requests.len()
+    }
+
+    /// The refund that has been made, or else the one to make. `answers` begins with those to its look-ups.
+    pub fn read(&self, answers: &[Answer]) -> (DepositRequest, Traces) {
+        let each = self.requests.iter().zip(answers.chunks(self.lookups_each));
+        let each = each.map(|(request, answers)| (*request, Traces::read(request, answers)));
+        each.reduce(|earlier, next| if earlier.1.is_paid { earlier } else { next }).expect("a payout has a refund")
     }
 }
 

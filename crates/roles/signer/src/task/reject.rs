@@ -20,7 +20,8 @@ use tallow_protocol::payout_file::FiledPayout;
 use tallow_protocol::{Claim, PayoutStep, Position, Provisos, Timestamp, deposits};
 
 pub(super) struct Reject {
-    refund: DepositRequest,
+    /// From the start of the survey.
+    refund: Option<refund::Search>,
     confirmed: Position,
     search: Option<(Box<PayoutNumbers>, PayoutSearch)>,
     filing: Filing,
@@ -30,7 +31,6 @@ pub(super) struct Reject {
     is_owed: bool,
     /// Follows the search. It looks up the refund's [`Traces`], and then the melt's outputs in the books.
     survey: Survey,
-    trace_count: usize,
     /// The position of the view under whose treasury keys the signature was checked.
     checked_at: Position,
 }
@@ -51,8 +51,7 @@ impl Reject {
     pub fn start(order: &Rejection, setting: &Setting) -> Result<(Self, Need), Stop> {
         terms::positive(order.quote.amount)?;
         let confirmed = setting.refreshed.expect("a rejection begins with a refresh");
-        let refund = refund::request(&order.quote, setting.known);
-        let (search, may_count_unlisted, survey, trace_count, checked_at) = Default::default();
+        let (refund, search, may_count_unlisted, survey, checked_at) = Default::default();
         let task = Self {
             refund,
             confirmed,
@@ -61,7 +60,6 @@ impl Reject {
             may_count_unlisted,
             is_owed: false,
             survey,
-            trace_count,
             checked_at,
         };
         Ok((task, Need::Feeds(confirmed)))
@@ -69,7 +67,7 @@ impl Reject {
 
     pub fn advance(&mut self, progress: Progress, order: &Rejection, setting: &Setting) -> Result<Need, Stop> {
         let known = setting.known;
-        let attest = Need::Attest(smallvec![order.answer_digest(&self.refund)]);
+        let attest = |task: &Self| Need::Attest(smallvec![order.answer_digest(&task.refund().0)]);
         match progress {
             Progress::Feeds { payouts: feed, .. } => {
                 let (search, need) = PayoutSearch::start(&[order.number], &feed);
@@ -84,15 +82,15 @@ impl Reject {
                 self.filing = Filing::of(order, &search.finish(feed), feed);
                 self.is_owed = self.filing == Filing::Own && feed.owes_after_loss(order.number);
                 self.search = None;
-                let mut lookups = Traces::lookups(&self.refund, known);
-                self.trace_count = lookups.len();
+                let (refund, mut lookups) = refund::Search::new(&order.quote, known);
+                self.refund = Some(refund);
                 lookups.extend(Booking::payout(&order.quote).lookups(known));
                 let need;
                 (self.survey, need) = Survey::start(lookups, Some(self.confirmed));
                 Ok(need)
             }
             Progress::Checked(results) => treasury::authorized(&results).and_then(|()| self.claim(order, known)),
-            Progress::Claimed(Claimed::Committed) => Ok(attest),
+            Progress::Claimed(Claimed::Committed) => Ok(attest(self)),
             Progress::Claimed(Claimed::ReadAgain(_)) => Ok(Need::Refresh),
             Progress::Refreshed(position) => {
                 let need;
@@ -100,14 +98,15 @@ impl Reject {
                 Ok(need)
             }
             Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
-            Progress::Attested(signatures) => {
-                Ok(treasury::reply(api::Answer::Rejected(Rejected { request: self.refund, signature: signatures[0] })))
-            }
+            Progress::Attested(signatures) => Ok(treasury::reply(api::Answer::Rejected(Rejected {
+                request: self.refund().0,
+                signature: signatures[0],
+            }))),
             progress => {
                 let need = self.survey.advance(progress);
                 // A retry is recognised first, since it may have expired or its key may have been replaced.
                 if self.is_melted() && self.traces().is_listed {
-                    return Ok(if self.is_owed { self.tell_books(order) } else { attest });
+                    return Ok(if self.is_owed { self.tell_books(order) } else { attest(self) });
                 }
                 self.checked_at = known.position;
                 let digest = order.digest(&known.view.charter.receipt_key);
@@ -129,8 +128,12 @@ impl Reject {
         }
     }
 
+    fn refund(&self) -> (DepositRequest, Traces) {
+        self.refund.as_ref().expect("the survey has begun").read(&self.survey.answers)
+    }
+
     fn traces(&self) -> Traces {
-        Traces::read(&self.refund, &self.survey.answers[..self.trace_count])
+        self.refund().1
     }
 
     fn expiry(&self, order: &Rejection) -> Timestamp {
@@ -148,14 +151,15 @@ impl Reject {
     }
 
     fn claim(&self, order: &Rejection, known: &Known) -> Result<Need, Stop> {
-        let (is_paid, number) = (self.traces().is_paid, if self.filing == Filing::Own { order.number } else { 0 });
+        let (refund, Traces { is_paid, .. }) = self.refund();
+        let number = if self.filing == Filing::Own { order.number } else { 0 };
         // A refusal would have to be final, but another copy of this order could still meet the payout.
         if !self.is_melted() {
             return Err(Doubt::NotPaid.into());
         }
-        let [payment, request] = [order.quote.digest(), self.refund.digest()].map(|it| known.secrets.request_key(&it));
-        let listing = deposits::listing(&self.refund, &format!("rejected {}", order.quote), payment, request);
-        let writes = listing.into_iter().chain(money(&self.refund, known).filter(|_| !is_paid)).collect();
+        let [payment, request] = [order.quote.digest(), refund.digest()].map(|it| known.secrets.request_key(&it));
+        let listing = deposits::listing(&refund, &format!("rejected {}", order.quote), payment, request);
+        let writes = listing.into_iter().chain(money(&refund, known).filter(|_| !is_paid)).collect();
         // Pooling keeps the money of another history's refund, but neither its listing nor what it did to that ledger.
         let is_counted = is_paid && self.may_count_unlisted && !self.is_owed;
         let payout = (!is_counted).then(|| Box::new(PayoutStep::Reject { number, amount: order.quote.amount }));

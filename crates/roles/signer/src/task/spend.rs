@@ -1,14 +1,14 @@
 //! A spend: decode and verify, read, check notes and locks, claim, sign.
 
-use super::allotment::Allotment;
+use super::allotment::{self, Allotment};
 use super::deal::{self, Deal};
 use super::recoup::{self, Recoup};
 use super::refund::{self, Holder};
 use super::survey::Survey;
 use super::traces::Traces;
 use super::{
-    Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, filing, on_curve, sales, terms, unexpected,
-    witnesses,
+    Claimed, Need, Progress, Reading, Setting, Stop, blind_signature, filing, mending, on_curve, sales, terms,
+    unexpected, witnesses,
 };
 use crate::compact::Few;
 use crate::keyring::KeyName;
@@ -19,9 +19,7 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{
-    Claim, Epoch, EpochState, Kind, PayoutStep, Position, Provisos, TABS, Table, View, Write, displaced,
-};
+use tallow_protocol::{BOOKS, Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write, displaced};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -51,8 +49,8 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
-    /// Whether it is a melt whose payout is on file, though a loss has taken its inputs.
-    is_filed: bool,
+    /// Whether it is a melt whose quote has an output in the books, though a loss has taken its payout.
+    is_booked: bool,
     /// Present once rivals are found to hold its inputs, in a bank that may have pooled it all the same.
     displacement: Option<Box<Survey>>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
@@ -93,7 +91,7 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
-            is_filed: false,
+            is_booked: false,
             displacement: None,
             barred: None,
         };
@@ -131,7 +129,7 @@ impl Spend {
                 None if survey.answers.iter().all(|it| *it == Answer::Absent) => Err(deal.input_taken().into()),
                 None if survey.answers.iter().any(|it| matches!(it, Answer::Found(_))) => {
                     let found_by = survey.found_by;
-                    Ok(self.repeat(found_by, deal))
+                    Ok(self.repeat(found_by, deal, setting))
                 }
                 None => Err(Doubt::Unavailable.into()),
             },
@@ -175,6 +173,11 @@ impl Spend {
 
     pub fn inputs(&self, deal: Deal) -> &[Decoded] {
         self.points.get(..deal.inputs().len()).unwrap_or_default()
+    }
+
+    /// What it would write as a new spend, inputs first.
+    pub fn claim(&self) -> &Claim {
+        &self.claim
     }
 
     fn draft_claim(&mut self, deal: Deal, setting: &Setting) {
@@ -279,24 +282,19 @@ impl Spend {
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
         // a recovery can leave them with the ids of rivals, and each of those spends was answered.
+        // A melt's tabs and allotment name it too.
         let records = inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
-        if records.clone().any(|record| record.spend == Some(self.claim.spend)) {
-            return Ok(self.repeat(reading.found_by, deal));
+        let is_own = |it: &Answer| matches!(it, Answer::Found(it) if it.spend == Some(self.claim.spend));
+        if inputs.iter().chain(outputs).any(is_own) {
+            return Ok(self.repeat(reading.found_by, deal, setting));
         }
-        let is_found = |answer: &Answer| matches!(answer, Answer::Found(record) if record.epoch != TABS);
-        let is_own_tab =
-            |it: &Answer| matches!(it, Answer::Found(it) if (it.epoch, it.spend) == (TABS, Some(self.claim.spend)));
-        self.is_filed = outputs.iter().any(is_own_tab);
-        // If only its tabs are left, it clears again. Otherwise it cannot, and has its answer unless that needs its allotment.
-        if self.is_filed
-            && answers.iter().rev().take(if self.allotment.is_some() { 1 } else { usize::MAX }).any(is_found)
-        {
-            return Ok(self.repeat(reading.found_by, deal));
-        }
+        // An output in the books names no spend, so any melt that is valid may complete it.
+        let is_booking = |it: &Answer| matches!(it, Answer::Found(it) if it.epoch == BOOKS);
+        self.is_booked = matches!(deal, Deal::Melt(melt) if filing::rests_on_tabs(&melt.quote, setting.known))
+            && outputs.iter().any(is_booking);
         let others;
-        let outputs = if self.is_filed {
-            others =
-                Vec::from_iter(outputs.iter().filter(|it| is_found(it) || !matches!(it, Answer::Found(_))).cloned());
+        let outputs = if self.is_booked {
+            others = Vec::from_iter(outputs.iter().filter(|it| !is_booking(it)).cloned());
             &others
         } else {
             outputs
@@ -306,7 +304,7 @@ impl Spend {
                 return Err(deal.input_taken().into());
             }
             self.needs_every_input = true;
-            if inputs.contains(&Answer::Unavailable) {
+            if answers.contains(&Answer::Unavailable) {
                 return Ok(self.read(reading.found_by, deal, setting));
             }
             let marks = records.filter_map(|held| displaced::rival(held, self.claim.spend));
@@ -386,15 +384,15 @@ impl Spend {
             self.verified = Verified::Nothing;
         }
         match self.verified {
-            Verified::Everything => Ok(self.to_claim(deal)),
+            Verified::Everything => Ok(self.to_claim(deal, setting)),
             _ => self.verify(deal, setting),
         }
     }
 
     /// Answers a retry of a spend that committed by this position.
-    fn repeat(&mut self, found_by: Position, deal: Deal) -> Need {
+    fn repeat(&mut self, found_by: Position, deal: Deal, setting: &Setting) -> Need {
         match &mut self.allotment {
-            Some(allotment) => allotment.look_up(self.claim.writes.last().expect("the allotment comes last"), found_by),
+            Some(allotment) => allotment.look_up(&self.claim, found_by, setting.known),
             // A retry costs its sender nothing, so it must not go ahead of new work.
             None => Need::SignAgain(self.to_sign(deal)),
         }
@@ -473,14 +471,16 @@ impl Spend {
             refund::check_holder(&melt.quote, allotment.holder, setting.known)?;
         }
         self.verified = Verified::Everything;
-        Ok(self.to_claim(deal))
+        Ok(self.to_claim(deal, setting))
     }
 
-    fn to_claim(&self, deal: Deal) -> Need {
+    fn to_claim(&self, deal: Deal, setting: &Setting) -> Need {
         let mut claim = self.claim.clone();
-        if let (true, Deal::Melt(melt)) = (self.is_filed, deal) {
-            claim.writes.retain(|write| write.epoch != TABS);
-            claim.payout = Some(Box::new(PayoutStep::Recount(melt.quote.amount)));
+        if self.allotment.is_some() {
+            allotment::copy_to_tabs(&mut claim);
+        }
+        if self.is_booked {
+            mending::refile(&mut claim, deal, setting.known);
         }
         Need::Claim(self.absent_at, claim)
     }

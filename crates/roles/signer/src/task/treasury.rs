@@ -1,10 +1,9 @@
 //! The treasury calls that move no money: quotes and acknowledgements. Also the check on the core system's credentials.
 
-use super::deal::Booking;
 use super::payout_search::PayoutSearch;
 use super::survey::Survey;
 use super::traces::Traces;
-use super::{Claimed, Known, Need, Progress, Stop, refund, terms, unexpected};
+use super::{Claimed, Known, Need, Progress, Stop, filing, refund, terms, unexpected};
 use crate::work::{Check, Checked};
 use smallvec::smallvec;
 use tallow_cashu::treasury::{Acknowledgement, Answer, Call, MeltQuote, MeltQuoteResponse, MintQuote, RefundQuery};
@@ -19,6 +18,8 @@ use tallow_protocol::{Claim, PayoutStep, Position, Service, Timestamp, View};
 pub(super) struct Treasury {
     survey: Survey,
     confirmed: Position,
+    /// The first part of the survey of a melt quote.
+    refund: Option<refund::Search>,
     /// Looks for the last payout that an acknowledgement takes, which has the sum of them all.
     search: Option<Box<(PayoutNumbers, PayoutSearch)>>,
 }
@@ -59,12 +60,9 @@ impl Treasury {
                 return Err(Refusal::new(Code::Malformed, "the quote's nonce was not made from this secret").into());
             }
             Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }) => {
-                // An amount of zero has no records to look up, and is never booked.
-                let payout = Booking { amount: quote.amount.max(1), ..Booking::payout(quote) };
-                let refund = Traces::lookups(&refund::request(quote, known), known);
-                let tabs = known.may_have_lost_records().then(|| super::filing::tabs(quote, known));
-                let tabs = tabs.iter().flatten().map(super::deal::lookup);
-                survey(refund.into_iter().chain(payout.lookups(known)).chain(tabs).collect())
+                let (refund, lookups) = refund::Search::new(quote, known);
+                task.refund = Some(refund);
+                survey([lookups, filing::lookups(quote, known)].concat())
             }
             // It is judged by the treasury keys as they are now.
             Call::Acknowledge(_) => Need::Refresh,
@@ -86,10 +84,10 @@ impl Treasury {
             }
             (Call::MeltQuote(quote) | Call::Refund(RefundQuery { quote, .. }), progress) => {
                 let need = self.survey.advance(progress);
-                let refund = refund::request(quote, known);
-                let (traces, payout) = self.survey.answers.split_at(Traces::lookups(&refund, known).len());
+                let refund = self.refund.as_ref().expect("it began with that");
+                let (traces, payout) = self.survey.answers.split_at(refund.count());
                 let is_paid = payout.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
-                let rejected = Traces::read(&refund, traces).is_paid;
+                let rejected = refund.read(traces).1.is_paid;
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
                 let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);
                 let is_owed = is_paid && matches!(call, Call::Refund(_));

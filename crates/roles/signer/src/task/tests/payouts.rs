@@ -134,6 +134,33 @@ fn slow_stores_give_short_pages_that_miss_no_payout() {
     assert!(all.into_iter().eq(1..=1100));
 }
 
+/// stitch-5. Release 0.5.0 derived every refund from the lasting secret, whatever the quote's nonce.
+#[test]
+fn a_quote_with_a_password_that_release_0_5_0_rejected_is_not_refunded_again() {
+    let (mut rig, quote) = (Rig::new(), MeltQuote::with_password(8, "x".into(), Hex([1; 16])));
+    let melt = Claim { payout: Some(Box::new(PayoutStep::Owe(quote.clone()))), ..fixture::claim([]) };
+    let melt = rig.deposits.file_payout(&melt, (Term::default(), 1)).unwrap();
+    let nonce = blake3::keyed_hash(&blake3::derive_key("tallow v5 refund nonces", &[1; 32]), &quote.digest().0);
+    let refund = format!("refund1-8-{}00", &nonce.to_hex()[..32]).parse::<MintQuote>().unwrap().request();
+    let [payment, request] = [quote.digest(), refund.digest()].map(|it| rig.tools.secrets.request_key(&it));
+    let listing = tallow_protocol::deposits::listing(&refund, &format!("rejected {quote}"), payment, request);
+    let writes = listing.into_iter().chain(traces::money(&refund, &rig.known())).collect();
+    let payout = Some(Box::new(PayoutStep::Reject { number: 1, amount: 8 }));
+    let rejection = Claim { spend: Rejection::spend_id(&quote), writes, payout, ..Claim::blank() };
+    for claim in [melt, rig.deposits.number_deposit(&rejection).unwrap()] {
+        rig.deposits.apply_claim(&claim);
+        rig.records.extend(claim.into_records());
+    }
+
+    let (page, records) = (rig.payouts(Call::Payouts, 0), rig.records.clone());
+    assert_eq!((page.payouts.len(), page.rejected.len()), (0, 1), "the feed offers a payout that was refunded");
+    assert!(rig.melt_quote(Call::MeltQuote(quote.clone())).rejected);
+    let mut order = Rejection { number: 1, quote, expiry: u64::MAX, again: false, signature: Hex([0; 64]) };
+    order.signature = Hex(rig.treasury.sign(&order.digest(&rig.view.charter.receipt_key).0));
+    let Outcome::Treasury(answer) = rig.run(Operation::Treasury(Call::Reject(order).into())) else { panic!() };
+    assert!(matches!(*answer, api::Answer::Rejected(it) if it.request == refund) && rig.records == records);
+}
+
 /// coffer-7
 #[test]
 fn no_payout_is_rejected_under_the_number_zero() {

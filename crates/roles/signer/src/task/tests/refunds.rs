@@ -7,7 +7,7 @@ use tallow_cashu::treasury::{self as api, QuoteState};
 use tallow_cashu::{SpendId, side_digest};
 
 impl Rig {
-    fn melt_quote(&mut self, request: Call) -> api::MeltQuoteResponse {
+    pub(super) fn melt_quote(&mut self, request: Call) -> api::MeltQuoteResponse {
         match self.run(call(request)) {
             Outcome::Treasury(ref answer) if let api::Answer::MeltQuote(response) = &**answer => response.clone(),
             other => panic!("expected a quote, not {other:?}"),
@@ -21,7 +21,7 @@ impl Rig {
 
     /// Writes what a rejection does.
     fn pay_refund(&mut self, quote: &MeltQuote) {
-        let writes = traces::money(&refund::request(quote, &self.known()), &self.known()).collect();
+        let writes = traces::money(refund::requests(quote, &self.known()).last().unwrap(), &self.known()).collect();
         let claim = Claim { spend: api::Rejection::spend_id(quote), writes, ..Claim::blank() };
         self.records.extend(claim.into_records());
     }
