@@ -41,4 +41,6 @@ pub(super) enum Stage {
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
     Again,
+    /// In the line of [overdue](super::overdue) payments.
+    Overdue,
 }

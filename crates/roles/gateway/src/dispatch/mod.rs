@@ -11,6 +11,7 @@ mod flight;
 mod flood;
 mod lane;
 mod link;
+mod overdue;
 mod queue;
 mod signer;
 mod signers;
@@ -27,6 +28,7 @@ use flight::{Flight, Stage};
 use flood::Flood;
 use lane::{LaneRules, Size};
 use link::ROUND_BUSY;
+use overdue::Overdue;
 use queue::Queue;
 use signer::Health;
 use signers::{Need, Signers};
@@ -46,6 +48,8 @@ const REST_STEP: Duration = Duration::from_millis(100);
 const PAUSE_MAX: Duration = Duration::from_secs(2);
 /// With no outcome for this long, and for longer than payments have been taking, the bank is down, not overloaded.
 const STALLED_AFTER: Duration = queue::MEASURED_AFTER;
+/// A gateway that was paused takes up to this long to read what its clients sent meanwhile, which is no overload.
+const READING_AFTER_PAUSE: Duration = Duration::from_secs(1);
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
 const BATCH_WORK: u32 = 64;
 
@@ -55,6 +59,7 @@ pub(crate) struct Dispatcher {
     flights: Numbered<Flight>,
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
+    overdue: Overdue,
     displaced: Vec<RequestId>,
     flood: Flood,
     timings: [Timing; Lane::ALL.len()],
@@ -62,6 +67,8 @@ pub(crate) struct Dispatcher {
     id_base: u64,
     submitted: u64,
     ticked: Duration,
+    /// Until when the latest pause of this gateway counts as a stall.
+    reading_until: Duration,
     /// When we last had an outcome, or nothing to wait for.
     progressed: Duration,
     /// When some signer is last known to have been able to commit.
@@ -80,12 +87,14 @@ impl Dispatcher {
             flights: Numbered::default(),
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
+            overdue: Overdue::default(),
             displaced: Vec::new(),
             flood: Flood::default(),
             timings: Lane::ALL.map(|_| Timing::new()),
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
             ticked: Duration::ZERO,
+            reading_until: Duration::ZERO,
             progressed: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
@@ -341,7 +350,8 @@ impl Dispatcher {
     }
 
     fn is_stalled(&self, now: Duration) -> bool {
-        now - self.progressed >= self.timings[Lane::Payment as usize].limit.max(STALLED_AFTER) || self.is_outage(now)
+        let limit = self.timings[Lane::Payment as usize].limit.max(STALLED_AFTER);
+        now - self.progressed >= limit || self.is_outage(now) || now < self.reading_until
     }
 
     fn is_outage(&self, now: Duration) -> bool {
@@ -395,7 +405,12 @@ impl Dispatcher {
     /// Measures rates, and attends to the operations that are late or have rested.
     fn tick(&mut self, cx: &mut Context<NoJob>) {
         let now = cx.now;
-        let (period, stalled) = (now - std::mem::replace(&mut self.ticked, now), self.is_stalled(now));
+        let period = now - std::mem::replace(&mut self.ticked, now);
+        // The first tick has none before it.
+        if period >= OUTAGE_AFTER && period < now {
+            self.reading_until = now + READING_AFTER_PAUSE;
+        }
+        let stalled = self.is_stalled(now);
         for lane in Lane::ALL {
             let excess = self.queues[lane as usize].measure(period, stalled, now);
             self.make_room(lane, excess, now);
@@ -407,6 +422,7 @@ impl Dispatcher {
         self.timings.iter_mut().for_each(|timing| timing.update(now));
         let is_outage = self.is_outage(now);
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
+        let mut work_again = 0.0;
         for (id, flight) in self.flights.iter_mut() {
             let limit = self.timings[flight.lane as usize].limit;
             let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
@@ -437,6 +453,24 @@ impl Dispatcher {
                 }
                 _ => {}
             }
+            if flight.lane == Lane::Payment && matches!(flight.stage, Stage::Again) {
+                work_again += f64::from(flight.size.work);
+            }
+        }
+        let queue = &self.queues[Lane::Payment as usize];
+        if is_outage {
+            self.overdue.note_outage(now);
+        } else if self.overdue.takes_backlog(work_again + queue.work(), queue.rate(now), now) {
+            self.set_backlog_aside();
+        }
+    }
+
+    /// Moves every payment that waits to the overdue line.
+    fn set_backlog_aside(&mut self) {
+        let (again, queue) = (&mut self.again[Lane::Payment as usize], &mut self.queues[Lane::Payment as usize]);
+        for id in std::mem::take(again).into_iter().chain(std::iter::from_fn(|| queue.pop())) {
+            self.flights.get_mut(id).expect("only flights are queued").stage = Stage::Overdue;
+            self.overdue.line.push_back(id);
         }
     }
 
@@ -450,8 +484,28 @@ impl Dispatcher {
         } else {
             self.start_again(lane, has_waited, cx);
             if self.again[lane as usize].is_empty() {
+                self.start_overdue(lane, screen, cx);
                 self.start_queued(lane, has_waited, screen, cx);
             }
+        }
+        self.start_overdue(lane, screen, cx);
+    }
+
+    /// Sends overdue payments while no other waits, or while they have an allowance.
+    fn start_overdue(&mut self, lane: Lane, screen: &Screen, cx: &mut Context<NoJob>) {
+        let is_alone = self.queues[lane as usize].is_empty() && self.again[lane as usize].is_empty();
+        while lane == Lane::Payment
+            && (is_alone || self.overdue.allowance > 0.0)
+            && let Some(&id) = self.overdue.line.front()
+        {
+            if let Some(flight) = self.flights.get(id) {
+                let Some(index) = self.signers.choose(lane, &flight.tried, true) else { return };
+                if !(flight.tried.is_empty() && self.demote(id, screen, cx.now)) {
+                    let work = self.send(id, index, cx);
+                    self.overdue.allowance = (self.overdue.allowance - f64::from(work)).max(0.0);
+                }
+            }
+            self.overdue.line.pop_front();
         }
     }
 
@@ -505,6 +559,7 @@ impl Dispatcher {
     fn charge(&mut self, lane: Lane, work: f64, now: Duration) {
         if lane == Lane::Payment {
             self.flood.payment_sent_at = now;
+            self.overdue.note_overtaken(work, now);
             for (other, queue) in Lane::ALL.into_iter().zip(&mut self.queues) {
                 queue.allowance = (queue.allowance + work * other.share()).min(BATCH_WORK.into());
             }

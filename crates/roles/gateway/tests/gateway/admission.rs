@@ -322,3 +322,86 @@ fn a_signer_has_one_full_status_query_at_a_time_and_any_number_of_small_ones() {
     // status-2.
     assert!(most_at_once(5, 1000) > 500, "queries about one payment were held back");
 }
+
+/// A gateway at two thirds of the signers' rate is paused for 2.5 s, and then reads what its clients sent meanwhile.
+fn after_a_pause() -> (Load, Vec<(u64, Ticket)>) {
+    let mut load = Load::new();
+    load.offer(2, 3000, |_| {});
+    load.rig.cx.now += Duration::from_millis(2500);
+    let backlog = load.offer(12, 500, |_| {});
+    (load, backlog)
+}
+
+/// load-9.
+#[test]
+fn what_was_sent_to_a_paused_gateway_is_not_taken_for_an_overload() {
+    let mut load = Load::new();
+    load.offer(2, 3000, |_| {});
+    load.rig.cx.now += Duration::from_secs(5);
+    let backlog = load.offer(22, 500, |_| {});
+    load.offer(1, 8000, |_| {});
+    assert_eq!(load.shed, 0);
+    assert!(load.slowest(&backlog) <= 6000);
+}
+
+/// load-9.
+#[test]
+fn a_failover_soon_after_a_pause_costs_new_payments_no_more_than_itself() {
+    let (mut load, backlog) = after_a_pause();
+    load.offer(2, 1500, |_| {});
+    let mut later = load.offer(2, 500, |_| {});
+    load.rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
+    later.extend(load.offer(2, 200, |_| {}));
+    load.rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 2);
+    later.extend(load.offer(2, 4000, |_| {}));
+    load.rig.run(100);
+    let slowest = load.slowest(&later);
+    assert!(slowest <= 350 && load.shed == 0, "{slowest} ms, and {} shed", load.shed);
+    assert!(load.slowest(&backlog) <= 6000);
+}
+
+/// load-9.
+#[test]
+fn new_payments_go_ahead_of_those_that_signers_gave_back_in_an_outage() {
+    let mut load = Load::new();
+    load.offer(2, 3000, |_| {});
+    load.rig.signers.iter_mut().for_each(|signer| signer.ready = false);
+    let backlog = load.offer(2, 3500, |_| {});
+    load.rig.signers.iter_mut().for_each(|signer| signer.ready = true);
+    load.offer(2, 1000, |_| {});
+    let later = load.offer(2, 7000, |_| {});
+    load.rig.run(100);
+    let slowest = load.slowest(&later);
+    assert!(slowest <= 150 && load.shed == 0, "{slowest} ms, and {} shed", load.shed);
+    assert!(load.slowest(&backlog) <= 8000);
+}
+
+#[test]
+fn a_flood_starves_neither_overdue_payments_nor_a_light_client() {
+    let (mut load, backlog) = after_a_pause();
+    load.offer(2, 1500, |_| {});
+    let (mut light, mut sent) = (Vec::new(), 1 << 40);
+    for step in 0..14_000 {
+        light.extend(load.offer(u64::from(step % 100 == 0), 1, |rig| {
+            for _ in 0..2 * CAPACITY {
+                sent += 1;
+                _ = rig.post_from(1, "/v1/swap", payment(sent));
+            }
+        }));
+    }
+    assert!(load.slowest(&backlog) <= 15_000);
+    assert!(load.slowest(&light) <= 100 && load.shed == 0);
+}
+
+#[test]
+fn overdue_payments_whose_clients_have_left_reach_no_signer() {
+    let (mut load, mut backlog) = after_a_pause();
+    backlog.extend(load.offer(2, 1500, |_| {}));
+    let waiting = Vec::from_iter(backlog.into_iter().filter(|(_, ticket)| !load.rig.responses.contains_key(ticket)));
+    assert!(waiting.len() > 1000);
+    waiting.into_iter().for_each(|(_, ticket)| load.rig.cancel(ticket));
+    let started = |load: &Load| load.rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>();
+    let before = started(&load);
+    load.rig.run(3000);
+    assert_eq!((started(&load), load.rig.gateway.operations()), (before, 0));
+}
