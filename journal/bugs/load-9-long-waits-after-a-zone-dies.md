@@ -1,18 +1,42 @@
-# load-9: after a zone dies at peak, some payments wait for many seconds
+# load-9: faults in a row at peak held payments for seconds
 
-**Open. Found by** [faults at peak on 30 machines](../many-machines.md#the-loss-of-a-zone-at-peak).
+**Fixed on one machine. What showed on 30 machines is not traced,** and was not run again. **Found by** [faults at peak there](../many-machines.md#the-loss-of-a-zone-at-peak).
 
-**How it shows.** After two of four kills of a zone, and all four losses of power, the slowest payment waited 2 to 25 s. It happened whether or not that zone had the leader. No answer was wrong.
+**How it showed.** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` had waits of 1.9, 7.3 and 11.6 s, and up to 1.25 million errors. One fault alone cost 86 to 211 ms.
 
-**Cause.** Not found. We suspect the load generator, after it has lost a third of its connections:
+**Cause.** What had not recovered was the gateway of the zone that had been paused. We printed each zone's waits and held payments by the second, and the other two had none.
+
+1. It came back to 2.5 s of payments, which took over 3 s to clear with a fifth of the bank to spare. Every connection had a like part, so the queue was in order of arrival, and each new payment waited behind the rest.
+   The next fault came 2.5 s later, and added to that.
+2. Its excuse for an outage's backlog ended with the first pong, when it had read little. The rest passed for an overload, and was shed. Shedding shrinks the room to 0.3 s, and clients back off for up to 3.2 s each time.
+   We take that for the waits of many seconds. Our one run of the old code shed in one pause of four, and did not collapse.
+
+**Fix.** A gateway that has not run for a second counts as stalled for one more. And once an outage's backlog is seen to be clearing, it is [set aside](../../crates/roles/gateway/src/dispatch/overdue.rs), and gets what new payments leave.
+An earlier attempt, whose code [was lost](../second-test-of-0.6.md), also gave overdue payments a line of their own, and had 253 to 504 ms.
+
+These are all the runs, on a quiet AMD EPYC VM of 32 cores, built with `--profile fast`. The benchmark is unchanged. The two changes were not timed apart.
+
+| Code | Payments a second | Longest waits at `kill-leader`, ms | Longest at the other faults | Errors in any zone |
+|---|--:|---|--:|---|
+| `2aecc56e` | 10,847 | **860, 881, 836, 651** | 262 | 2,000 to 4,000 |
+| Fixed | 11,582 | 166, 264, 241, 219 | 336 | None |
+| | 10,746 | 93, 151, 197, 93 | 243 | None |
+| | 11,777 | 153, 126, 134, 180 | 311 | None |
+
+**Weighed, and not built.** To set aside whatever has waited 500 ms would turn a failover of 600 ms into a wait of over 2 s, and starve clients that pay again as soon as they are answered.
+
+**Cost.** Overdue payments wait longer. In the paused zone, whose own waits the benchmark leaves out, the longest was 2.4 to 2.6 s before. It is now 2.4 to 2.9 s, and was over 3.5 s in one pause of twelve. Payments that come before the backlog
+is seen to clear join it. If the load then rises, it can be passed over for 10 s, and has equal turns after that.
+
+**Tests.** `what_was_sent_to_a_paused_gateway_is_not_taken_for_an_overload`, `a_failover_soon_after_a_pause_costs_new_payments_no_more_than_itself` and `new_payments_go_ahead_of_those_that_signers_gave_back_in_an_outage`
+failed before. `a_flood_starves_neither_overdue_payments_nor_a_light_client` and `overdue_payments_whose_clients_have_left_reach_no_signer` guard the new line.
+
+## On 30 machines
+
+After two of four kills of a zone, and all four losses of power, the slowest payment waited 2 to 25 s. No answer was wrong. Gateways gave 17,262 503s, but we suspect the load generator, after it has lost a third of its connections:
 
 - The bank had a leader within 0.2 s, and the median was mostly 30 to 50 ms meanwhile.
 - The longest wait was 24.5 s, and the longest before a first attempt was sent was 22.4.
 - A generator's thread was 100% busy. In one second a generator had 136 payments waiting and another had 3,390, though both used the same gateways.
 
-But gateways also gave 17,262 503s, and 129,648 streams ended with "stream no longer needed". A profile of the generator through a kill is the next step.
-
-**Test.** None is sure. It needs `bench/across.py host --generators-only`, and faults from outside.
-
-**On one machine,** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` shows waits of 2 to 12 s. An attempt whose code [was lost](../second-test-of-0.6.md)
-gave overdue payments a line of their own at the gateway. Its six runs had worst waits of 253 to 504 ms. That is the fix to try again.
+A profile of the generator through a kill is the next step. No test is sure: it needs `bench/across.py host --generators-only`, and faults from outside.
