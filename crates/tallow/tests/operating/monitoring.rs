@@ -100,7 +100,7 @@ fn prometheus_fills_every_panel_and_raises_an_alert_for_a_dead_node() {
         reply.into_result().unwrap()["data"]["result"].as_array().unwrap().len()
     };
     let dashboard: serde_json::Value = read("deploy/grafana.json").parse().unwrap();
-    bank.with_traffic(|| {
+    bank.under_load(&bank.gateways(), || {
         for target in dashboard["panels"].as_array().unwrap().iter().flat_map(|it| it["targets"].as_array().unwrap()) {
             let query = target["expr"].as_str().unwrap().replace("$__rate_interval", "1m");
             until(&query, || count(&query) > 0);

@@ -49,7 +49,7 @@ fn the_page_follows_the_bank_and_shows_text_as_text() {
     browser.shows(NAME);
     bank.issue((1 << 53) + 1);
     browser.shows("9,007,199,254,740,993 sat");
-    bank.with_traffic(|| {
+    bank.under_load(&bank.gateways(), || {
         for plot in ["payments_per_second", "p99_millis"] {
             let is_drawn = format!("parseFloat(document.querySelector('.{plot} b').innerText) > 0 && document.querySelector('.{plot} path').getTotalLength() > 0");
             until(plot, || browser.evaluate(&is_drawn) == true);

@@ -65,8 +65,8 @@ fn recover_without(stage: &mut Stage, sequencer: &str) -> Result<()> {
             "a node stays out with nothing that can have committed:\n{said}"
         );
         operator::recover_in_doubt(stage)?;
-        stage.recorder.read_doubtful_payouts()?;
     }
+    stage.recorder.read_doubtful_payouts()?;
     stage.heal(Service::Some)
 }
 
