@@ -834,7 +834,7 @@ components:
           description: A coin of a revoked keyset, with its blinding factor.
           required: [C, r]
           properties: { C: { $ref: "#/components/schemas/Point" }, r: { $ref: "#/components/schemas/Hex32" } }
-        witness: { type: [string, "null"], maxLength: 2048, description: Opens the secret's lock. }
+        witness: { type: [string, "null"], maxLength: 2048, description: "Opens the secret's lock. One of over 2,048 bytes gets 10001, unless its spend is a retry." }
     Output:
       type: object
       required: [id, amount, B_]
