@@ -10,4 +10,4 @@
 
 **Cost.** [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md) is open again.
 
-**Test.** `a_backup_of_a_shop_that_an_earlier_release_restored_takes_no_second_payment`.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `a_restored_shop_does_not_take_another_tokens_signatures_for_a_sale`.
+**Test.** `signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived`.

@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_backup_of_a_shop_on_high_counters_takes_no_second_payment_at_a_bank_with_a_fee`.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that. It has no fee.

@@ -8,4 +8,4 @@
 
 **Fix.** It is [stall-4](stall-4-an-earlier-restore-lists-no-gaps.md) on high counters, and has the same fix: the bank [records each sale](../recorded-sales.md).
 
-**Test.** `a_shop_that_an_earlier_release_moved_to_high_counters_collects_on_an_invoices_own_outputs`, whose invoice is now one of 0.3.0.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

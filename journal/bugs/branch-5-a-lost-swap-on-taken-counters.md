@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `a_lost_swap_for_an_invoice_whose_counters_are_taken_ends_once_its_coins_are_archived`.
+**Test.** `a_lost_swap_whose_counters_a_copy_has_used_for_other_amounts_ends_once_its_coins_are_archived`.

@@ -16,5 +16,4 @@ as the wallet's own, which holds only for a payee.
 
 **Cost.** A token without an invoice is compared with each unsettled payment of the same amount.
 
-**Test.** `a_payment_is_back_if_its_payer_has_received_the_token`,
-`a_copy_tells_a_payment_that_the_lost_wallet_took_back_from_one_that_was_collected`.
+**Test.** `a_payment_is_back_however_the_wallet_or_a_lost_copy_has_taken_its_token`.

@@ -10,4 +10,4 @@
 
 **Cost.** A copy that has too little money left for the payment says that, and says "untraced" only once it has more, or to `settle`.
 
-**Test.** `a_folder_that_is_only_moved_finishes_a_payment_whose_inputs_have_gone_stale`, which fails without the fix.
+**Test.** `a_folder_that_is_only_moved_finishes_a_payment_whose_inputs_have_gone_stale`.

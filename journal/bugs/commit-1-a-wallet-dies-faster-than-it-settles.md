@@ -10,4 +10,4 @@
 
 **Not changed.** A wallet that dies often enough can still be given work faster than it ends it. The market's files are small, so its power cuts no longer fall within the larger commit.
 
-**Test.** No sure test. The market's seeds guard it.
+**Test.** The market's seeds guard the fix. What is left is the open bug kc-25, and `a_wallet_that_keeps_dying_has_few_payments_under_way` is expected to fail.

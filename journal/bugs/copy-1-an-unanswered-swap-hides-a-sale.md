@@ -13,4 +13,4 @@ it is refused the row counts. `keep_in_doubt`, which left the row to a later sca
 
 **Cost.** After a scan, a sale of the same amount as an unanswered swap gives 4 until that is answered.
 
-**Test.** `a_backup_takes_no_second_payment_while_a_swap_of_its_own_is_unanswered`, and the random histories.
+**Test.** The bank now [records each sale](../recorded-sales.md). `every_copy_knows_the_token_that_paid_an_invoice_and_takes_no_other` guards that, and `no_order_of_backups_sells_an_invoice_twice_or_loses_money` adds lost swaps.

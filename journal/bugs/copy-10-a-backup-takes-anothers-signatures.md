@@ -12,4 +12,4 @@
 
 **Since.** That 5 could be for [an invoice that nobody paid](stub-1-a-snapshot-calls-an-unpaid-invoice-paid.md), so it is now "untraced".
 
-**Test.** `a_backup_does_not_take_another_tokens_signatures_for_a_sale`, `a_snapshot_does_not_take_another_tokens_signatures_for_a_sale`.
+**Test.** `signed_outputs_prove_nothing_of_a_token_whose_keyset_is_archived`.

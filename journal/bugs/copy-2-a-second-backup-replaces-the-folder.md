@@ -14,4 +14,4 @@ wallet that is restored from its words follows the same rule, which ends the man
 
 **Cost.** A restored wallet searches for the outputs of each invoice that it is shown, among up to 20,000 counters. Before, it did so only in doubt.
 
-**Test.** `a_second_backup_that_takes_the_folders_place_does_not_have_an_invoice_paid_again`, and the random histories.
+**Test.** The bank now [records each sale](../recorded-sales.md). `every_copy_knows_the_token_that_paid_an_invoice_and_takes_no_other` guards that, and `no_order_of_backups_sells_an_invoice_twice_or_loses_money` goes back to any backup in any order.

@@ -11,4 +11,4 @@ The token then got 0 again.
 
 **Cost.** Such a sale gives 5 even if nobody has reported it, as in any other copy.
 
-**Test.** `an_older_backup_over_the_folder_does_not_make_a_reported_sale_new`.
+**Test.** The wallet was rewritten since, and a folder is now one database, so a backup leaves no later files behind. `a_backup_from_during_a_sale_is_noticed_when_it_is_written_over_the_folder` shows that such a backup gives no second 0.

@@ -8,4 +8,4 @@
 
 **Fix.** The bank [records each sale](../recorded-sales.md), whatever its outputs are. Counters would have let that payee take the money, and waiting would have let it expire.
 
-**Test.** `a_backup_finds_the_sales_that_older_words_made_beside_their_first_scan`.
+**Test.** `a_sale_that_older_words_made_beside_their_first_scan_is_known_to_every_copy`.

@@ -8,4 +8,4 @@
 
 **Fix.** The bank [records each sale](../recorded-sales.md), also for an invoice of 0.3.0. At a bank that is still of 0.3.0 it is [sale-6](sale-6-a-sale-from-before-the-upgrade.md).
 
-**Test.** `a_backup_takes_no_second_payment_for_random_outputs_that_a_restored_shop_could_not_use`. Its bank is now upgraded after the invoice is written.
+**Test.** `an_old_invoice_whose_outputs_the_words_do_not_find_is_left_to_the_folder_that_has_them`. The words now refuse the token.

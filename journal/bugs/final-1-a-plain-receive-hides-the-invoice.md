@@ -11,4 +11,4 @@ the invoice's signature, the invoice is noted as paid, so a second token is refu
 
 **Cost.** None.
 
-**Test.** `a_restored_shop_knows_its_invoices_token_after_a_plain_receive`.
+**Test.** `the_token_that_paid_is_known_whichever_token_came_first_without_the_invoice`.

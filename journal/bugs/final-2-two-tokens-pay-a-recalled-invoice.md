@@ -12,4 +12,4 @@ later one gets status 1 with `--invoice`, and a message that the wallet has its 
 
 **Cost.** One small file for each token that names an unknown invoice.
 
-**Test.** `a_restored_shop_credits_one_of_two_payers_of_an_invoice`.
+**Test.** `a_token_whose_reply_was_lost_before_its_invoice_was_recalled_keeps_a_second_one_out`.

@@ -12,5 +12,5 @@
 - **What failed.** Comparing counts of records. They include repeats, and are estimates for part of a run, so a day's spends in a large bank are noise.
 - **Cost.** The store's note has version 3, and older ones are read as they are. A stray store needs room for both copies. When an incomplete
   replica wins, the stated bound is all that was ever spent, which is true but loose.
-- **Tests.** `a_store_that_is_refilling_is_preferred_to_a_complete_one_that_has_less`, `an_empty_store_is_preferred_to_none_that_has_records`,
-  `a_store_that_is_refilling_remembers_how_little_it_lacks`.
+- **Test.** `a_complete_store_that_has_less_reads_those_that_are_refilling`, `a_store_on_a_fork_is_preferred_to_empty_ones` and
+  `a_store_that_is_refilling_keeps_what_it_had_until_it_is_whole`.

@@ -14,4 +14,4 @@
 
 **Limit.** A whole recovery that ends within those 10 s, before a majority has answered the command, looks like an earlier one.
 
-**Tests.** `it_ends_no_hold_that_is_made_while_it_waits`, and `it_ends_a_hold_in_spite_of_an_election_a_slow_answer_or_a_sequencer_that_lags` for ordinary use.
+**Test.** The command now ends only the hold that it is meant for. `it_ends_only_the_hold_that_it_was_meant_for_however_long_it_hears_nobody`.

@@ -7,4 +7,5 @@
 - **Fix.** That gleaning is undone. A source gleans only if all that it has is of the chosen history, and a donor whose books have a loss gives no withdrawn records.
 - **Cost.** salvage-2 is open again. The simulator's judge has its old excuse back, for such sources only.
 - **Still so, by reading.** A source's own withdrawn records can meet newer ones under the same key, after an earlier loss or an interrupted run that chose another fork.
-- **Test.** `a_source_with_records_of_another_history_takes_nothing`.
+- **Test.** [Pooling](../pooling.md) has replaced that fix, and the first record of a key stands. `a_coin_that_both_histories_honoured_shows_as_a_deficit` has the retries and the audit,
+  but forces no merge. The simulator's mutant `FirstStands` breaks the rule.

@@ -7,4 +7,4 @@
   What is gleaned stays out of use unless the new generation begins after that mark, with one exception that proof-1 names.
 - **Cost.** A lot can now end in entries that one log alone holds. We took the risk of losing that log in mid-recovery for slight, and it was not: [proof-1](proof-1-a-stale-lot-spoiled-the-rest.md).
 - **The judge** now demands each log's tail too. It first failed a seed for a lot whose end never committed, since it took every mark of a stream for a commit.
-- **Tests.** `a_source_takes_a_logs_entries_past_its_last_known_commit` and `only_a_stream_that_gleans_is_sent_the_tail`. Eight of 60 seeds of `hot-backups` glean a tail.
+- **Test.** `every_tail_is_judged_since_it_may_reach_back_further_than_the_leads_log` and `only_a_stream_that_backfills_is_sent_the_tail`. The simulator's mutant `KeepTails` breaks the rule.

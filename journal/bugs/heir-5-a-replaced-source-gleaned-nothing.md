@@ -5,4 +5,4 @@
 - **Cause.** No removed store was given a lot, as if every node refused it. These logs were too old to know of the removal.
 - **Fix.** That of [heir-3](heir-3-damaged-backups-of-replaced-stores.md): it gleans unless a node that answers has seen its removal.
 - **Cost.** None in ordinary use.
-- **Test.** `a_replaced_store_that_is_the_source_gleans_the_logs`.
+- **Test.** `the_heirs_of_replaced_stores_read_those_and_the_logs`.

@@ -1,7 +1,8 @@
 # kc-8, 9, 11, 12, 14, 15, 16, 18, 20, 25, 26: limits of the wallet
 
 **Found by** a reader of the project's own documents (a model). All are **open**. The marked tests are in
-`crates/clients/wallet/tests/wallet/limits.rs` and `legacy.rs`, and that of kc-16 is with the database's.
+`crates/clients/wallet/tests/wallet/limits.rs` and `legacy.rs`, and that of kc-16 is with the database's. Those of kc-26 are in `interop/`. None shows
+its underpaid fee: Nutshell and cdk-cli each paid eight amounts from one coin at 700 ppk, and added enough every time.
 
 ## No fix is possible
 

@@ -5,4 +5,4 @@
 - **Cause.** That sequencer heard a peer and entered the later generation. Until it reaches that generation's first entry it names no commit, and a log without one was no donor.
 - **Fix.** Such a log gives all up to its last entry, if the chosen history descends from that and the chosen log does not reach back as far.
 - **Cost.** None in ordinary use.
-- **Test.** `an_older_log_that_has_met_a_later_generation_gives_its_spends`.
+- **Test.** `an_older_log_that_has_met_a_later_generation_gives_its_spends_whatever_its_last_entry`.

@@ -10,4 +10,4 @@
 
 **Cost.** None. An invoice that named no outputs can still be refused so, since nothing dates it.
 
-**Test.** `a_sale_from_before_a_restore_does_not_count_against_an_invoice_that_is_later_than_the_backup`.
+**Test.** `coins_that_a_scan_finds_do_not_count_against_an_unpaid_invoice_of_their_amount`.

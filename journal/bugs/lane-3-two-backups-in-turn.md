@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_backup_that_brings_back_an_invoices_outputs_does_not_have_it_paid_again`.
+**Test.** The wallet was rewritten since, and a folder is now one database, so a backup leaves no later files behind. `no_order_of_backups_sells_an_invoice_twice_or_loses_money` goes back to any backup in any order.

@@ -10,4 +10,4 @@
 
 **Cost.** That of sale-1.
 
-**Test.** `a_token_that_paid_an_invoice_is_a_repeat_though_a_snapshot_has_taken_another`.
+**Test.** `the_token_that_paid_is_known_whichever_token_came_first_without_the_invoice`. The second token is now refused.

@@ -14,4 +14,4 @@ then got 5, though no run had given 0. No coins were lost.
 **A lead, dismissed.** A reader feared that the kept swaps make commands slow. Each gets one try a command, and none is waited for. On a real bank and a busy machine, with 100 that 0.3.0 had kept, `balance`,
 `invoice`, `send` and `receive` gave 0 in 0.5 to 0.8 s. Release 0.3.0 took 0.9 to 1.4 s on that folder, and with one such swap or none they take 0.1 to 0.2 s.
 
-**Test.** `an_earlier_releases_swap_is_kept_if_a_late_copy_of_it_can_clear`.
+**Test.** None guards it. The importer that replaced this code sends every saved swap again, and has no rule that drops one for its lock. No fixture holds such a swap.

@@ -14,5 +14,4 @@ the same, so the change looked safe. But what an entry does is as much a part of
 **Cost.** One more kind of step, for ever. 0.3.0 cannot read a log that has one. An acknowledgement that 0.3.0 recorded keeps nothing, so treasury-18's fix
 begins with the first one after the upgrade.
 
-**Test.** `an_acknowledgement_of_an_earlier_release_replays_to_that_releases_checkpoint` starts from the old bytes, and failed before. The tester's script
-upgrades a real bank of 0.3.0.
+**Test.** `the_acknowledgements_of_earlier_releases_replay_to_their_checkpoints` starts from the old bytes.

@@ -16,4 +16,4 @@ Signers' windows for stores are as they were: a store reports only when it answe
 **Cost.** In four simulated trials starved signers' best rate was up to 2% lower. A window shrinks for a signer that answers nothing when the mean passes 250 ms, which can be twice as late. On real processes with
 `--arithmetic library`, on six cores of a very busy machine, the old build cleared 2,060 to 3,250 a second in three runs and the new 2,170 to 3,140. Peak rates were not measured again.
 
-**Test.** `senders_that_share_a_peer_get_the_same_window_whenever_their_answers_come`, in `crates/core/protocol/src/window.rs`. One sender's window was 16,384, and the others' 16.
+**Test.** Signers now [say how much they can take](../rooms.md), and that window is gone. `a_full_signer_is_shared_alike_with_gateways_that_come_later` guards the shares.

@@ -42,4 +42,4 @@ A leader could hold its verdict until two zones knew of the commit, for a second
 and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
 
 `crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one` shows that the
-follower's messages are equal in the two, and that the lost claim is withheld. So what is left is a limit, which [the manual](../../docs/sequencers.md#while-a-zone-is-down) states.
+follower's messages are equal in the two, and that the lost claim is withheld. What is left is the open bug kb-35, and `a_lone_sequencer_feeds_a_confirmed_claim_that_it_has_synced` is expected to fail.

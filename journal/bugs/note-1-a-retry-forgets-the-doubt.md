@@ -12,4 +12,4 @@
 
 **Cost.** Such a wallet never says "not paid" to `settle` of an invoice again, even of a new one. It gives 1 in place of 0.
 
-**Test.** `a_wallet_that_lacks_history_does_not_say_that_its_own_try_was_the_only_one`, which failed first.
+**Test.** `no_copy_calls_off_or_repeats_a_payment_that_its_lost_self_made_with_other_money`.

@@ -10,4 +10,4 @@
 
 **Cost.** If it was not paid after all, its payer is refused, keeps the money, and needs a new invoice.
 
-**Test.** `an_unproven_sale_whose_swap_had_no_name_is_made_once`, which failed first.
+**Test.** `an_untraced_sale_whose_swap_had_no_name_is_made_once`.

@@ -12,4 +12,4 @@
 
 **Cost.** None. It saves a status query.
 
-**Tests.** `a_token_that_its_payer_has_received_is_not_called_taken_once_it_is_archived`, which failed first, and `twins_of_a_tokens_coins_are_not_taken_for_its_return`.
+**Test.** `a_token_that_its_payer_received_is_back_even_once_it_has_no_receipts`. The first test went with the old wallet, and the bug came back as [trail-1](trail-1-own-token-called-taken.md).

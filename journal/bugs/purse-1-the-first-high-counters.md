@@ -8,4 +8,4 @@
 
 **Fix.** The bank [records each sale](../recorded-sales.md), whatever its outputs are. The list is unchanged: the payer of a locked invoice knows the payee by its key.
 
-**Test.** `a_backup_takes_no_second_payment_for_an_invoice_on_the_first_high_counters`.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

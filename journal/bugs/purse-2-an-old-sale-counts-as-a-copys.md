@@ -10,4 +10,4 @@
 
 **Cost.** A backup that was put back under 0.3.0 can still report a cleared sale twice.
 
-**Test.** `an_earlier_releases_unreported_sale_is_new_until_the_folder_is_copied_again`.
+**Test.** `a_command_that_was_killed_at_any_write_can_be_run_again_after_the_upgrade` demands a 0 for the unreported sales of each old release. No fixture was moved under 0.3.0, so none guards that case.

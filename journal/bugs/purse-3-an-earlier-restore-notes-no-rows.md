@@ -11,4 +11,4 @@ A sale that 0.3.0 made on other outputs, or a folder that has found rows since, 
 
 **Cost.** An open invoice whose counters the wallet itself has used since [is refused](stub-3-an-open-invoice-on-used-counters.md).
 
-**Test.** `a_shop_that_an_earlier_release_restored_takes_no_second_payment_for_a_sale_of_that_release`.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

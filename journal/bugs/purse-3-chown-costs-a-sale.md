@@ -11,4 +11,4 @@ old file before it replaces it. And a true copy asks about the coins before it r
 
 **Cost.** One status request for each token that is under way in a copy.
 
-**Test.** `a_folder_whose_modes_or_links_change_is_no_copy_but_its_old_links_are`, `a_copy_calls_a_token_new_if_the_original_never_cleared_it`.
+**Test.** `a_folder_whose_modes_or_links_change_is_no_copy_but_its_old_links_are`, `a_copy_calls_a_token_that_was_under_way_new_only_if_it_is_still_unspent`.

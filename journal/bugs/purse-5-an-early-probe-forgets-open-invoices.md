@@ -11,4 +11,4 @@ after that.
 
 **Cost.** That of wallet-18.
 
-**Test.** `a_snapshot_finds_the_payment_of_an_invoice_that_was_open_among_many`.
+**Test.** The wallet was rewritten since, and an invoice now takes no counters, which `unpaid_invoices_and_refused_tokens_leave_no_counter_unsigned` guards. `a_copy_that_nobody_announced_finds_later_income_at_its_next_swap_or_the_next_rotation` has the snapshot.

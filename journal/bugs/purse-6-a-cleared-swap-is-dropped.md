@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `an_earlier_releases_swap_is_judged_by_the_witness_that_it_sent`.
+**Test.** The importer that replaced this code sends every saved swap again unchanged. `a_command_that_was_killed_at_any_write_can_be_run_again_after_the_upgrade` guards that, but no fixture has an oversized witness.

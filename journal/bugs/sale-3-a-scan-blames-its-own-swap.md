@@ -11,4 +11,4 @@ whatever that answer has not explained.
 
 **Cost.** None.
 
-**Test.** `a_scan_takes_the_wallets_own_unanswered_sale_for_no_copys`, and for the other case `a_copys_sale_on_the_counters_of_an_unanswered_swap_still_counts`.
+**Test.** No scan judges a sale any more. `a_shop_that_was_never_copied_sells_each_invoice_that_is_paid_exactly_once` mixes lost replies with rescans, and allows no good token to be refused.

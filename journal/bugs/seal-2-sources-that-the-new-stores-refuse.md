@@ -6,4 +6,4 @@
 - **Fix.** If some slots would reach no owner, `recover` refuses before it changes anything. It names the removed stores, and says to stop them and give their folders by `--store-backup`, which needs no certificate.
 - **Considered.** Having `is_refused` read each store's file. One store that refuses would then keep all the others from records that they can take.
 - **Cost.** None in ordinary use.
-- **Tests.** `no_store_is_to_copy_from_a_removed_one_that_it_refuses` and `a_log_does_not_go_on_from_a_removed_store_that_the_new_ones_refuse`.
+- **Test.** No removed store is a source any more. `removed_stores_that_any_store_refuses_give_only_through_their_folders`.

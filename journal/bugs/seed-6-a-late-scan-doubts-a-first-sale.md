@@ -9,4 +9,4 @@ rollback, so coins of the lost wallet can pass for this invoice's. We did not ch
 
 **Fix.** The bank [records each sale](../recorded-sales.md), so the wallet no longer judges an invoice of this release by what its scans find. It still does so for one of 0.3.0.
 
-**Test.** `a_snapshot_that_scans_late_doubts_no_first_sale`, which was written from the cause and not from the seed. The random histories now fail if any sale is doubted.
+**Test.** `coins_that_a_scan_finds_do_not_count_against_an_unpaid_invoice_of_their_amount`.

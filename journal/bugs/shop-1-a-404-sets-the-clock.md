@@ -11,4 +11,4 @@ gateway that shows the pinned key.
 
 **Cost.** Two more requests for each command at a mint with no clock.
 
-**Test.** `a_404_for_the_time_counts_only_at_a_mint_that_has_never_given_it`.
+**Test.** The wallet no longer has a clock of its own. `neither_an_empty_object_nor_code_10000_answers_a_sound_call` shows that a 404 for the time is no answer.

@@ -11,6 +11,6 @@ its [mark](../marks.md) tells the payer of the new ones. Moving the counters pas
 
 **Cost.** Each noticed copy reads every invoice and deal once. A later invoice that 0.3.0 wrote has no mark, keeps its outputs, and can still be refused.
 
-**Test.** `a_payment_that_is_later_than_the_backup_keeps_its_token`, `an_invoice_that_is_later_than_the_backup_can_be_paid_once`.
+**Test.** The wallet was rewritten since, and a folder is now one database, so a backup leaves no later files behind. `no_copy_makes_a_second_token_and_each_can_make_it_again` has the payment, and `every_copy_knows_the_token_that_paid_an_invoice_and_takes_no_other` the invoice.
 
 **Since then.** Giving up the outputs made [copy-2](copy-2-a-second-backup-replaces-the-folder.md). An invoice now keeps them [until some are signed](../paid-once.md).

@@ -13,4 +13,4 @@ goes to them, and the bank decides. If the keyset has stopped issuing, or the in
 **Cost.** Up to 20,000 blindings for such a token. A keyset keeps up to 1,000 rows in the state, and beyond that counts as having every amount. A shop that was paid after one restore, on other outputs, can
 be paid again after a second.
 
-**Test.** `a_restored_shop_takes_no_second_token_for_a_paid_invoice_and_takes_the_first_for_an_open_one`.
+**Test.** `every_copy_knows_the_token_that_paid_an_invoice_and_takes_no_other`, with a lock and the words.

@@ -10,4 +10,4 @@
 
 **Cost.** If 0.1.0 goes on paying locked invoices with the seed after the upgrade, which the manual forbids, its payee may know the counters of such a sale until the scan ends.
 
-**Test.** `a_backup_finds_the_sales_that_an_upgraded_shop_made_beside_a_scan`.
+**Test.** `a_sale_that_older_words_made_beside_their_first_scan_is_known_to_every_copy`.

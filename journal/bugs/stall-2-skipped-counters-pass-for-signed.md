@@ -13,4 +13,4 @@ and [branch-3](branch-3-a-sale-on-skipped-low-counters.md). Before it landed it 
 
 **Cost.** A sale on low counters needs a second swap in a wallet that has left them.
 
-**Test.** `a_shop_that_has_moved_to_high_counters_still_collects_on_an_invoices_own_outputs`, `one_of_two_tokens_pays_an_invoice_whose_counters_another_swap_has_taken`.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

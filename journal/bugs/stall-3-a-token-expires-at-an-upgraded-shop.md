@@ -10,4 +10,4 @@
 
 **Cost.** The same.
 
-**Test.** `a_token_does_not_expire_behind_the_rescan_of_an_upgraded_shop`.
+**Test.** `a_token_for_an_earlier_releases_invoice_does_not_expire_behind_the_first_scan`, and `a_token_for_an_invoice_does_not_expire_behind_a_scan` for a rescan.

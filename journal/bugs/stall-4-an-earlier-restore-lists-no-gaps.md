@@ -10,4 +10,4 @@
 
 **What failed.** The first fix of [stall-2](stall-2-skipped-counters-pass-for-signed.md) mended it, made worse bugs, and was undone.
 
-**Test.** `a_shop_that_an_earlier_release_restored_collects_on_an_invoices_own_outputs`, whose invoice is now one of 0.3.0.
+**Test.** The wallet was rewritten since, and an old invoice is now collected on its own outputs or not at all. `an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token` guards that.

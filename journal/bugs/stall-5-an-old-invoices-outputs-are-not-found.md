@@ -10,4 +10,4 @@
 
 **Cost.** A recalled invoice with random outputs, or a very old one, costs as much arithmetic as the scan of its keyset did, for each token. During a scan the search still ends 20,000 past the last counter found, so a stale token for a later invoice is as in [copy-9](copy-9-random-outputs-that-the-words-miss.md).
 
-**Test.** `a_restored_shop_finds_an_invoices_outputs_however_old_they_are`.
+**Test.** The search is bounded again, but the token is now refused if it finds nothing. `an_old_invoice_whose_outputs_the_words_do_not_find_is_left_to_the_folder_that_has_them` guards that.

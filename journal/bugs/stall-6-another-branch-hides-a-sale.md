@@ -10,4 +10,4 @@
 
 **Cost.** About 30 bytes of state for each such scan. A snapshot shares serials with its lost self until it scans.
 
-**Test.** `a_backup_from_another_branch_hides_no_sale`.
+**Test.** The wallet was rewritten since, and a folder is now one database, so a backup leaves no later files behind. `no_order_of_backups_sells_an_invoice_twice_or_loses_money` goes back to backups of any branch.

@@ -12,4 +12,4 @@
 
 **Cost.** A look through the purse for a token that has no invoice of the wallet's.
 
-**Test.** `a_restored_payer_takes_back_each_plain_token_and_the_invoice_stays_open`, which failed first.
+**Test.** `a_restored_payer_takes_back_its_token_and_the_invoice_stays_open`. A payer now makes [one token for an invoice](../recorded-payments.md), so there is no second.

@@ -13,4 +13,4 @@ A backup that takes the folder's place has no later file. There `settle` says "u
 
 **Cost.** One more kind of file in a wallet's folder, and one more look for a deal that has none. A failed payment that is settled after a move or a scan needs a new invoice.
 
-**Tests.** `a_backup_with_a_false_start_keeps_the_token_that_was_made_later`, `a_backup_in_the_folders_place_does_not_believe_its_false_start`, `a_backup_with_a_false_start_pays_only_if_the_lost_wallet_has_not`.
+**Test.** `no_copy_calls_off_or_repeats_a_payment_that_its_lost_self_made_with_other_money`.

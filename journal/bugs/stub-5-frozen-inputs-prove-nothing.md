@@ -12,4 +12,4 @@
 
 **Cost.** In a folder that was only moved, `settle` of an unfinished payment gives 1 and "untraced", in place of 0 and "not paid".
 
-**Tests.** `a_backup_whose_inputs_were_frozen_does_not_say_that_it_has_not_paid`, `no_copy_makes_a_second_token_of_inputs_that_have_thawed`.
+**Test.** `no_copy_calls_off_or_repeats_a_payment_that_its_lost_self_made_with_other_money`.

@@ -14,4 +14,4 @@ The check is not in `start_receiving`. There it would also make a plain `receive
 
 **Cost.** One more look for the deal's file in each `receive --invoice`.
 
-**Test.** `a_token_that_came_before_its_invoice_was_recalled_pays_it_only_with_its_amount_and_once`, in `crates/clients/wallet/tests/wallet/copies.rs`.
+**Test.** `a_cheap_token_that_was_taken_by_its_memo_does_not_pay_the_invoice`, `a_shop_that_has_lost_an_invoice_takes_one_token_for_it_and_a_cheaper_one_does_not_count`.

@@ -11,4 +11,4 @@ payments at a time, and counted those.
 
 **Cost.** During such a scan every overdue payment that was collected stays in the state file, which each step saves.
 
-**Test.** `collected_payments_that_wait_for_a_scan_hold_up_no_take_back`, in `crates/clients/wallet/tests/wallet/copies.rs`.
+**Test.** `collected_payments_hold_up_no_take_back_beside_a_scan`.

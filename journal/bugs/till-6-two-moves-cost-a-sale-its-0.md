@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `a_token_that_was_never_cleared_is_new_after_two_moves`, in `crates/clients/wallet/tests/wallet/copies.rs`.
+**Test.** `a_token_that_was_never_cleared_is_new_after_two_moves`.

@@ -7,4 +7,4 @@
 - **Fix.** Donors get the same order as sources, with all who take part. A sequencer lets those stores in until it is no longer fenced. A store keeps the slots that it has gleaned until the next generation begins.
   On real processes all 16 spends then came from a whole log.
 - **Cost.** None in ordinary use.
-- **Tests.** `a_new_store_keeps_what_it_gleans_of_slots_that_only_the_recovery_gives_it` and `a_fenced_sequencer_lets_in_the_stores_that_glean`.
+- **Test.** `a_new_store_keeps_what_it_backfills_of_slots_that_only_the_recovery_gives_it` and `a_fenced_sequencer_lets_in_the_stores_that_backfill`.

@@ -7,4 +7,4 @@
 - **Considered.** Doing so only if some signer knows of the removal. One that has restarted refuses the store and has no view that says so.
 - **Cost.** Payments wait for one copy of each such range.
 - **Left, by reading.** A new store that has itself kept the revocation refuses to copy. It then has a disk from after the removal, and as a rule the records.
-- **Test.** `a_removed_store_is_only_copied_from_if_its_zone_has_another`.
+- **Test.** `a_removed_store_is_never_a_source`. It is now only read, and is not listed again.

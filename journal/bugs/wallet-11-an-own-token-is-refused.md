@@ -12,4 +12,4 @@ invoices.
 
 **Cost.** One more small file for each sale by invoice.
 
-**Test.** `a_token_that_paid_an_invoice_is_a_repeat_without_it`, `a_copy_does_not_refuse_a_spent_token_before_its_scan_has_ended`.
+**Test.** `a_token_that_is_handed_in_again_is_known_and_is_no_new_income`, `a_copy_knows_a_token_that_it_has_received_before_its_scan_has_ended`.

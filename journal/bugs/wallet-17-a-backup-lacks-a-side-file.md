@@ -11,4 +11,5 @@
 
 **Cost.** The wallet opens each live keyset's file when it starts.
 
-**Test.** `a_backup_that_lacks_a_payments_file_works_past_the_day_of_its_take_back`, `a_backup_that_lacks_a_keysets_file_fetches_it_again`.
+**Test.** The wallet was rewritten since, and has no such files now. `a_backup_opens_whole` guards its backups. For an old folder, `a_damaged_file_costs_only_its_own_deal_and_an_old_password_is_not_published`
+has a damaged file, but no test has a missing one.

@@ -12,4 +12,4 @@ fix kept the bound, and probed the older half before forgetting it. That was wro
 
 **Cost.** The state grows by about 14 bytes for each run of unpaid invoices, and the probe by a request for every 62 counters. The files' version is 4.
 
-**Test.** `a_snapshot_finds_a_sale_however_many_invoices_go_unpaid_afterwards`.
+**Test.** The wallet was rewritten since, and an invoice now takes no counters, which `unpaid_invoices_and_refused_tokens_leave_no_counter_unsigned` guards. `a_copy_that_nobody_announced_finds_later_income_at_its_next_swap_or_the_next_rotation` has the snapshot.

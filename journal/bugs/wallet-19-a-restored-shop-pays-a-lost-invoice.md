@@ -12,4 +12,8 @@ for a single output.
 
 **Cost.** The first token after a restore, a copy or a `rescan` leaves a gap of 200 counters, which NUT-13 crosses. Nutshell needs its `--to`.
 
-**Test.** `a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_invoice`.
+**It is open again,** for invoices of 0.3.0 and earlier, for as long as their keyset issues. Later invoices name no outputs, so the rewritten wallet dropped the gap, and the
+test went with it. A reader (a model) found that by writing the test again. The old fix would leave every restored wallet a gap at which
+[Nutshell's restore stops](wallet-21-nutshell-restores-a-part.md), and so hide coins to mend evidence. It was not put back.
+
+**Test.** `a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_old_invoice`, which is expected to fail.

@@ -9,4 +9,4 @@ bank can mend it. Ours was the manual's assurance that a restore finds dropped o
 
 **It is a limit, and not ours to fix.** The secrets were never anywhere but in the memory of a process that has ended. The bank saw them only blinded, so nothing that it keeps or answers can bring them back. The manual now says what is lost, and how to risk little.
 
-**Test.** None, since no change to Tallow could make one pass. To see it, restore Nutshell from its seed after any locked payment with change.
+**Test.** That of [trail-22](trail-22-one-lost-reply-to-locked-payment.md), which is expected to fail.

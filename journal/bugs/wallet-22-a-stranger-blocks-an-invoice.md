@@ -11,4 +11,4 @@ invoice until the thaw.
 
 **Cost.** None.
 
-**Test.** `such_tokens_that_an_earlier_release_kept_are_dropped_and_others_are_not`.
+**Test.** `a_token_that_is_locked_to_a_stranger_holds_up_no_invoice`.

@@ -18,4 +18,4 @@ that crashed, which must give 0.
 killed receivers are copies, since they come from an archive, so it now gives them a stamp that fits. The first version cost more:
 [purse-2](purse-2-an-old-sale-counts-as-a-copys.md), [purse-3](purse-3-chown-costs-a-sale.md).
 
-**Test.** `a_copy_does_not_call_a_token_new_that_was_under_way_when_it_was_made`.
+**Test.** `a_copy_calls_a_token_that_was_under_way_new_only_if_it_is_still_unspent`.

@@ -1,6 +1,7 @@
 //! Stopping nodes, gently and not.
 
-use crate::bank::{Bank, Paid, exchange, fail, page, until};
+use crate::bank::{Bank, Paid, exchange, fail, page, tallow, until, verdict};
+use crate::rig::Rig;
 use rustix::process::Signal;
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -156,4 +157,20 @@ fn markers_that_are_deleted_under_running_sequencers_come_back() {
         coins = Paid::new(&bank.client(), std::mem::take(&mut coins)).coins;
         node
     });
+}
+
+#[test]
+#[ignore = "known bug: kb-38"]
+#[should_panic(expected = "the bank waits for an operator")]
+fn a_bank_comes_back_by_itself_after_a_power_cut_everywhere() {
+    let mut rig = Rig::new(&[]);
+    let coins = rig.issue(1);
+    rig.reboot("all");
+    let mut clears = false;
+    until("a payment, or a call for the operator", || {
+        clears = verdict(&rig.client(), &coins, Duration::from_secs(1)) == Some(200);
+        let said = tallow(rig.dir(), &["recover", "--dry-run"]).stdout;
+        clears || String::from_utf8_lossy(&said).contains("--disks-are-current")
+    });
+    assert!(clears, "the bank waits for an operator");
 }

@@ -2,7 +2,7 @@
 
 use super::*;
 
-const BY_COPY: Ending = Ending::Cleared { amount: 21, by_copy: true };
+pub const BY_COPY: Ending = Ending::Cleared { amount: 21, by_copy: true };
 
 /// Each way to come back, from a copy of the disk or from the words of this seed.
 pub fn successors(bank: &mut Bank, disk: &SimDisk, seed: u8) -> [User; 3] {
@@ -13,7 +13,7 @@ pub fn successors(bank: &mut Bank, disk: &SimDisk, seed: u8) -> [User; 3] {
     ]
 }
 
-fn sell(bank: &mut Bank, shop: &mut User, token: &Token, invoice: &Invoice) -> Ending {
+pub fn sell(bank: &mut Bank, shop: &mut User, token: &Token, invoice: &Invoice) -> Ending {
     let give = |shop: &mut tallow_wallet::orders::Shop| {
         shop.recall(invoice).and_then(|()| shop.receive(token, For::Invoice(invoice.id())))
     };

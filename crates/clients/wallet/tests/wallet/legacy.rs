@@ -4,7 +4,7 @@ use super::expiry::beside_a_scan;
 use super::*;
 use hmac::{Hmac, KeyInit, Mac};
 use tallow_cashu::lock::Condition;
-use tallow_wallet::orders::{Import, Leaks, Order, Sale, Task};
+use tallow_wallet::orders::{Import, Leaks, Order, Payment, Receive, Sale, Task};
 use tallow_wallet::{Output, Source, Swap};
 
 /// A token for a locked invoice as releases up to 0.4.0 made it, whose secrets name no amount.
@@ -59,16 +59,115 @@ fn an_old_invoice_is_collected_on_its_own_outputs_so_that_its_payer_knows_the_sp
     assert_eq!([shop.available(), User::restore(&mut bank, 2, Origin::Current, 1).available()], [28; 2]);
 }
 
-/// stall-5
-#[test]
-fn a_restored_shop_finds_the_outputs_of_an_old_locked_invoice_and_is_paid_once() {
-    let (mut bank, _, mut lost) = world(0);
-    let (mut invoice, _) = old_invoice(&mut bank);
-    let (identity, key, seconds) = (lost.wallet.seed().identity(), bank.key(), 60u32);
+/// Only the lock's signature tells a restored shop that an old invoice is its own.
+fn with_lock(bank: &mut Bank, mut invoice: Invoice) -> Invoice {
+    let (identity, key, seconds) = (User::create(bank, 2).wallet.seed().identity(), bank.key(), 60u32);
     let terms = (&invoice.mint, invoice.keyset, invoice.amount, &invoice.memo, invoice.outputs, key, seconds);
     let signed = [&b"Tallow_Invoice_v1"[..], &borsh::to_vec(&terms).unwrap(), &invoice.nonce.unwrap().0].concat();
     let signature = Hex(identity.sign(&<sha2::Sha256 as sha2::Digest>::digest(signed).into()));
     invoice.lock = Some(tallow_wallet::Lock { key, seconds, payee: Hex(identity.public()), signature, until: None });
+    invoice
+}
+
+/// branch-1, branch-3, branch-4, purse-1, purse-3, stall-2, stall-4
+#[test]
+fn an_old_invoice_is_paid_once_whichever_release_or_copy_took_the_first_token() {
+    for (origin, by_old_release) in
+        [Origin::Current, Origin::Unknown].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let mut bank = Bank::new(0);
+        let (invoice, outputs) = old_invoice(&mut bank);
+        let invoice = with_lock(&mut bank, invoice);
+        let mut shop = User::restore(&mut bank, 2, origin, 300);
+        let backup = shop.copy_of_disk();
+        if by_old_release {
+            let first = Swap::unlocking(&bank.issue(21).coins, outputs, &[]).unwrap();
+            assert!(matches!(bank.answer(&Call::Swap(first.request())), Outcome::Cleared(_)));
+        } else {
+            shop.wallet.shop(|shop| shop.recall(&invoice)).unwrap();
+            assert_eq!(sell(&mut bank, &mut shop, &invoice), cleared(21));
+        }
+        let by_words = User::restore(&mut bank, 2, origin, 300);
+        for mut copy in copies::successors(&mut bank, &backup, 2).into_iter().chain([by_words]) {
+            copy.wallet.shop(|shop| shop.recall(&invoice)).unwrap();
+            assert_eq!(sell(&mut bank, &mut copy, &invoice), Ending::Refused(Reason::SalePaid));
+        }
+    }
+}
+
+/// copy-9, stall-5
+#[test]
+fn an_old_invoice_whose_outputs_the_words_do_not_find_is_left_to_the_folder_that_has_them() {
+    let mut bank = Bank::new(0);
+    let outputs = Output::split(bank.issue(1).coins[0].id, 21, random);
+    let invoice = Invoice { outputs: Output::digest(&outputs), ..old_invoice(&mut bank).0 };
+    let old = (with_lock(&mut bank, invoice), outputs);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
+    restored.wallet.shop(|shop| shop.recall(&old.0)).unwrap();
+    assert_eq!(sell(&mut bank, &mut restored, &old.0), Ending::Refused(Reason::InvoiceLapsed));
+    let mut backup = importing(&bank, &old, Leaks::None);
+    assert_eq!(sell(&mut bank, &mut backup, &old.0), cleared(21));
+}
+
+/// Release 0.3.0 gave a payment no name, so only the coins that it had set aside can tell a copy whether it was made.
+#[test]
+fn an_old_unfinished_payment_is_untraced_if_its_coins_are_spent() {
+    for is_spent in [false, true] {
+        let (mut bank, mut lost, mut shop) = world(0);
+        let (mut copy, invoice) = (lost.copy(&mut bank), shop.wallet.invoice(21, None, None).unwrap());
+        let payment =
+            Payment { amount: 21, invoice: Some(invoice.clone()), reserved: lost.wallet.coins(), ..Payment::default() };
+        if is_spent {
+            lost.send(&mut bank, 21);
+        }
+        let orders = vec![(Key::Out(invoice.id()), Order::new(None, 0, Task::Pay(payment)))];
+        copy.wallet.shop(|shop| shop.import(Import { orders, ..Import::default() })).unwrap();
+        match copy.finish(&mut bank, invoice.id()).unwrap() {
+            Standing::Ended(Ending::Unproven) if is_spent => {}
+            Standing::Handed(_) if !is_spent => {}
+            other => panic!("{is_spent}: {other:?}"),
+        }
+    }
+}
+
+/// note-2
+#[test]
+fn an_untraced_sale_whose_swap_had_no_name_is_made_once() {
+    let mut bank = Bank::new(0);
+    let coins = bank.issue(21).coins;
+    bank.now += LIFE / 3;
+    bank.rotate();
+    let old = old_invoice(&mut bank);
+    let swap = Swap::unlocking(&coins, old.1.clone(), &[]).unwrap();
+    assert!(matches!(bank.answer(&Call::Swap(swap.request())), Outcome::Cleared(_)));
+    let mut shop = importing(&bank, &old, Leaks::None);
+    shop.work(&mut bank).unwrap();
+    let receive = Receive { coins, amount: 21, invoice: Some(old.0.id()), ..Receive::default() };
+    let (key, order) = (receive.key(), Order { swap: Some(swap), ..Order::new(None, 0, Task::Receive(receive)) });
+    shop.wallet.shop(|shop| shop.import(Import { orders: vec![(key, order)], ..Import::default() })).unwrap();
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    shop.restart(&mut bank);
+    assert_eq!((closed(shop.finish(&mut bank, key).unwrap()), shop.available()), (Ending::Unproven, 21));
+    assert_eq!(sell(&mut bank, &mut shop, &old.0), Ending::Refused(Reason::SalePaid));
+}
+
+#[test]
+#[ignore = "known bug: wallet-19"]
+#[should_panic(expected = "a payment verifies for an invoice that it did not pay")]
+fn a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_old_invoice() {
+    let mut bank = Bank::new(0);
+    let ((invoice, _), token) = (old_invoice(&mut bank), bank.issue(21));
+    assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap(), cleared(21));
+    let evidence = User::create(&mut bank, 3).evidence_of_receive(&mut bank, &token);
+    let finding = Evidence { invoice: Some(invoice.into()), ..evidence }.verify(&bank.key()).unwrap();
+    assert!(!finding.by_invoice, "a payment verifies for an invoice that it did not pay");
+}
+
+#[test]
+fn a_restored_shop_finds_the_outputs_of_an_old_locked_invoice_and_is_paid_once() {
+    let mut bank = Bank::new(0);
+    let (invoice, _) = old_invoice(&mut bank);
+    let invoice = with_lock(&mut bank, invoice);
     for ending in [cleared(21), Ending::Refused(Reason::SalePaid)] {
         let mut shop = User::restore(&mut bank, 2, Origin::Current, 300);
         shop.wallet.shop(|shop| shop.recall(&invoice)).unwrap();

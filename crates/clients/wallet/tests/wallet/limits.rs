@@ -98,3 +98,26 @@ fn a_payer_learns_who_got_coins_that_are_archived() {
     let finding = payer.evidence_of_settle(&mut bank, id).finding();
     assert_eq!(finding.to_payee, 21, "the payer cannot tell who has the coins");
 }
+
+#[test]
+#[ignore = "known bug: kc-25"]
+#[should_panic(expected = "its unfinished payments pile up")]
+fn a_wallet_that_keeps_dying_has_few_payments_under_way() {
+    let (mut bank, mut user, _) = world(0);
+    (0..60).for_each(|_| user.fund(&mut bank, 2));
+    let answer_all_but_swaps = |user: &mut User, bank: &mut Bank| {
+        let is_other = |request: &Request| !matches!(request.call, Call::Swap(_));
+        while let Some(request) = user.wallet.requests().unwrap().into_iter().find(is_other) {
+            user.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap();
+        }
+    };
+    // Each life is long enough to save a payment's swap, and too short for any swap's answer.
+    for _ in 0..60 {
+        user.wallet = Driver::open(&user.disk);
+        answer_all_but_swaps(&mut user, &mut bank);
+        _ = user.wallet.send(1);
+        answer_all_but_swaps(&mut user, &mut bank);
+    }
+    let open = user.wallet.read(|shop| shop.working().count());
+    assert!(open <= 32, "its unfinished payments pile up: {open}");
+}

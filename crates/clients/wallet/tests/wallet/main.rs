@@ -14,6 +14,8 @@ mod late;
 mod legacy;
 mod limits;
 mod locks;
+mod lost_invoices;
+mod moved;
 mod offers;
 mod orders;
 mod proxies;

@@ -29,13 +29,13 @@ fn only_a_swap_with_a_flaw_is_refused_as_malformed() {
     assert!(is_refused(|it| it.inputs = vec![Proof { secret: "\u{1}".repeat(1000), ..it.inputs[0].clone() }; 1000]));
 }
 
-/// latch-3
+/// latch-3, shop-1
 #[test]
 fn neither_an_empty_object_nor_code_10000_answers_a_sound_call() {
     let status = StatusRequest { ys: vec![serial("s")], keyset: None, receipts: false };
     let restore = RestoreRequest { outputs: swap().outputs };
     for call in [Call::Keysets, Call::Time, Call::Swap(swap()), Call::Status(status), Call::Restore(restore)] {
-        for (status, body) in [(200, "{}"), (400, r#"{"code":10000,"detail":"Bad Request"}"#)] {
+        for (status, body) in [(200, "{}"), (404, ""), (400, r#"{"code":10000,"detail":"Bad Request"}"#)] {
             assert!(matches!(call.read(status, body.as_bytes()), Outcome::Unknown(_)), "{call:?} {body}");
         }
     }

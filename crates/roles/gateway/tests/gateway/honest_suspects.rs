@@ -54,3 +54,36 @@ fn a_suspects_large_swap_holds_up_no_other_suspect() {
 fn many_honest_suspects_may_use_what_payments_leave() {
     assert_tills_are_served(None, 10);
 }
+
+/// The slowest of a merchant server's sales at a full bank, in ms. One that is shed is sent again.
+fn slowest_sale(passes_forgeries_on: bool) -> u64 {
+    let mut rig = Rig::new();
+    rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 2);
+    let (mut sale, mut slowest) = (None, 0);
+    for step in 0..6000 {
+        (0..4).for_each(|n| _ = rig.post_from(2 + n, "/v1/swap", payment(10_000 + 4 * step + n)));
+        if passes_forgeries_on && step % 3 == 0 {
+            rig.post_from(1, "/v1/swap", swap(100_000 + step, 1, FORGED));
+        }
+        let (began, ticket) = sale.get_or_insert((step, None));
+        slowest = slowest.max(step - *began);
+        match ticket.map(|ticket| rig.responses.get(&ticket).map(|(_, response)| response.status)) {
+            Some(None) => {}
+            Some(Some(200)) => sale = None,
+            _ => {
+                let answer = rig.post_from(1, "/v1/swap", payment(*began));
+                *ticket = if let Answer::Later(ticket) = answer { Some(ticket) } else { None };
+            }
+        }
+        rig.run(1);
+    }
+    slowest
+}
+
+#[test]
+#[ignore = "known bug: kc-23"]
+#[should_panic(expected = "its sales wait behind the forgeries")]
+fn forgeries_that_a_shop_passes_on_do_not_slow_its_sales() {
+    let [alone, beside] = [false, true].map(slowest_sale);
+    assert!(beside <= 2 * alone.max(100), "its sales wait behind the forgeries: {beside} ms, not {alone}");
+}

@@ -158,6 +158,14 @@ fn a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a
     assert_eq!(fed, []);
 }
 
+#[test]
+#[ignore = "known bug: kb-35"]
+#[should_panic(expected = "its zone cannot answer the retry")]
+fn a_lone_sequencer_feeds_a_confirmed_claim_that_it_has_synced() {
+    let (_, fed) = feed_of_a_follower_that_is_cut_off_after_a_sync(true);
+    assert_eq!(fed, keys_of(1..2), "its zone cannot answer the retry");
+}
+
 /// vault-5
 #[test]
 fn a_fenced_sequencer_lets_in_the_stores_that_backfill() {

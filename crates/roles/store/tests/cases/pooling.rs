@@ -425,6 +425,19 @@ fn stores_that_lack_different_runs_mend_each_other() {
     assert!(finds_all(&mut rig, 10, &spends), "the stores do not mend each other");
 }
 
+#[test]
+#[ignore = "known bug: kb-40"]
+#[should_panic(expected = "the records that are left are not served")]
+fn stores_that_all_lack_one_run_serve_the_records_of_their_others() {
+    let serves = |is_harmed: bool| {
+        let (mut rig, spends, _) = damaged(|rig, store, old, _| remove(rig, store, if is_harmed { old } else { &[] }));
+        rig.run(20_000);
+        finds_all(&mut rig, 10, &spends[spends.len() - 1..])
+    };
+    assert!(serves(false));
+    assert!(serves(true), "the records that are left are not served");
+}
+
 /// relic-13
 #[test]
 fn the_only_copy_of_a_range_is_recounted_before_it_is_believed() {

@@ -250,3 +250,31 @@ fn a_write_that_the_disk_confirmed_and_dropped_is_noticed() {
         database = Database::open(&*disk.mount()).unwrap();
     }
 }
+
+/// A large file also saves its map of free pages in each commit, and is not read whole after a crash.
+#[test]
+fn a_power_cut_at_any_write_of_a_large_files_commit_keeps_all_of_it_or_none() {
+    let (full, filling) = (SimDisk::new(0), "x".repeat(REPAIRED_BYTES_MAX as usize / 8));
+    let mut database = Database::draft(&*full.mount()).unwrap();
+    (0..9).for_each(|key| database.rows(2).put(Table::Coins, &[key], &filling).unwrap());
+    database.commit().and_then(|()| Database::publish(&*full.mount())).unwrap();
+    let write = |database: &mut Database, value: u8| {
+        (0..3).for_each(|key| database.rows(1).put(Table::Coins, &[key], &value).unwrap());
+        database.commit().is_ok()
+    };
+    assert!(write(&mut database, 1));
+    for writes in 0.. {
+        let disk = full.copy();
+        let mut database = Database::open(&*disk.mount()).unwrap();
+        disk.fail_after(writes);
+        let is_confirmed = write(&mut database, 2);
+        disk.crash();
+        database = Database::open(&*disk.mount()).unwrap();
+        let found = database.rows(1).list::<u8>(Table::Coins, &[], 9).unwrap();
+        assert!(found == [2; 3] || found == [1; 3] && !is_confirmed, "{found:?} after {writes} writes");
+        assert!(database.rows(2).get(Table::Coins, &[8]).unwrap() == Some(filling.clone()));
+        if is_confirmed {
+            return assert!(writes > 2);
+        }
+    }
+}
