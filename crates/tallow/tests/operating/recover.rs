@@ -32,7 +32,9 @@ fn a_refused_certificate_is_named_and_nobody_is_told_to_empty_a_disk() {
         let output = tallow(old.path(), command);
         let said = String::from_utf8_lossy(&output.stderr);
         assert!(!output.status.success() && said.contains("your certificate was refused"), "{command:?}: {said}");
-        assert!(said.contains("tallow bundles") && !said.contains("disk") && !said.contains("leader"), "{said}");
+        // A slow command first prints what it waits for.
+        let (_, error) = said.split_once("error: ").unwrap();
+        assert!(error.contains("tallow bundles") && !said.contains("disk") && !error.contains("leader"), "{said}");
     }
 }
 
