@@ -12,7 +12,7 @@ And raising or removing any limit, `at_risk` too, always takes `--overwrite`.
 
 **Turned down.** Letting a folder lift a limit that it had set itself. An old file that is put back into the newest folder looks just like that.
 
-**Cost.** A script that raises a limit must add the flag. A folder with no record, as after a recovery, can still undo a name, fee, schedule or
+**Cost.** A script that raises a limit must add the flag. A folder with no record can still undo a name, fee, schedule or
 archive, and prints each such change.
 
 **Tests.** `a_plan_that_was_sent_to_another_folder_undoes_nothing_that_was_applied_since`. Two older tests lift a limit, and now give the flag.

@@ -191,7 +191,6 @@ pub(super) fn vet_with_bank(operator: &Operator, vault: &mut Vault, view: &View)
     );
     let archive = Change::work_out(operator, vault)?;
     archive.try_access_key(&operator.plan)?;
-    drift::forget_after_recovery(view, &mut vault.roster.agreed);
     drift::note(settings(&operator.plan, view, &archive), &mut vault.roster.agreed);
     Ok(archive)
 }

@@ -5,7 +5,6 @@
 
 use anyhow::{Result, ensure};
 use std::collections::BTreeMap;
-use tallow_protocol::View;
 
 /// One key of `bank.toml`.
 pub struct Setting {
@@ -47,14 +46,6 @@ pub fn refuse(settings: &[Setting], agreed: &BTreeMap<String, String>) -> Result
         stale
     );
     Ok(())
-}
-
-/// A recovery may have lost this folder's own changes, which it must be able to apply again.
-pub fn forget_after_recovery(view: &View, agreed: &mut BTreeMap<String, String>) {
-    let generation = view.generation.number.to_string();
-    if agreed.get("generation").map_or("0", String::as_str) != generation {
-        *agreed = [("generation".into(), generation)].into();
-    }
 }
 
 /// Keeps the settings that agree.

@@ -122,6 +122,22 @@ fn a_plan_that_was_sent_to_another_folder_undoes_nothing_that_was_applied_since(
     fail(bank.dir(), &["apply"], "limits.issue is now 100");
 }
 
+/// kb-24
+#[test]
+fn an_old_plan_undoes_no_fee_after_a_recovery() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.await_health();
+    let desk = copy_of(&rig, &["vault", "admin"]);
+    rig.edit_plan(|plan| plan.replace("fee_ppk = 0", "fee_ppk = 1"));
+    rig.run(&["apply"]);
+    rig.restore(&backup);
+    crate::pooling::recover(&rig, &[]);
+    rig.await_health();
+    fail(desk.path(), &["apply"], "fee_ppk is now 1");
+    rig.run(&["apply"]);
+}
+
 /// relic-16
 #[test]
 fn a_named_store_does_not_change_machines_in_a_folder_without_bundles() {
