@@ -49,8 +49,8 @@ and in their final form those of kiosk-18, screen-8, awning-3 and awning-12. The
 
 These come from reading, or from a run or two.
 
-- **Recovery.** `Snapshot::find` leaves out tombstones, so a tail's lock whose twin is archived is kept. `Retention::has` assumes anything older than 512 terms, so a long-silent rival may be erased unread.
-  `with_an_active_epoch` may reuse another history's epoch number. A source that dies after the order makes `recover` demand all that was ever spent. Two pooled histories that paid one quote with different coins give one payout.
+- **Recovery.** `Snapshot::find` leaves out tombstones, so a tail's lock whose twin is archived is kept.
+  A source that dies after the order makes `recover` demand all that was ever spent. Two pooled histories that paid one quote with different coins give one payout.
   A pooled backup brings back a mint but not its feed item. `doubtful_payouts` counts a refiled payout twice. A trimmed log is called damaged. With only its change left, a melt's retry gets 11003 and its quote is `UNPAID`.
 - **Archive.** If 0.5.0 changed only the `endpoint`, an old bundle that leads first after the upgrade names the old server, which may lose spends. `--without archive` for another name of the same bucket advises deleting it.
   A place that was emptied and begun anew passes for complete while it catches up. An archive that was given up is never read again. With no leader, `bundles` for a copy exits with 0 where it should refuse.

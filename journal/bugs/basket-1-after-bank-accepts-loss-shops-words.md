@@ -8,6 +8,9 @@
 
 **A fix that was undone.** A recovery with a loss retired the active keyset, and opened another, in which counters start again. That [caused worse bugs](../no-new-keyset-at-a-loss.md).
 
+**Fixes in the wallet that were weighed.** It cannot see that the bank has had a loss, so it would have to ask now and then whether its latest counters are still signed. That shows the bank which
+outputs are one wallet's, and helps no stock wallet. A restore that probes beyond its gap can miss any short run of later coins.
+
 **Meanwhile.** `restore --gap` finds those coins. `tallow rotate seed` after the recovery gives wallets a keyset without a gap.
 
 **Test.** `the_words_find_what_was_earned_after_the_bank_lost_many_outputs`, marked as expected to fail.

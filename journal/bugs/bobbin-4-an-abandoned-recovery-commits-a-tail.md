@@ -25,7 +25,8 @@ tails until each source had saved them, which needs a new step in the protocol.
 
 **Cost.** A store's note grows by a mark for each tail. An answered claim is given up if only a silent source still has it while the bank goes on, within the loss that was accepted.
 
-**Not shown, but open by reading.** Each needs the faults above and one more.
+**Still open (loom-2).** Each needs the faults above and one more. The first is shown by `a_tail_that_a_store_pooled_is_not_read_along_with_its_committed_records`,
+which is marked as expected to fail, and the others come from reading. A store does not know which of its records came from a tail, so only the option that was not chosen would close them.
 
 - The store is still read whole, tails and all, if it also has committed records that the bank lacks, or if no other replica is complete.
 - It can be a source again if a recovery comes before it has refilled and nothing has cleared since. A claim whose deadline has passed is then kept.

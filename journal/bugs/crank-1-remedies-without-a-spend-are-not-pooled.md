@@ -1,6 +1,6 @@
 # crank-1: a history that has remedies but no spend of its own is not pooled
 
-**Found by** a tester of recovery (a model). It is **open**. It is what the fix of relic-11 left, and is older than that fix.
+**Found by** a tester of recovery (a model). It is what the fix of relic-11 left, and is older than that fix.
 
 **How it showed.**
 
@@ -16,7 +16,14 @@ The same happens if the lost history is given with `--store-backup`, even beside
 
 **Cause.** `is_whole` in recover/running.rs asks only whether a copy has records that the leader lacks. If none has, no plan is made, so no safeguards are merged.
 
-**A fix to try.** Count a donor as apart if it has left the leader's history, no recovery has read it, and its safeguards or freezes would change the leader's view.
-That mends the case of folders. A returning node must also keep its view and raise an alarm, as it does for spends.
+A returning node asked the same of itself, and gave up its view.
 
-**Test.** `a_copy_that_has_remedies_but_no_spend_of_its_own_needs_a_recovery`, marked as expected to fail. It has the case of a folder.
+**Fix.** Stores and logs already name the last entry that wrote a record, and everything that keeps spends goes by that mark. A *remedy* now moves it too: a new key or seed, a revocation,
+a freeze, a pause, new terms, or a change of operators. So such a node stays out and stops the bank, and `recover` merges its settings. A store's note from an earlier release counts any later change of its view as one.
+
+**Turned down.** Comparing the copy's view with the leader's. A sequencer's peers do not always send theirs, so nodes and folders would each have needed a rule.
+
+**Cost.** No format changes. The bank stops for such a node even if the last recovery had learnt of the change from the operator's folder. A remedy that a log holds only in its uncommitted tail does not count.
+
+**Tests.** `a_store_that_returns_with_remedies_but_no_spend_of_its_own_is_pooled`, and its twin for a sequencer, on real processes. They replace a marked test on mock nodes, which set that mark by hand.
+The simulator's check of that mark now expects the last claim or remedy, as exactly as it expected the last claim.

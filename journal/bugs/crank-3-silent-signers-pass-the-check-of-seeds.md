@@ -1,6 +1,6 @@
 # crank-3: a recovery while no signer runs kills the coins of a new seed
 
-**Found by** a tester of recovery (a model). It is **open**. It is what the fix of relic-10 left.
+**Found by** a tester of recovery (a model). It is what the fix of relic-10 left.
 
 **How it showed.**
 
@@ -15,6 +15,10 @@ It exits with 0, and so does `status`. The coin gets a final 12001, though every
 
 **Cause.** `refuse_unnamed` in recover/seeds.rs takes a silent signer for one without seeds. The recovery waits for a signer only after the new generation has begun.
 
-**A fix to try.** Before an unknown loss, wait until at least one listed signer has given its seeds. The command cannot end without one anyway.
+**Fix.** Before an unknown loss, `recover` waits until a listed signer has given its seeds. It checks again under the fence, where a loss can first become unknown.
 
-**Test.** `an_unknown_loss_waits_until_a_signer_has_named_its_seeds`, marked as expected to fail.
+**Turned down.** Waiting for every signer. A zone that is gone for good would block the recovery.
+
+**Cost.** Such a recovery, or its dry run, needs a running signer. It could not end without one before either.
+
+**Test.** `an_unknown_loss_waits_until_a_signer_has_named_its_seeds`. The mock signers of those tests now answer pings.

@@ -26,8 +26,10 @@ pub struct Controls {
     pub archive_key_min: u32,
     /// The operators whose removal a recovery has kept, though the log had lost it.
     pub removed_operators: BTreeSet<NodeId>,
-    /// The former keys of the treasury and of the feeds. No recovery brings one back.
+    /// The treasury's former keys. No recovery brings one back.
     pub replaced_keys: BTreeSet<Point>,
+    /// The same for the feeds.
+    pub replaced_feed_keys: BTreeSet<Point>,
     /// Whether the log has had [`Command::InheritFreezes`](crate::Command::InheritFreezes).
     pub inherits_freezes: bool,
 }

@@ -123,6 +123,28 @@ pub enum Command {
     TimeRegained,
 }
 
+impl Command {
+    /// Whether it may shut somebody out or hold money back. A node keeps such an entry for a recovery, as it keeps a spend.
+    pub fn is_remedy(&self) -> bool {
+        matches!(
+            self,
+            Self::TreasuryKeys(_)
+                | Self::TreasuryKeysUnrecorded(_)
+                | Self::FeedKeys(_)
+                | Self::FeedKeysUnrecorded(_)
+                | Self::Reseed(_)
+                | Self::ReseedInOrder(_)
+                | Self::Revoke { .. }
+                | Self::RevokeKeepingFreezes(..)
+                | Self::Freeze { frozen: true, .. }
+                | Self::Pause { paused: true, .. }
+                | Self::SetTerms(_)
+                | Self::Operators(_)
+                | Self::RetireArchiveKeys(_)
+        )
+    }
+}
+
 /// Who ordered a change.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Attribution {

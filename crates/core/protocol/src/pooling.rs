@@ -123,9 +123,11 @@ impl<'a> Retention<'a> {
 
     /// Whether it has every record that was written up to this entry.
     ///
-    /// An entry from before the terms that the outline remembers is taken to be part of the history.
+    /// An entry from before the terms that the outline remembers is taken to be part of the history, unless that has had a
+    /// loss. It may then be of a rival generation.
     pub fn has(&self, mark: &Mark) -> bool {
-        let is_forgotten = !self.history.remembers(mark.position) && *mark < self.history.head();
+        let is_forgotten =
+            self.cuts.is_empty() && !self.history.remembers(mark.position) && *mark < self.history.head();
         (self.history.covers(mark) || is_forgotten) && !self.is_cut_off(mark.generation(), mark.position)
     }
 
@@ -191,5 +193,18 @@ mod tests {
             let twice = Retention { history: &history, cuts: vec![cut(first, 1), cut(second, intact)] };
             assert_eq!(twice.has_read(&fork, first), has_read);
         }
+    }
+
+    #[test]
+    fn after_a_loss_an_entry_of_a_forgotten_generation_may_be_a_rivals() {
+        let [rival, own] = [1, 2].map(|number| Generation { number, nonce: 0 });
+        let mut history = History::default();
+        for number in 0..History::TERMS_MAX as u64 + 20 {
+            history.push(Some(Term { generation: own, number, nonce: 0 }), [1; 16]);
+        }
+        let mark = Mark { term: Term { generation: rival, ..Term::default() }, position: 5, ..Mark::default() };
+        let cut = Cut { began: own, intact: 10, seconded: None };
+        assert!(Retention { history: &history, cuts: Vec::new() }.has(&mark));
+        assert!(!Retention { history: &history, cuts: vec![cut] }.has(&mark), "a rival may be erased unread");
     }
 }

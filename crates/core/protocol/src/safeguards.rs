@@ -10,9 +10,8 @@ use tallow_cashu::Point;
 /// Those of one [`View`], apart from its epochs and members.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Safeguards {
-    treasury_keys: Vec<Point>,
-    feed_keys: Vec<Point>,
-    replaced_keys: BTreeSet<Point>,
+    treasury: Keys,
+    feeds: Keys,
     removed_operators: BTreeSet<NodeId>,
     archive_key_min: u32,
     revoked_seeds: u32,
@@ -21,13 +20,30 @@ pub struct Safeguards {
     limits: Limits,
 }
 
-impl Safeguards {
-    /// Whether a recovery has left this view no treasury key, and the other does not descend from that recovery.
+/// The keys of one purpose.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Keys {
+    live: Vec<Point>,
+    replaced: BTreeSet<Point>,
+}
+
+impl Keys {
+    /// Whether a recovery has left this view no key, and the other does not descend from that recovery.
     ///
     /// Release 0.5.0 recorded no replaced keys, so the other's may be an older one that this view cannot name.
-    fn has_voided_treasury_keys_of(&self, other: &Self) -> bool {
-        let is_emptied = self.treasury_keys.is_empty() && !self.replaced_keys.is_empty();
-        is_emptied && self.replaced_keys.is_disjoint(&other.replaced_keys)
+    fn has_voided(&self, other: &Self) -> bool {
+        self.live.is_empty() && !self.replaced.is_empty() && self.replaced.is_disjoint(&other.replaced)
+    }
+
+    /// Keeps the keys on which all lists agree that are not wholly replaced. Any other may be a thief's, and now counts as replaced.
+    fn merge<'a>(all: impl Iterator<Item = &'a Self> + Clone) -> Self {
+        let outdated = all.clone().filter(|it| all.clone().any(|other| other.has_voided(it))).flat_map(|it| &it.live);
+        let mut replaced = BTreeSet::from_iter(all.clone().flat_map(|it| &it.replaced).chain(outdated).copied());
+        let lists =
+            Vec::from_iter(all.map(|it| &it.live).filter(|list| list.iter().any(|key| !replaced.contains(key))));
+        replaced.extend(lists.iter().copied().flatten().filter(|key| lists.iter().any(|list| !list.contains(key))));
+        let live = lists.last().copied().into_iter().flatten().filter(|key| !replaced.contains(key)).copied().collect();
+        Self { live, replaced }
     }
 }
 
@@ -37,9 +53,8 @@ impl View {
         let removed = self.registry.access.revoked.iter().filter(|id| NamedOperator::IDS.contains(&id.0));
         let revoked_seeds = BTreeSet::from_iter(self.epochs.iter().filter(|it| it.revoked).map(|it| it.seed));
         Safeguards {
-            treasury_keys: self.treasury_keys.clone(),
-            feed_keys: self.controls.feed_keys.clone(),
-            replaced_keys: self.controls.replaced_keys.clone(),
+            treasury: Keys { live: self.treasury_keys.clone(), replaced: self.controls.replaced_keys.clone() },
+            feeds: Keys { live: self.controls.feed_keys.clone(), replaced: self.controls.replaced_feed_keys.clone() },
             removed_operators: removed.copied().collect(),
             archive_key_min: self.controls.archive_key_min,
             revoked_seeds: revoked_seeds.len() as u32,
@@ -53,7 +68,6 @@ impl View {
     pub fn tighten(&mut self, others: &[Safeguards]) {
         let (own, controls) = (self.safeguards(), &mut self.controls);
         for other in others {
-            controls.replaced_keys.extend(&other.replaced_keys);
             controls.removed_operators.extend(other.removed_operators.difference(&own.removed_operators));
             controls.operators.retain(|operator| !other.removed_operators.contains(&operator.id));
             controls.archive_key_min = controls.archive_key_min.max(other.archive_key_min);
@@ -61,20 +75,12 @@ impl View {
             self.terms.limits = lower(self.terms.limits, other.limits);
         }
         let all = || others.iter().chain([&own]);
-        let outdated = all().filter(|it| all().any(|other| other.has_voided_treasury_keys_of(it)));
-        controls.replaced_keys.extend(outdated.flat_map(|it| &it.treasury_keys));
-        self.treasury_keys = surviving(all().map(|it| &it.treasury_keys), &mut controls.replaced_keys);
-        controls.feed_keys = surviving(all().map(|it| &it.feed_keys), &mut controls.replaced_keys);
+        Keys { live: self.treasury_keys, replaced: controls.replaced_keys } = Keys::merge(all().map(|it| &it.treasury));
+        Keys { live: controls.feed_keys, replaced: controls.replaced_feed_keys } =
+            Keys::merge(all().map(|it| &it.feeds));
         let furthest = all().max_by_key(|it| (it.revoked_seeds, it.later_receipt_keys.len())).unwrap_or(&own);
         self.later_receipt_keys.clone_from(&furthest.later_receipt_keys);
     }
-}
-
-/// The keys on which all lists agree that are not wholly replaced. Any other may be a thief's, and now counts as replaced.
-fn surviving<'a>(lists: impl Iterator<Item = &'a Vec<Point>>, replaced: &mut BTreeSet<Point>) -> Vec<Point> {
-    let live = Vec::from_iter(lists.filter(|list| list.iter().any(|key| !replaced.contains(key))));
-    replaced.extend(live.iter().copied().flatten().filter(|key| live.iter().any(|list| !list.contains(key))));
-    live.last().copied().into_iter().flatten().filter(|key| !replaced.contains(key)).copied().collect()
 }
 
 fn lower(one: Limits, other: Limits) -> Limits {

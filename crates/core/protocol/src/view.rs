@@ -225,7 +225,7 @@ impl View {
                 replace_keys(&mut self.treasury_keys, keys, &mut self.controls.replaced_keys)
             }
             Command::FeedKeys(keys) => {
-                replace_keys(&mut self.controls.feed_keys, keys, &mut self.controls.replaced_keys)
+                replace_keys(&mut self.controls.feed_keys, keys, &mut self.controls.replaced_feed_keys)
             }
             Command::Operators(operators) => {
                 self.set_controls(Controls { operators: operators.clone(), ..self.controls.clone() })

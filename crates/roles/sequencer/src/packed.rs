@@ -2,6 +2,7 @@
 
 use crate::Error;
 use borsh::BorshDeserialize;
+use tallow_protocol::message::peer::Payload;
 use tallow_protocol::{Command, EncodedWrite, Entry, Position, Turnover};
 
 /// The first byte of an encoded [`Entry::Claims`]. The count follows in four more.
@@ -44,6 +45,15 @@ pub(crate) enum Unpacked {
 /// Whether an encoded entry is a batch of claims.
 pub(crate) fn is_claims(entry: &[u8]) -> bool {
     entry.first() == Some(&CLAIMS)
+}
+
+/// The command in an entry, if it holds one.
+pub(crate) fn command(payload: &Payload) -> Option<Command> {
+    let Payload::Entry(bytes) = payload else { return None };
+    match (!is_claims(bytes)).then(|| unpack(0, bytes, |_| {}))? {
+        Ok(Unpacked::Command(command)) => Some(command),
+        _ => None,
+    }
 }
 
 /// Reads the entry at a position, and hands over each write of its claims.

@@ -48,7 +48,7 @@ pub(crate) struct Note {
     pub(crate) has_foreign_withdrawn: bool,
     /// Present from before it takes a lot until it skips to a later generation.
     pub(crate) pooled: Option<Pooled>,
-    /// No entry after this one wrote a record. A fork that parted later has all of the store's records.
+    /// No entry after this one wrote a record or was a remedy. A fork that parted later has all of the store's records.
     pub(crate) written: Mark,
     /// The last generation for which a recovery has read this disk, or made it a source.
     pub(crate) sealed: Generation,
@@ -147,7 +147,8 @@ impl Note {
     /// Any store's note.
     pub(crate) fn read(bytes: &[u8]) -> Result<Self, OpenError> {
         let (version, body) = bytes.split_first_chunk().ok_or(OpenError::Format)?;
-        let note = match u16::from_le_bytes(*version) {
+        let version = u16::from_le_bytes(*version);
+        let note = match version {
             1 => borsh::from_slice(body).map(Self::from_v1).ok(),
             2 => borsh::from_slice(body).map(Self::from_v2).ok(),
             3 => borsh::from_slice(body).map(Self::from_v3).ok(),
@@ -156,7 +157,12 @@ impl Note {
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
-        note.ok_or(OpenError::Format)
+        let mut note = note.ok_or(OpenError::Format)?;
+        // Earlier versions noted only records, and any later change of the view may be a remedy.
+        if version < 6 && note.ledger.view.version > note.written.position {
+            note.written = note.history.head();
+        }
+        Ok(note)
     }
 
     pub(crate) fn check_owner(&self, own_id: NodeId, own_bank: Fingerprint) -> Result<(), OpenError> {

@@ -101,6 +101,63 @@ fn a_recovery_from_an_older_folder_stops_at_a_seed_that_only_the_signers_have() 
     crate::bank::Paid::new(&rig.client(), coins);
 }
 
+/// Only `survivor` knows of a new treasury key and a pause, after which nothing was spent. It misses a recovery, and returns.
+fn remedies_return_with(survivor: &str) {
+    let mut rig = crate::rig::Rig::new(&[]);
+    rig.issue(1);
+    rig.run(&["audit"]);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    let old = copy_of(&rig, &["admin", "vault", "treasury"]);
+    rig.run(&["rotate", "treasury"]);
+    rig.run(&["pause", "payouts"]);
+    rig.run(&["audit"]);
+    let version = BankFolder::new(rig.dir()).unwrap().known_view().unwrap().version as f64;
+    until("zone c to have the changes", || {
+        rig.metric("c-sequencer", "tallow_sequencer_committed_position") >= Some(version)
+    });
+    rig.end("c", rustix::process::Signal::TERM);
+    rig.power_off("c");
+    rig.erase(if survivor == "c-store" { "c-sequencer c-signer" } else { "c-store c-signer" });
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    let recover = || until("a recovery", || tallow(old.path(), &["recover", "--accept-loss=0"]).status.success());
+    recover();
+    rig.start("c");
+    let status = || String::from_utf8_lossy(&tallow(old.path(), &["status"]).stdout).into_owned();
+    until("the bank to stop for the changes that it lacks", || status().contains("no payment clears until"));
+    recover();
+    let view = BankFolder::new(old.path()).unwrap().known_view().unwrap();
+    assert!(view.paused.contains(&tallow_protocol::Service::Payouts), "the pause has ended");
+    rig.has_replaced_key_of(old.path());
+}
+
+/// crank-1
+#[test]
+fn a_store_that_returns_with_remedies_but_no_spend_of_its_own_is_pooled() {
+    remedies_return_with("c-store");
+}
+
+/// crank-1
+#[test]
+fn a_sequencer_that_returns_with_remedies_but_no_spend_of_its_own_is_pooled() {
+    remedies_return_with("c-sequencer");
+}
+
+#[test]
+#[ignore = "known bug: kb-24"]
+#[should_panic(expected = "a freeze is lost")]
+fn a_recovery_keeps_a_freeze_that_nobody_in_reach_remembers() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.await_health();
+    let old = copy_of(&rig, &["admin", "vault"]);
+    rig.run(&["freeze", "1"]);
+    rig.restore(&backup);
+    until("the recovery", || tallow(old.path(), &["recover", "--accept-loss=0"]).status.success());
+    assert!(BankFolder::new(old.path()).unwrap().known_view().unwrap().epochs[0].frozen, "a freeze is lost");
+}
+
 /// lever-9
 #[test]
 fn a_freeze_of_every_epoch_covers_those_that_open_later() {

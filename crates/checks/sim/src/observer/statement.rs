@@ -22,7 +22,7 @@ pub(super) enum Statement {
     Version { mark: Mark, version: Position },
     /// The books that a store or a sequencer has kept up to an entry.
     Books(Mark, Box<Ledger>),
-    /// A store's last entry, and the last before that which it says may have written a record.
+    /// A store's last entry, and the last before that which it says may have written a record or been a remedy.
     Written(Mark, Mark),
 }
 
@@ -77,7 +77,8 @@ impl Statement {
                 require!(items == span.items, LogsDisagree, "node {from} sent {span:?}, but the log has {items:?}");
             }
             Self::Written(head, written) => {
-                let last = log.entries(0, head.position).iter().rfind(|logged| !logged.claims().is_empty());
+                let is_remedy = |it: &Logged| matches!(&it.entry, Some(Entry::Command(it)) if it.is_remedy());
+                let last = log.entries(0, head.position).iter().rfind(|it| !it.claims().is_empty() || is_remedy(it));
                 let last = last.map(|logged| logged.mark).unwrap_or_default();
                 let has_skipped = tree.fed.get(&from).is_some_and(|fed| fed.contains(&(*written, true)));
                 let is_true = *written == last || has_skipped && *written > last && log.holds(*written);

@@ -203,7 +203,7 @@ pub struct LogHoldings {
     pub after_min: Position,
     /// The last entry that it has applied. It knows that one to be committed, or a recovery has gone on from it.
     pub settled: Mark,
-    /// It has no claim after this entry, up to `settled`. If it has none at all, this is the mark of the empty log.
+    /// It has no claim or [remedy](crate::Command::is_remedy) after this entry, up to `settled`. If it has none at all, this is the mark of the empty log.
     pub written: Mark,
     /// Whether it has claims after `settled`.
     pub has_unsettled_claims: bool,
@@ -255,7 +255,7 @@ pub struct Tail {
 pub struct RecordHoldings {
     /// As of the last entry that it has applied.
     pub summary: Summary,
-    /// No entry after this one wrote a record, in any slot.
+    /// No entry after this one wrote a record, in any slot, or was a [remedy](crate::Command::is_remedy).
     pub written: Mark,
     /// Whether it has more of the ledger than the view. A store of format version 1 has not, until it catches up.
     pub has_books: bool,

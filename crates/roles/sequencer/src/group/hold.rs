@@ -3,7 +3,7 @@
 use super::Group;
 use super::parts::hold::{Exposure, Hold};
 use crate::Error;
-use crate::packed::{self, Unpacked};
+use crate::packed::command;
 use crate::state::State;
 use tallow_protocol::message::peer::Payload;
 use tallow_protocol::{Command, Fingerprint, Mark, Position};
@@ -99,12 +99,4 @@ impl Group {
 
 pub(crate) fn sets_at_risk(payload: &Payload) -> bool {
     matches!(command(payload), Some(Command::SetAtRisk(_)))
-}
-
-fn command(payload: &Payload) -> Option<Command> {
-    let Payload::Entry(bytes) = payload else { return None };
-    match (!packed::is_claims(bytes)).then(|| packed::unpack(0, bytes, |_| {}))? {
-        Ok(Unpacked::Command(command)) => Some(command),
-        _ => None,
-    }
 }

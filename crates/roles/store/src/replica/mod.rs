@@ -237,6 +237,9 @@ impl Replica {
             }
             Item::Command(command) => {
                 self.note.ledger.apply_command(position, command);
+                if command.is_remedy() {
+                    (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
+                }
                 if self.view().version == position {
                     self.follow_view();
                 }

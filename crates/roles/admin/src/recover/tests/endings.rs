@@ -273,9 +273,8 @@ fn resume_slowly(down: &[u32]) {
     assert!(cx.halted.is_none(), "it has not waited for the election");
 }
 
+/// crank-3
 #[test]
-#[ignore = "known bug: crank-3"]
-#[should_panic(expected = "it began a generation before any signer had named its seeds")]
 fn an_unknown_loss_waits_until_a_signer_has_named_its_seeds() {
     let mut bank = Bank::new(20, 10);
     (1..=3).for_each(|id| _ = bank.log(id, 10, 10));

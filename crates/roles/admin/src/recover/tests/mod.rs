@@ -17,6 +17,7 @@ use crate::Admin;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
+use tallow_protocol::message::operation::{Ping, Pong};
 use tallow_protocol::message::peer::{LogId, Report};
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal};
 use tallow_protocol::message::sequencer_admin::{Action, Install, Order};
@@ -226,6 +227,11 @@ impl Bank {
                     Holdings::Log(log) => log.sealed = generation,
                     _ => self.store_of(to.node.0).sealed = generation,
                 }
+                None
+            }
+            Message::Ping(Ping { id, .. }) if self.answers.contains_key(&to.node) => {
+                let seeds = vec![fixture::view(2).active_epoch().seed];
+                admin.handle(Event::Message(to, Pong { id, ready: true, seeds, ..Pong::default() }.into()), cx);
                 None
             }
             Message::Order(Order { action: Action::Recover(install), .. }) => Some(install),

@@ -166,6 +166,19 @@ fn what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone() {
     assert_eq!(bank.lots(), [(10, 12, None, 4)]);
 }
 
+/// Has every other node commit a spend in a new generation.
+fn go_on_without_store_12(bank: &mut Bank) {
+    for id in 1..=3 {
+        let log = bank.log(id, 10, 10);
+        install(log, None);
+        log.settled = open_term(log);
+        log.report.committed = Some(log.settled);
+        log.ledger.apply_claim(&claim([write(Kind::Coin, 1, 101, 8), write(Kind::Output, 1, 102, 8)]));
+        let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
+        [10, 11, 13, 14, 15].into_iter().for_each(|id| bank.store_on(id, summary.clone()));
+    }
+}
+
 /// loom-2
 #[test]
 fn a_tail_that_a_store_pooled_is_not_read_once_the_bank_has_gone_on_without_that_store() {
@@ -175,20 +188,27 @@ fn a_tail_that_a_store_pooled_is_not_read_once_the_bank_has_gone_on_without_that
         let kept = KeptTails { origins: Vec::from_iter(is_tail.then_some(origin)), ..KeptTails::default() };
         let bequest = crate::recover::plan::plan(&bank.inventory(&bank.known(&[])), Some(&kept)).unwrap().bequest;
         stale.pooled = Some(Pooled { slots: stale.complete.clone(), origins: [origin].into(), bequest });
-        for id in 1..=3 {
-            let log = bank.log(id, 10, 10);
-            install(log, None);
-            log.settled = open_term(log);
-            log.report.committed = Some(log.settled);
-            log.ledger.apply_claim(&claim([write(Kind::Coin, 1, 101, 8), write(Kind::Output, 1, 102, 8)]));
-            let summary = Summary { history: log.report.history.clone(), ledger: log.ledger.clone() };
-            [10, 11, 13, 14, 15].into_iter().for_each(|id| bank.store_on(id, summary.clone()));
-        }
+        go_on_without_store_12(&mut bank);
         *bank.store_of(12) = stale;
         assert_eq!(bank.lots().iter().any(|lot| lot.1 == 12), !is_tail, "a tail is pooled unjudged");
         bank.store_on(15, summary(3, 5, 9));
         assert_eq!(bank.lots().iter().any(|lot| lot.1 == 12), !is_tail, "a tail is pooled beside a fork");
     }
+}
+
+#[test]
+#[ignore = "known bug: loom-2"]
+#[should_panic(expected = "a tail is pooled unjudged")]
+fn a_tail_that_a_store_pooled_is_not_read_along_with_its_committed_records() {
+    let (mut bank, [tail, fork]) = (Bank::new(20, 10), [2, 3].map(|nonce| summary(nonce, 12, 12).history.head()));
+    let mut stale = bank.store_of(12).clone();
+    let bequest = tallow_protocol::Bequest { tails: [tail].into(), ..Default::default() };
+    stale.pooled = Some(Pooled { slots: stale.complete.clone(), origins: [tail, fork].into(), bequest });
+    go_on_without_store_12(&mut bank);
+    *bank.store_of(12) = stale;
+    let origins = Vec::from_iter(bank.plan().unwrap().lots.into_values().flatten().flat_map(|lot| lot.origins));
+    assert!(origins.contains(&fork));
+    assert!(!origins.contains(&tail), "a tail is pooled unjudged");
 }
 
 /// pool-2

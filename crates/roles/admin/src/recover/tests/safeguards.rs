@@ -1,7 +1,6 @@
 //! Keys, pauses and limits on which histories differ.
 
 use super::*;
-use crate::recover::running::is_whole;
 use tallow_cashu::{Hex, Point};
 use tallow_protocol::{Limits, NamedOperator, Pooled, Service, Terms, View};
 
@@ -115,34 +114,42 @@ fn a_second_restore_brings_back_no_treasury_key_that_was_replaced_without_a_reco
     assert_eq!(keys(&renewed), [64, 51], "a key that was made after the recovery stays");
 }
 
+/// pawl-1
 #[test]
-#[ignore = "known bug: pawl-1"]
-#[should_panic(expected = "a replaced feed key is back")]
 fn a_second_restore_brings_back_no_feed_key_that_was_replaced_without_a_record() {
     let [between, last] = restored_twice(Command::FeedKeysUnrecorded);
     assert_eq!(between.controls.feed_keys, []);
     assert!(!last.controls.feed_keys.contains(&Hex([61; 33])), "a replaced feed key is back");
+
+    let mut first = fixture::view(2);
+    first.apply(1, &Command::FeedKeys(vec![Hex([50; 33])]));
+    let mut without = fixture::view(2);
+    without.apply(1, &Command::TreasuryKeys(vec![Hex([64; 33])]));
+    first.tighten(&[without.safeguards()]);
+    assert_eq!(keys(&first), [64, 50], "a history that never had a feed key kills none");
+}
+
+/// pawl-1
+#[test]
+fn a_replaced_feed_key_that_both_histories_recorded_revives_no_treasury_key() {
+    let feeds = Command::FeedKeys(vec![Hex([51; 33])]);
+    let [first, second, third] =
+        [61, 62, 63].map(|key| [feeds.clone(), Command::TreasuryKeysUnrecorded(vec![Hex([key; 33])])]);
+    let between = restored(&second, &after(summary(1, 20, 14), &third).ledger.view);
+    assert_eq!(keys(&restored(&first, &between)), [51]);
 }
 
 #[test]
-#[ignore = "known bug: crank-1"]
-#[should_panic(expected = "there is nothing to recover, though a copy has remedies")]
-fn a_copy_that_has_remedies_but_no_spend_of_its_own_needs_a_recovery() {
-    let is_whole_beside = |spends: Position, commands: &[Command]| {
-        let mut bank = Bank::new(10, 10);
-        let log = bank.log(1, 10, 10);
-        install(log, Some(None));
-        log.report.committed = Some(open_term(log));
-        let log = log.clone();
-        let mut lost = summary(1, spends, 12);
-        commands.iter().for_each(|command| lost.ledger.view.apply(12, command));
-        bank.store_on(15, lost);
-        bank.store_of(15).written = summary(1, spends, spends).history.head();
-        bank.give_folder(15);
-        is_whole(&log, &bank.inventory(&bank.known(&[])))
-    };
-    assert_eq!([10, 11].map(|spends| is_whole_beside(spends, &[])), [true, false]);
-    let remedies =
-        [Command::TreasuryKeys(vec![Hex([60; 33])]), Command::Pause { service: Service::Payouts, paused: true }];
-    assert!(!is_whole_beside(10, &remedies), "there is nothing to recover, though a copy has remedies");
+#[ignore = "known bug: kb-24"]
+#[should_panic(expected = "the limit on what is at risk is lifted")]
+fn a_recovery_keeps_the_lowest_at_risk_of_histories_that_share_an_archive() {
+    let (mut bank, _) = forked(&[], &[]);
+    for id in 10..=15 {
+        let ledger = &mut bank.store_of(id).summary.ledger;
+        (ledger.archive, ledger.at_risk) = (Some(Hex([3; 16])), Some(if id == 15 { 0 } else { 1000 }));
+    }
+    let Summary { mut ledger, .. } = bank.plan().unwrap().choice.parent;
+    let recovery = Recovery { amendment: bank.plan().unwrap().amendment, ..Recovery::new(Term::default(), Vec::new()) };
+    ledger.apply_recovery(11, &recovery);
+    assert!(ledger.at_risk == Some(0), "the limit on what is at risk is lifted");
 }
