@@ -1,15 +1,16 @@
 # kb-3: the thief of a revoked seed mints a stock wallet's refund
 
-**Found by** the project's own work on theft-2, which left it as a limit. It is **open**.
+**Found by** the project's own work on theft-2, which left it as a limit.
 
-**Cause.** The refund's password follows from the seed and the melt's quote alone.
+**Cause.** The refund's password followed from the seed and the melt's quote alone.
 
-**A fix is possible,** since the password can depend on the melt's coins. Every retry brings those, and no record holds them.
+**Fix.** Half of the password is a hash of the melt's coins. Every retry brings those, and no record holds them. The melt records a hash of that half, its *stub*, which a mint needs once the seed is revoked.
 
-**An attempt.** Half of the password was a hash of the coins. The melt recorded a hash of that half as an output, which a mint needed once the seed was revoked. That stopped the thief.
-But if a loss left only that record, the melt's retry got 11003 and its payout was not filed again: `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry` failed.
-Counting that record as a sign that the quote is paid, in `Deal::output_taken`, should mend that, and was not tried.
+**A failed attempt.** If a loss left only the stub, the melt's retry got 11003 and its payout was not filed again. The stub now counts like the melt's [output in the books](../torn-spends.md), and a retry writes a lost one again.
 
-**Test.** `after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes`, which is marked.
+**Cost.** One more record and look-up for the melt of a quote that the bank made. Each half of the password has 64 bits. Rival histories that melt one quote with different coins give two passwords for one refund.
+If a loss takes the stub and the seed is revoked, the refund waits until the melt is sent again.
 
-The attempt is in [kb-3.patch](kb-3.patch). It is not merged.
+**What remains.** The thief can mint the refund before `revoke`, and afterwards if it has seen the melt's coins or their serials.
+
+**Tests.** `after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes` and `a_retry_after_a_loss_restores_the_stub_that_a_refund_needs`.

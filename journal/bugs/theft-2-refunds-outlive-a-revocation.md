@@ -41,7 +41,7 @@ A wrong password reads as a quote that is never paid. A signer that lacks the na
 no longer parsed. Worse, a payout that 0.5.0 had rejected had another deposit, so it returned to the feed and could be refunded again. `a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection` guards that.
 
 **What remains.** A stock wallet keeps nothing of a melt but its answer, which the thief of that seed can compute. So its refunds from before the new seed go to whoever is first, like its unminted deposits.
-Refusing the passwords of revoked seeds would take them from their owners too, and giving new ones would change a retry's answer.
+Refusing the passwords of revoked seeds would take them from their owners too, and giving new ones would change a retry's answer. [kb-3](kb-3-a-stolen-seed-mints-a-refund.md) later ended this at `revoke`.
 
 **A sibling that is fixed.** The nonces of deposits' quotes came from the same secret. They now cover every seed.
 

@@ -18,7 +18,7 @@ pub const DEPOSIT_FEED: EpochNumber = EpochNumber::MAX;
 /// Where the value of a cancelled deposit goes. It takes only outputs, which can never be spent, and never expires.
 pub const CANCELLED: EpochNumber = EpochNumber::MAX - 1;
 
-/// Where vouchers are filed. It has no keys and never expires, and its totals count records.
+/// Where vouchers and refunds' stubs are filed. It has no keys and never expires, and its totals count records.
 pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 
 /// Where pooling notes the records that it [cannot take](crate::displaced). Its outputs add up to what was honoured twice.

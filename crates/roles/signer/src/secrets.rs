@@ -168,10 +168,15 @@ impl Secrets {
 
     /// The password that a refund's quote must have, unless we lack the seed. It covers the quote's key, so that nobody
     /// can take that off.
-    pub(crate) fn refund_password(&self, seed: [u8; 4], refund: &MintQuote) -> Option<Hex<16>> {
+    pub(crate) fn refund_password(&self, seed: [u8; 4], refund: &MintQuote, coins: [u8; 8]) -> Option<Hex<16>> {
         let (_, key) = self.refund_keys.iter().find(|(name, _)| *name == seed)?;
-        let label = [&refund.request().digest().0[..], refund.pubkey.as_ref().map_or(&[], |it| &it.0)].concat();
-        Some(Hex(truncate(blake3::keyed_hash(key, &label).as_bytes())))
+        let label = [&refund.request().digest().0[..], &coins, refund.pubkey.as_ref().map_or(&[], |it| &it.0)].concat();
+        [coins, truncate(blake3::keyed_hash(key, &label).as_bytes())].as_flattened().try_into().ok().map(Hex)
+    }
+
+    /// The key under which a melt records the first half of its refund's password.
+    pub(crate) fn stub_key(&self, refund: &Digest, coins: [u8; 8]) -> Key {
+        Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&refund.0[..], b"stub", &coins].concat()).as_bytes()))
     }
 
     /// The nonce of the refund of a melt whose quote names no source of a password.

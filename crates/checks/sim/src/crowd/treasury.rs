@@ -127,8 +127,11 @@ impl Crowd {
         let is_locked = |spend: &Spend| spend.inputs.iter().any(|input| lock::is_condition(&input.proof.secret));
         let melt = &self.spends[melt];
         // The key of a refund is on record, so a loss can take it, and rival histories can give one quote two.
-        let is_in_doubt = (world.observer.tree.branches.len() > 1 || !world.observer.lost_spends().is_empty())
-            && self.spends.iter().any(|spend| spend.form == melt.form && is_locked(spend));
+        let may_be_lost = world.observer.tree.branches.len() > 1 || !world.observer.lost_spends().is_empty();
+        let melts = || self.spends.iter().filter(|spend| spend.form == melt.form);
+        let is_in_doubt = may_be_lost && melts().any(is_locked);
+        // Its password covers the coins, and rival histories can melt one quote with different ones.
+        let may_differ = is_in_doubt || may_be_lost && melts().count() > 1;
         let opener = if matches!(melt.standing, Standing::Refund(_)) { &self.payer } else { &self.payee };
         let key = is_locked(melt).then(|| Hex(opener.public()));
         require!(is_in_doubt || refund.is_none_or(|it| it.pubkey == key), WrongAnswer, "{refund:?} has the wrong key");
@@ -142,7 +145,7 @@ impl Crowd {
         let first = self.refunds.insert(quote.digest(), refund);
         let is_same = |first: Option<MintQuote>| {
             first == refund
-                || is_in_doubt && first.zip(refund).is_none_or(|(one, other)| one.request() == other.request())
+                || may_differ && first.zip(refund).is_none_or(|(one, other)| one.request() == other.request())
         };
         require!(first.is_none_or(is_same), RetryDiffers, "the melt of {quote} got two refund quotes");
         if self.phase != super::Phase::Healed && first.is_none() && world.random.percent(10) {

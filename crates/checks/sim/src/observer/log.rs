@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::SpendId;
 use tallow_protocol::message::peer::{Membership, Payload};
-use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Generation, Source, TABS, Table, Totals, is_money};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Generation, Source, TABS, Table, Totals, VOUCHERS, is_money};
 use tallow_protocol::{Claim, Command, Entry, EpochState, Key, Ledger, Map, Mark, Position, Record, Recovery, View};
 use tallow_runs::Tombstone;
 
@@ -365,7 +365,8 @@ impl Log {
         money().for_each(|write| moved.entry(write.epoch).or_default().add(write.kind, write.denomination));
         let is_booked = money().any(|write| write.kind.table() == Table::Outputs && !write.is_filler())
             || moved.values().any(|totals| totals.issued != totals.spent + totals.notes);
-        let is_mend = claim.writes.iter().any(|write| write.is_filler() || !is_booked && write.epoch == TABS);
+        let is_mend =
+            claim.writes.iter().any(|write| write.is_filler() || !is_booked && matches!(write.epoch, TABS | VOUCHERS));
         if is_mend && !is_booked {
             moved.into_iter().for_each(|(epoch, totals)| *self.raised.entry(epoch).or_default() += totals);
             // It stands from when it first committed.

@@ -8,7 +8,7 @@
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
-use super::refund::{self, Holder};
+use super::refund::{self, CoinsHash, Holder};
 use super::{Known, Stop};
 use crate::work::Check;
 use tallow_cashu::treasury::{
@@ -140,13 +140,18 @@ impl<'a> Deal<'a> {
         Some(mint.quote.request())
     }
 
+    pub(super) fn needed_stub(self, known: &Known) -> Option<Lookup> {
+        let Self::Mint(mint) = self else { return None };
+        refund::needed_stub(&mint.quote, known)
+    }
+
     /// Stops the mint of a refund without its password, and a melt whose answer this signer could not give.
     pub(super) fn check_refund(self, known: &Known) -> Result<(), Stop> {
         match self {
             Self::Mint(mint) if !refund::is_entitled(&mint.quote, known)? => {
                 Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)))
             }
-            Self::Melt(melt) => refund::quote(&melt.quote, Holder::Bearer, known).map(drop),
+            Self::Melt(melt) => refund::check_holder(&melt.quote, Holder::Bearer, known),
             _ => Ok(()),
         }
     }
@@ -156,12 +161,15 @@ impl<'a> Deal<'a> {
         Some(Box::new(PayoutStep::Owe(melt.quote.clone())))
     }
 
-    /// `ys` has the serial of each input.
-    pub(super) fn id(self, ys: impl Iterator<Item = tallow_cashu::Point>, has_change: bool) -> SpendId {
-        let inputs = match self.booked_input() {
+    /// The inputs' side of its id. `ys` has the serial of each input.
+    pub(super) fn input_side(self, ys: impl Iterator<Item = tallow_cashu::Point>) -> Digest {
+        match self.booked_input() {
             Some(booking) => booking.subject,
             None => side_digest(self.inputs().iter().zip(ys).map(|(input, y)| (input.id, input.amount, y))),
-        };
+        }
+    }
+
+    pub(super) fn id(self, inputs: Digest, has_change: bool) -> SpendId {
         let outputs = match self {
             Self::Melt(melt) if has_change => melt.quote.digest_with_change(self.blanks()),
             Self::Melt(melt) => melt.quote.digest(),
@@ -228,13 +236,14 @@ impl<'a> Deal<'a> {
         self,
         signatures: Vec<BlindSignature>,
         holder: Holder,
+        coins: CoinsHash,
         known: &Known,
     ) -> Result<Outcome, Stop> {
         Ok(Outcome::Treasury(Box::new(match self {
             Self::Swap(_) | Self::Mint(_) => return Ok(Outcome::Swapped(SwapResponse { signatures })),
             Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
                 change: signatures,
-                refund: refund::quote(&melt.quote, holder, known)?,
+                refund: refund::quote(&melt.quote, holder, coins, known)?,
                 ..MeltQuoteResponse::new(melt.quote.clone(), &known.view.charter.unit, QuoteState::Paid)
             }),
         })))

@@ -6,7 +6,7 @@
 
 use super::deal::{self, Deal};
 use super::survey::Survey;
-use super::{Claimed, Known, Need, Progress, filing};
+use super::{Claimed, Known, Need, Progress, filing, refund};
 use tallow_cashu::treasury::MeltQuote;
 use tallow_cashu::{Denomination, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
@@ -17,12 +17,12 @@ use tallow_protocol::{BOOKS, Claim, EpochState, Kind, PayoutStep, Position, Writ
 pub(super) struct Mending {
     outcome: Outcome,
     spend: SpendId,
-    /// Only what the spend id fixes, since nothing else of a retry is checked. So each is a plain coin.
-    inputs: Vec<Write>,
+    /// Its inputs as plain coins, and any stub. That is only what the spend id fixes, since nothing else of a retry is checked.
+    writes: Vec<Write>,
     /// A payout that may be lost.
     quote: Option<MeltQuote>,
     found_by: Position,
-    /// Looks up the inputs, and then the payout's tabs.
+    /// Looks up those writes, and then the payout's tabs.
     survey: Survey,
 }
 
@@ -35,19 +35,20 @@ impl Mending {
     /// A spend with this claim's id committed by `found_by`.
     pub fn start(claim: &Claim, deal: Deal, outcome: Outcome, found_by: Position, known: &Known) -> (Self, Need) {
         let plain = |input: &Write| Write { kind: Kind::Coin, witness: None, ..*input };
-        let inputs = claim.writes[..deal.inputs().len()].iter().map(plain).collect();
+        let (inputs, others) = claim.writes.split_at(deal.inputs().len());
+        let writes = inputs.iter().map(plain).chain(others.iter().filter(|it| refund::is_stub(it)).cloned()).collect();
         let quote = match deal {
             Deal::Melt(melt) if filing::rests_on_tabs(&melt.quote, known) => Some(melt.quote.clone()),
             _ => None,
         };
-        let mut mending = Self { outcome, spend: claim.spend, inputs, quote, found_by, survey: Survey::default() };
+        let mut mending = Self { outcome, spend: claim.spend, writes, quote, found_by, survey: Survey::default() };
         let need = mending.look_up(found_by, known);
         (mending, need)
     }
 
     fn look_up(&mut self, position: Position, known: &Known) -> Need {
         let tabs = self.quote.iter().flat_map(|quote| filing::lookups(quote, known));
-        let lookups = self.inputs.iter().map(deal::lookup).chain(tabs).collect();
+        let lookups = self.writes.iter().map(deal::lookup).chain(tabs).collect();
         let need;
         (self.survey, need) = Survey::start(lookups, Some(position.max(self.found_by)));
         need
@@ -73,12 +74,13 @@ impl Mending {
 
     /// Writes what has not been found, but for coins that have expired or are revoked.
     fn claim(&self, known: &Known) -> Claim {
-        let (inputs, tabs) = self.survey.answers.split_at(self.inputs.len());
+        let (answers, tabs) = self.survey.answers.split_at(self.writes.len());
         let mut claim = Claim { spend: self.spend, ..Claim::blank() };
-        for (input, answer) in self.inputs.iter().zip(inputs) {
-            let is_live = known.view.epoch(input.epoch).is_some_and(|it| it.state < EpochState::Expired && !it.revoked);
-            if is_live && *answer == Answer::Absent {
-                claim.writes.extend([input.clone(), input.filler(input.denomination, known.view.generation)]);
+        for (write, _) in self.writes.iter().zip(answers).filter(|(_, answer)| **answer == Answer::Absent) {
+            if refund::is_stub(write) {
+                claim.writes.push(write.clone());
+            } else if known.view.epoch(write.epoch).is_some_and(|it| it.state < EpochState::Expired && !it.revoked) {
+                claim.writes.extend([write.clone(), write.filler(write.denomination, known.view.generation)]);
             }
         }
         if let Some(quote) = self.quote.as_ref().filter(|_| tabs.iter().all(|answer| *answer == Answer::Absent)) {

@@ -1,11 +1,50 @@
 //! The quote that mints [a refund](PasswordSource), and who is given it.
+//!
+//! A password from a seed has two halves. The first is a hash of the melt's coins, and the second shows that the bank made it. A
+//! thief of the seed can make the second. So the melt records a hash of the first, which a mint needs once the seed is revoked.
 
 use super::traces::Traces;
-use super::{Known, Stop};
+use super::{Known, Stop, deal};
 use tallow_cashu::treasury::{DepositRequest, MeltQuote, MintQuote, PasswordSource, QuoteVersion};
-use tallow_cashu::{Code, Hex, Point, Refusal};
+use tallow_cashu::{Code, Digest, Hex, Point, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{BOOKS, VOUCHERS, Write, voucher};
+
+/// The first half of a password from a seed.
+pub(super) type CoinsHash = [u8; 8];
+
+/// No record holds the inputs' side of a spend id, or the serials from which it is made.
+pub(super) fn coins_hash(inputs: &Digest) -> CoinsHash {
+    *blake3::derive_key("tallow v6 refund coins", &inputs.0).first_chunk().expect("a hash is long enough")
+}
+
+/// What a melt records of its refund's password, if that comes from a seed.
+pub(super) fn stub(melted: &MeltQuote, coins: CoinsHash, known: &Known) -> Option<Write> {
+    let has_seed = matches!(PasswordSource::of(&melted.nonce), PasswordSource::Seed(_));
+    has_seed.then(|| stub_of(&melted.refund_request(), coins, known))
+}
+
+/// The [`stub`] that must be on record for this quote to be paid, if a thief could have made its password.
+pub(super) fn needed_stub(quote: &MintQuote, known: &Known) -> Option<Lookup> {
+    let QuoteVersion::PasswordRefund { melt, .. } = quote.version else { return None };
+    let PasswordSource::Seed(seed) = PasswordSource::of(&melt) else { return None };
+    let is_stolen = known.view.epochs.iter().any(|epoch| epoch.revoked && epoch.seed.0.starts_with(&seed));
+    is_stolen.then(|| deal::lookup(&stub_of(&quote.request(), coins_of(quote), known)))
+}
+
+/// Whether it is a [`stub`]. That has the form of a voucher for the books, which no recoup needs.
+pub(super) fn is_stub(write: &Write) -> bool {
+    write.epoch == VOUCHERS && write.key == voucher(BOOKS, write.key).key
+}
+
+fn stub_of(refund: &DepositRequest, coins: CoinsHash, known: &Known) -> Write {
+    voucher(BOOKS, known.secrets.stub_key(&refund.digest(), coins))
+}
+
+fn coins_of(refund: &MintQuote) -> CoinsHash {
+    *refund.nonce.0.first_chunk().expect("a password has two halves")
+}
 
 /// Who can mint the quote in a melt's answer.
 ///
@@ -56,7 +95,12 @@ impl Search {
 }
 
 /// The quote that a melt's answer carries, if any.
-pub(super) fn quote(melted: &MeltQuote, holder: Holder, known: &Known) -> Result<Option<MintQuote>, Stop> {
+pub(super) fn quote(
+    melted: &MeltQuote,
+    holder: Holder,
+    coins: CoinsHash,
+    known: &Known,
+) -> Result<Option<MintQuote>, Stop> {
     let (seed, pubkey) = match (PasswordSource::of(&melted.nonce), holder) {
         (PasswordSource::Seed(seed), Holder::Bearer) => (seed, None),
         (PasswordSource::Seed(seed), Holder::Key(key)) => (seed, Some(key)),
@@ -65,12 +109,19 @@ pub(super) fn quote(melted: &MeltQuote, holder: Holder, known: &Known) -> Result
         (PasswordSource::Unnamed | PasswordSource::Owner, _) | (_, Holder::Nobody) => return Ok(None),
     };
     let quote = MintQuote { pubkey, ..melted.refund(Hex([0; 16])) };
-    Ok(Some(MintQuote { nonce: password(seed, &quote, known)?, ..quote }))
+    Ok(Some(MintQuote { nonce: password(seed, &quote, coins, known)?, ..quote }))
+}
+
+/// The quote for whoever proves to have made a melt's quote, and has no coins to show.
+pub(super) fn quote_without_coins(melted: &MeltQuote, known: &Known) -> Option<MintQuote> {
+    (PasswordSource::of(&melted.nonce) == PasswordSource::Unnamed).then(|| unnamed(melted, known))
 }
 
 /// Refuses a new melt whose refund nobody could mint.
 pub(super) fn check_holder(melted: &MeltQuote, holder: Holder, known: &Known) -> Result<(), Stop> {
-    if PasswordSource::of(&melted.nonce) == PasswordSource::Owner || quote(melted, holder, known)?.is_some() {
+    if PasswordSource::of(&melted.nonce) == PasswordSource::Owner
+        || quote(melted, holder, CoinsHash::default(), known)?.is_some()
+    {
         return Ok(());
     }
     let detail = "this melt could not be refunded, since that takes a new quote and one key that opens every lock \
@@ -83,7 +134,9 @@ pub(super) fn is_entitled(quote: &MintQuote, known: &Known) -> Result<bool, Stop
     let QuoteVersion::PasswordRefund { melt, .. } = quote.version else { return Ok(true) };
     Ok(match PasswordSource::of(&melt) {
         // These hashes compare in constant time.
-        PasswordSource::Seed(seed) => blake3::hash(&password(seed, quote, known)?.0) == blake3::hash(&quote.nonce.0),
+        PasswordSource::Seed(seed) => {
+            blake3::hash(&password(seed, quote, coins_of(quote), known)?.0) == blake3::hash(&quote.nonce.0)
+        }
         PasswordSource::Owner => quote.has_owners_password(),
         PasswordSource::Unnamed => false,
     })
@@ -94,7 +147,7 @@ fn unnamed(melted: &MeltQuote, known: &Known) -> MintQuote {
     MintQuote { version: QuoteVersion::Refund, amount: melted.amount, nonce, pubkey: None }
 }
 
-fn password(seed: [u8; 4], refund: &MintQuote, known: &Known) -> Result<Hex<16>, Stop> {
+fn password(seed: [u8; 4], refund: &MintQuote, coins: CoinsHash, known: &Known) -> Result<Hex<16>, Stop> {
     // Another signer may have the seed, or a vault may bring it back, so this is no refusal.
-    known.secrets.refund_password(seed, refund).ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Behind)))
+    known.secrets.refund_password(seed, refund, coins).ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Behind)))
 }

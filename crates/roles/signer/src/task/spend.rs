@@ -3,7 +3,7 @@
 use super::allotment::{self, Allotment};
 use super::deal::{self, Deal};
 use super::recoup::{self, Recoup};
-use super::refund::{self, Holder};
+use super::refund::{self, CoinsHash, Holder};
 use super::survey::Survey;
 use super::traces::Traces;
 use super::{
@@ -19,7 +19,7 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{BOOKS, Claim, Epoch, EpochState, Kind, Position, Provisos, Table, View, Write, displaced};
+use tallow_protocol::{BOOKS, Claim, Epoch, EpochState, Key, Kind, Position, Provisos, Table, View, Write, displaced};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -28,6 +28,10 @@ pub(super) struct Spend {
     points: Few<Decoded>,
     allotment: Option<Box<Allotment>>,
     recoup: Option<Box<Recoup>>,
+    /// For a melt's refund.
+    coins_hash: CoinsHash,
+    /// The record that the mint of a refund [needs](refund::needed_stub).
+    needed_stub: Option<Box<Lookup>>,
     /// What it will write, inputs first. Empty until the points are decoded.
     claim: Claim,
     /// What the next claim will say of its keys.
@@ -49,12 +53,12 @@ pub(super) struct Spend {
     relies_on_time: bool,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
-    /// Whether it is a melt whose quote has an output in the books, though a loss has taken its payout.
-    is_booked: bool,
+    /// The keys of a melt's outputs in the books and of its stub, if they are on record though a loss has taken its payout.
+    remains: Box<[Key]>,
     /// Present once rivals are found to hold its inputs, in a bank that may have pooled it all the same.
     displacement: Option<Box<Survey>>,
     /// An outcome that stands unless the spend committed by this position. No later claim of it can commit.
-    barred: Option<(Position, Outcome)>,
+    barred: Option<Box<(Position, Outcome)>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -79,6 +83,8 @@ impl Spend {
             recoup: Recoup::of(deal, &names),
             names,
             allotment,
+            coins_hash: CoinsHash::default(),
+            needed_stub: deal.needed_stub(setting.known).map(Box::new),
             points: Few::new(),
             claim: Claim { payout: deal.payout(), provisos, ..Claim::blank() },
             absent_at: 0,
@@ -91,7 +97,7 @@ impl Spend {
             are_coins_genuine: false,
             relies_on_time: false,
             needs_every_input: false,
-            is_booked: false,
+            remains: Box::default(),
             displacement: None,
             barred: None,
         };
@@ -140,7 +146,7 @@ impl Spend {
                 Err(Stop::Unsure(refusal @ Outcome::Refused(_)))
                     if self.has_note() && setting.refreshed.is_some() && self.absent_at < view.version =>
                 {
-                    self.barred = Some((view.version, refusal));
+                    self.barred = Some((view.version, refusal).into());
                     Ok(self.read(view.version, deal, setting))
                 }
                 held => {
@@ -160,7 +166,7 @@ impl Spend {
                 let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
                 let holder = self.allotment.as_ref().map_or(Holder::Bearer, |it| it.holder);
-                deal.success(signatures.collect(), holder, setting.known).map(Need::Reply)
+                deal.success(signatures.collect(), holder, self.coins_hash, setting.known).map(Need::Reply)
             }
             Progress::Refreshed(_)
             | Progress::Unrefreshed
@@ -216,7 +222,12 @@ impl Spend {
             self.is_drafted_blind = !setting.known.is_synced;
         }
         let has_change = self.allotment.as_ref().is_some_and(|it| it.change > 0);
-        self.claim.spend = deal.id(self.points.iter().map(|y| Hex(y.point.to_bytes())), has_change);
+        let input_side = deal.input_side(self.points.iter().map(|y| Hex(y.point.to_bytes())));
+        self.claim.spend = deal.id(input_side, has_change);
+        if let Deal::Melt(melt) = deal {
+            self.coins_hash = refund::coins_hash(&input_side);
+            self.claim.writes.extend(refund::stub(&melt.quote, self.coins_hash, setting.known));
+        }
         if let Some(recoup) = &self.recoup {
             self.claim.writes.extend(recoup.vouchers(deal, &self.names, &self.claim.spend, setting.known));
         }
@@ -254,12 +265,13 @@ impl Spend {
     }
 
     /// Looks up every key that it will write, then its sale under other expiries, then each secret that may have a twin
-    /// under every keyset, then its prerequisite, and then the origins of any recouped coins.
+    /// under every keyset, then its prerequisite and stub, and then the origins of any recouped coins.
     fn read(&self, position_min: Position, deal: Deal, setting: &Setting) -> Need {
         let twins = self.unbound.iter().map(|&index| Lookup { key: self.points[index].key, scope: Scope::AllSerials });
         let prerequisite = deal.prerequisite().into_iter().flat_map(|request| Traces::lookups(&request, setting.known));
         let own = self.claim.writes.iter().map(deal::lookup).chain(self.other_expiries.iter().copied());
-        let mut lookups: Few<_> = own.chain(twins).chain(prerequisite).collect();
+        let mut lookups: Few<_> =
+            own.chain(twins).chain(prerequisite).chain(self.needed_stub.as_deref().copied()).collect();
         if let Some(recoup) = &self.recoup {
             lookups.extend(recoup.lookups());
         }
@@ -278,6 +290,7 @@ impl Spend {
     fn judge(&mut self, reading: &Reading, deal: Deal, setting: &Setting) -> Result<Need, Stop> {
         let (answers, rest) = reading.answers.split_at(self.claim.writes.len() + self.other_expiries.len());
         let (rest, origins) = rest.split_at(rest.len() - self.recoup.as_ref().map_or(0, |it| it.lookups().len()));
+        let (rest, stub) = rest.split_at(rest.len() - usize::from(self.needed_stub.is_some()));
         let (twins, prerequisite) = rest.split_at(self.unbound.len());
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
@@ -288,13 +301,16 @@ impl Spend {
         if inputs.iter().chain(outputs).any(is_own) {
             return Ok(self.repeat(reading.found_by, deal, setting));
         }
-        // An output in the books names no spend, so any melt that is valid may complete it.
-        let is_booking = |it: &Answer| matches!(it, Answer::Found(it) if it.epoch == BOOKS);
-        self.is_booked = matches!(deal, Deal::Melt(melt) if filing::rests_on_tabs(&melt.quote, setting.known))
-            && outputs.iter().any(is_booking);
+        // An output in the books names no spend, nor does a stub, so any melt that is valid may complete them.
+        if matches!(deal, Deal::Melt(melt) if filing::rests_on_tabs(&melt.quote, setting.known)) {
+            let found = self.claim.writes.iter().zip(answers).filter(|(_, answer)| matches!(answer, Answer::Found(_)));
+            self.remains =
+                found.filter(|(it, _)| it.epoch == BOOKS || refund::is_stub(it)).map(|(it, _)| it.key).collect();
+        }
         let others;
-        let outputs = if self.is_booked {
-            others = Vec::from_iter(outputs.iter().filter(|it| !is_booking(it)).cloned());
+        let outputs = if !self.remains.is_empty() {
+            let is_other = |it: &&Answer| !matches!(it, Answer::Found(it) if self.remains.contains(&it.key));
+            others = Vec::from_iter(outputs.iter().filter(is_other).cloned());
             &others
         } else {
             outputs
@@ -325,7 +341,7 @@ impl Spend {
         let view = setting.known.view;
         let epoch_found = |answer: &Answer| if let Answer::Found(record) = answer { Some(record.epoch) } else { None };
         if self.barred.is_none() {
-            self.barred = if self.has_twin(twins) {
+            let barred = if self.has_twin(twins) {
                 // After "already spent", a wallet would ask about its own coin, hear "unspent", and try again for ever.
                 let twin = Refusal::new(Code::ProofInvalid, "a locked input's secret is spent under another keyset");
                 Some((reading.found_by, Outcome::Refused(twin)))
@@ -338,12 +354,13 @@ impl Spend {
             } else {
                 self.epoch_objection(deal, view).map(|outcome| (view.version, outcome))
             };
+            self.barred = barred.map(Box::new);
         }
-        let position_min = setting.refreshed.max(self.barred.as_ref().map(|(position, _)| *position)).unwrap_or(0);
+        let position_min = setting.refreshed.max(self.barred.as_deref().map(|(position, _)| *position)).unwrap_or(0);
         if reading.absent_at < position_min {
             return Ok(self.read(position_min, deal, setting));
         }
-        match self.barred.take() {
+        match self.barred.take().map(|it| *it) {
             // In a zone that was cut off through a recovery, its grounds may be in the history that was given up.
             Some((_, refusal @ Outcome::Refused(_))) => return Err(Stop::Unsure(refusal)),
             Some((_, doubt)) => return Err(Stop::Reply(doubt)),
@@ -362,6 +379,9 @@ impl Spend {
             if !traces.is_paid {
                 return Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)));
             }
+        }
+        if stub.iter().any(|answer| !matches!(answer, Answer::Found(_))) {
+            return Err(Stop::Unsure(Outcome::Unknown(Doubt::NotPaid)));
         }
 
         if self.recoup.as_ref().is_some_and(|recoup| !recoup.is_proven(origins)) {
@@ -479,7 +499,8 @@ impl Spend {
         if self.allotment.is_some() {
             allotment::copy_to_tabs(&mut claim);
         }
-        if self.is_booked {
+        if !self.remains.is_empty() {
+            claim.writes.retain(|write| !self.remains.contains(&write.key));
             mending::refile(&mut claim, deal, setting.known);
         }
         Need::Claim(self.absent_at, claim)

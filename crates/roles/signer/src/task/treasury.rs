@@ -91,7 +91,7 @@ impl Treasury {
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
                 let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);
                 let is_owed = is_paid && matches!(call, Call::Refund(_));
-                let refund = if is_owed { refund::quote(quote, refund::Holder::Bearer, known)? } else { None };
+                let refund = if is_owed { refund::quote_without_coins(quote, known) } else { None };
                 let answer = Answer::MeltQuote(MeltQuoteResponse { rejected, refund, ..response });
                 Ok(need.filter(|_| !(is_paid && rejected)).unwrap_or_else(|| reply(answer)))
             }

@@ -83,7 +83,7 @@ fn assert_written_once(rig: &Rig) {
 #[test]
 fn whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins() {
     use tallow_cashu::treasury::{self as api, QuoteState};
-    let quote = MeltQuote::with_password(4, "x".into(), Hex([1; 16]));
+    let quote = MeltQuote::with_seed(4, "x".into(), seed_fingerprint(&[3; 32]), Hex([1; 16]));
     let melt = |rig: &mut Rig, coins: [&str; 2], blanks: [&str; 2]| {
         let (inputs, outputs) = (coins.map(|it| rig.coin(it, 8)).into(), blanks.map(|it| rig.output(it, 0)).into());
         let melt = api::MeltRequest { quote: quote.clone(), inputs, outputs: Some(outputs) };

@@ -40,7 +40,7 @@ impl Rig {
         let stolen = Secrets::new([1; 32], [2; 32], vec![[3; 32]]);
         let (seed, request) = (*seed_fingerprint(&[3; 32]).0.first_chunk().unwrap(), quote.refund(Hex([0; 16])));
         let unnamed = MintQuote { version: api::QuoteVersion::Refund, nonce: stolen.refund_nonce(quote), ..request };
-        let guesses = [quote.refund(stolen.refund_password(seed, &request).unwrap()), unnamed];
+        let guesses = [quote.refund(stolen.refund_password(seed, &request, [0; 8]).unwrap()), unnamed];
         guesses.into_iter().any(|guess| self.try_refund(guess) != [false; 2])
     }
 }
@@ -90,7 +90,7 @@ fn a_refund_is_the_same_after_a_revocation_and_in_a_history_that_melts_its_quote
         }
         assert_eq!(rig.melt_quote(request), first);
         let later = melt(&quote, rival.coin_of(rival.view.active_epoch().number, "b", 8));
-        assert_eq!(rival.melt_quote(later), first);
+        assert_eq!(rival.melt_quote(later).refund.unwrap().request(), first.refund.unwrap().request());
         rig.pay_refund(&quote);
         assert_eq!(rig.try_refund(first.refund.unwrap()), [true; 2]);
     }
@@ -219,10 +219,8 @@ fn a_quote_goes_by_the_leaders_seed_and_pauses() {
     assert!(matches!(paused, Outcome::Unknown(Doubt::Restricted(_))), "{paused:?}");
 }
 
-/// The thief runs a bank of its own with the stolen keys, and melts the same quote there.
+/// kb-3. The thief runs a bank of its own with the stolen keys, and melts the same quote there.
 #[test]
-#[ignore = "known bug: kb-3"]
-#[should_panic(expected = "the thief minted the refund")]
 fn after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes() {
     let (mut rig, mut thief) = (Rig::new(), Rig::new());
     let quote = rig.banks_quote();
@@ -233,6 +231,23 @@ fn after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes() {
     rig.pay_refund(&quote);
     assert!(!rig.try_refund(forged)[1], "the thief minted the refund");
     assert_eq!(rig.try_refund(real), [true; 2]);
+}
+
+/// kb-3
+#[test]
+fn a_retry_after_a_loss_restores_the_stub_that_a_refund_needs() {
+    let mut rig = Rig::new();
+    let quote = rig.banks_quote();
+    let request = melt(&quote, rig.coin("a", 8));
+    let first = rig.melt_quote(request.clone());
+    rig.records.retain(|record| record.epoch != tallow_protocol::VOUCHERS);
+    rig.view.generation.number += 1;
+    rig.reseed();
+    rig.revoke();
+    rig.pay_refund(&quote);
+    assert!(!rig.try_refund(first.refund.unwrap())[1]);
+    assert_eq!(rig.melt_quote(request), first);
+    assert_eq!(rig.try_refund(first.refund.unwrap()), [true; 2]);
 }
 
 #[test]
