@@ -30,3 +30,14 @@ If only a melt's output in the books is left, nothing names the spend. The quote
 - Missing outputs, sales' names and coins of revoked keysets are not written. So a restore misses those outputs, though the retry gets their signatures.
 - Where pooling brought only part of a spend, the books stay as the recount left them (stitch-3).
 - A home-made quote that names a source of a password, and that 0.5.0 melted, has no tab. After a recovery it is `UNPAID` until its melt is sent again, and could take other coins.
+
+## Leads
+
+These come from [the second tests](second-test-of-0.6.md). Only the first was run.
+
+| Lead | Verdict |
+|---|---|
+| With only its change left, a melt's retry gets 11003 and its quote is `UNPAID`. | True, and the two agree: its coins are unspent and no payout is on file. It is the 11003 of [relic-19](bugs/relic-19-after-loss-in-one-range-retry.md). |
+| Two pooled histories that paid one quote with different coins give one payout. | True, and part of kb-22. The second history had lost the first's payout, so the quote took a second coin. Tallow's wallet repeats the same melt. |
+| `doubtful_payouts` counts a refiled payout twice. | True. It counts numbers, and a refiled payout cannot tell which lost number was its own. The list has it once. |
+| A pooled backup brings back a mint but not its feed item. | As the manual says: another history's deposit is listed once it is reported again. |
