@@ -92,7 +92,7 @@ impl Sequencer {
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
-            ledger: state.ledger.clone(),
+            ledger: group.books(),
             last_audit: state.audits.back().map_or(0, |(position, _)| *position),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             archive: self.shipper.status(group),

@@ -518,6 +518,17 @@ impl Rig {
     }
 
     pub fn recover_into(&mut self, lineage: &Lineage, origin: u32, reached: [u32; 2]) {
+        self.recover_with(None, lineage, origin, reached);
+    }
+
+    /// With `sources`, the log begins afresh.
+    pub fn recover_with(
+        &mut self,
+        sources: Option<Vec<tallow_protocol::Source>>,
+        lineage: &Lineage,
+        origin: u32,
+        reached: [u32; 2],
+    ) {
         let generation = lineage.generation;
         let logs = BTreeMap::from(reached.map(|node| {
             let fence = Some(Fence { generation, incarnations: Default::default() });
@@ -543,9 +554,11 @@ impl Rig {
             uncounted_through: None,
             feed_gap: Default::default(),
         });
-        let recovery = Recovery { loss, ..Recovery::new(term, voters) };
+        let recovery = Recovery { loss, sources, ..Recovery::new(term, voters) };
         let LogHoldings { report, ledger, .. } = *logs[&origin].clone();
-        let (parent_id, parent) = (report.last, Summary { history: report.history, ledger });
+        let mut parent_id = report.last;
+        parent_id.term = if recovery.sources.is_some() { number - 1 } else { parent_id.term };
+        let parent = Summary { history: report.history, ledger };
         for (node, log) in logs {
             let (incarnation, parent, recovery) = (log.incarnation, parent.clone(), recovery.clone());
             let install = Install { incarnation, parent_id, parent, recovery, lineage: lineage.clone() };

@@ -259,10 +259,7 @@ fn a_rival_takes_an_incarnation_that_the_stores_of_a_recovery_will_hear() {
     assert!(holdings(&mut rig, 3, Some(fence)).incarnation > leap, "no source can read its log");
 }
 
-#[test]
-#[ignore = "known bug: loom-3"]
-#[should_panic(expected = "the books count a claim that has not committed")]
-fn a_status_counts_no_claim_that_only_an_unfinished_recovery_has_adopted() {
+fn ask_for_the_books_during_a_recovery(sources: Option<Vec<tallow_protocol::Source>>) {
     let mut rig = Rig::new(1);
     rig.commit(0..1);
     rig.settle();
@@ -271,7 +268,20 @@ fn a_status_counts_no_claim_that_only_an_unfinished_recovery_has_adopted() {
     rig.isolate(old);
     rig.send_claim(old, before.committed, deposit(1, 1));
     rig.run(ms(50));
-    rig.recover_into(&lineage(1, &[]), old, [old, old]);
+    rig.recover_with(sources, &lineage(1, &[]), old, [old, old]);
     rig.run(ms(100));
     assert_eq!(rig.status(old).ledger.totals, before.ledger.totals, "the books count a claim that has not committed");
+}
+
+/// loom-3
+#[test]
+fn a_status_counts_no_claim_that_only_an_unfinished_recovery_has_adopted() {
+    ask_for_the_books_during_a_recovery(None);
+}
+
+#[test]
+#[ignore = "known bug: loom-3"]
+#[should_panic(expected = "the books count a claim that has not committed")]
+fn a_status_counts_no_claim_that_only_an_unfinished_recovery_from_the_stores_has_adopted() {
+    ask_for_the_books_during_a_recovery(Some(Vec::new()));
 }
