@@ -15,3 +15,5 @@
 **Limit.** A disk snapshot knows that it is one only once it has met a trace of its lost self, or has run `rescan`, as the manual asks.
 
 **Test.** `a_very_old_backup_does_not_call_a_returned_refund_collected`.
+
+The tester's script is older than the hold of a restored shop. A copy of it that runs `tallow merchant resume` after the restore gets `untraced`.

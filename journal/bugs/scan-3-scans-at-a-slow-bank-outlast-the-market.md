@@ -50,7 +50,7 @@ From the start of the run either change passes, which shows only that it moves t
 2. A signer sends a large query to the stores in turns of 64 keys, so a small one waits for a turn of each and not for the whole. What is unsent when the client leaves is dropped.
    Turns that fit a store's window still travel in one read. Spends are not cut, and payments have their own line.
 
-Eleven of the 19 seeds of `0..200` that have the slowest bank and expiring coins were then run, and passed. Seed 175 ended at 45 s. That proves little by itself, since the changes move the seeds.
+All of `0..200 --market` passed at 2d642c3c. Nineteen of those seeds have the slowest bank and expiring coins. That proves little by itself, since the changes move the seeds.
 
 **Cost.** A lost copy's late coins in a keyset that retires during a scan are found after that scan. A bank that cannot do its wallets' work is still slow for all of them.
 
