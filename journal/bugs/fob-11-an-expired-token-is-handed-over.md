@@ -1,0 +1,12 @@
+# fob-11 and fob-12: an expired token was handed over by a repeat, and by a server that had just started
+
+**Found by** a tester of the wallet and the shops (a model), at 2aecc56e.
+
+**How it showed.** At a bank with `--epoch 10s --spendable 20s`:
+
+- **fob-11.** Run `send 30 --order 1`, and repeat it after 36 s. It printed the expired token with 0.
+- **fob-12.** Make a refund, and stop the server for 36 s. For a second after its start, the refund was `ready`.
+
+**Cause.** Only upkeep looks at a payment's deadline. A repeat did none, and a server's first came after its first answers. It is [trail-32](trail-32-issue-prints-an-expired-token.md)'s mistake.
+
+It is **open**.

@@ -1,0 +1,9 @@
+# fob-7: a backup's `settle` made a withdrawal look like a theft
+
+**Found by** a tester of the wallet and the shops (a model), at 2aecc56e.
+
+**How it showed.** Take a backup, and run `withdraw 30 ACCOUNT`. In the backup, `settle ID` said "taken: 30 went to a spend that no invoice names". Its history said `withdrawn`.
+
+**Cause.** A withdrawal that a scan has rebuilt lacks its destination, so it cannot ask for its quote and ends like a collected token.
+
+It is **open**.
