@@ -1,5 +1,8 @@
 //! A sequencer's two parts in [relaying](tallow_protocol::message::relay): a follower passes messages on, and the
-//! leader answers by the way that they came.
+//! leader answers through that follower.
+//!
+//! Each uses the connection that the other dialled. A claim can have 2 MB, and on the follower's own connection its pings and
+//! its answers to heartbeats would wait behind that.
 
 use crate::Context;
 use crate::group::Group;
@@ -12,18 +15,29 @@ const THROUGH: u32 = 1 << 31;
 
 #[derive(Debug, Default)]
 pub(crate) struct Relays {
-    /// The connection on which each signer or follower last sent us something to relay, or relayed.
+    /// The connection on which each signer last sent us something to relay, and that which each sequencer last dialled.
     neighbours: BTreeMap<NodeId, Peer>,
     /// How many messages it has passed on.
     pub passed: u64,
 }
 
 impl Relays {
+    /// Takes in the connection that one of Raft's messages came on.
+    pub fn note_sequencer(&mut self, from: Peer) {
+        if !from.is_dialled() {
+            self.neighbours.insert(from.node, from);
+        }
+    }
+
+    fn way_to(&self, sequencer: NodeId) -> Peer {
+        self.neighbours.get(&sequencer).copied().unwrap_or(Peer::dialled(sequencer))
+    }
+
     pub fn pass_on(&mut self, from: Peer, Relay { signer, parcel }: Relay, group: &Group, cx: &mut Context) {
         let to = match signer {
             None if has_role(from.node, Role::Signer, group) => {
                 self.neighbours.insert(from.node, from);
-                group.leader().filter(|&leader| leader != group.id()).map(Peer::dialled)
+                group.leader().filter(|&leader| leader != group.id()).map(|leader| self.way_to(leader))
             }
             Some(signer) if has_role(from.node, Role::Sequencer, group) && has_role(signer, Role::Signer, group) => {
                 self.neighbours.get(&signer).copied()
@@ -37,19 +51,16 @@ impl Relays {
     }
 
     /// The signer's message, and a peer whose replies [`Self::wrap_replies`] will send back through the same follower.
-    pub fn open(&mut self, from: Peer, Relayed { origin, parcel }: Relayed, group: &Group) -> Option<(Peer, Message)> {
+    pub fn open(&self, from: Peer, Relayed { origin, parcel }: Relayed, group: &Group) -> Option<(Peer, Message)> {
         let message = parcel.open(Role::Signer, Role::Sequencer).filter(|_| has_role(origin, Role::Signer, group))?;
-        self.neighbours.insert(from.node, from);
         Some((Peer { node: origin, link: THROUGH | from.node.0 }, message))
     }
 
     /// Ends a turn.
     pub fn wrap_replies(&self, cx: &mut Context) {
         for (to, message) in cx.messages.iter_mut().filter(|(to, _)| is_relayed(*to)) {
-            if let Some(follower) = self.neighbours.get(&NodeId(to.link & !THROUGH)) {
-                *message = Relay { signer: Some(to.node), parcel: Parcel::new(message) }.into();
-                *to = *follower;
-            }
+            *message = Relay { signer: Some(to.node), parcel: Parcel::new(message) }.into();
+            *to = self.way_to(NodeId(to.link & !THROUGH));
         }
     }
 }

@@ -127,7 +127,10 @@ impl Sequencer {
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
         match message {
-            Message::Raft(raft) => self.group.handle_raft(from, raft, cx),
+            Message::Raft(raft) => {
+                self.relays.note_sequencer(from);
+                self.group.handle_raft(from, raft, cx);
+            }
             Message::Hello(hello) => self.group.handle_hello(from, *hello, cx),
             Message::Claims(claims) if self.is_ours(claims.bank, from.node) => {
                 if self.is_on_our_log(&claims.marks) && !self.group.awaits_pooling() {

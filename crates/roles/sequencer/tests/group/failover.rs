@@ -4,6 +4,8 @@ use crate::links::Links;
 use crate::rig::*;
 use std::time::Duration;
 use tallow_protocol::fixture::{claim, write};
+use tallow_protocol::message::claim::{ClaimList, Claims};
+use tallow_protocol::message::relay::{Parcel, Relay};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{Halt, Kind, Message, Write};
@@ -388,6 +390,25 @@ fn long_entries_on_narrow_links_depose_no_leader() {
         assert_eq!((rig.find_leader(), rig.status(leader).term), (Some(leader), term));
         assert!(rig.links.unwrap().carried(leader, leader % 3 + 1) > count * 2_000_000);
     }
+}
+
+/// shelf-2. A signer's polls wait behind its long claims, so it then sends those through a follower.
+#[test]
+fn long_claims_that_both_followers_relay_depose_no_leader() {
+    const SIGNER: u32 = 4;
+    let (mut rig, leader) = sending_long_entries(1);
+    rig.run(ms(3000));
+    let term = rig.status(leader).term;
+    let coin = |n| Write { witness: Some(format!("{n:2048}").as_bytes().into()), ..write(Kind::Coin, 1, n, 8) };
+    let mut claims = ClaimList::default();
+    claims.push(0, &claim((0..1000).map(coin)));
+    let claims = Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag: 0, claims, deputy: None };
+    let relay = Relay { signer: None, parcel: Parcel::new(&claims.into()) };
+    let followers = VOTERS.into_iter().filter(|&id| id != leader);
+    followers.clone().cycle().take(8).for_each(|follower| rig.post(SIGNER, follower, relay.clone()));
+    rig.run(ms(3000));
+    assert_eq!((rig.find_leader(), rig.status(leader).term), (Some(leader), term));
+    assert!(followers.into_iter().all(|follower| rig.links.as_ref().unwrap().carried(follower, leader) > 8_000_000));
 }
 
 /// shelf-2. It still answers pings, but can commit nothing.

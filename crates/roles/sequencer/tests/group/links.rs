@@ -43,7 +43,8 @@ impl Links {
 
     /// The number by which the receiver knows the connection of this message.
     pub fn link_of(&self, it: &Message) -> u32 {
-        u32::from(self.is_narrow && matches!(it, Message::Raft(Raft { step: Step::Ping { .. }, .. })))
+        let is_dialled = matches!(it, Message::Raft(Raft { step: Step::Ping { .. } | Step::Append { .. }, .. }));
+        u32::from(self.is_narrow && is_dialled)
     }
 
     /// How long the message takes, unless it is dropped. Order is kept only within a connection.
