@@ -9,10 +9,12 @@ gateways were idle.
 
 **Fix.** HAProxy now refuses a network its 2,001st connection. Beside the same flood the longest payment took 68 ms.
 
-**Still open for nginx.** Its `limit_conn` counts a connection only once a request's head has come. A limit before that needs a
-`stream` block or a firewall, which a file in the `http` block cannot supply. Neither was tried.
+nginx's `limit_conn` counts a connection only once a request's head has come, except in a `stream` block. So such a block now takes each connection, and passes it
+to the `http` block with the client's address. The file is a whole `nginx.conf`, since one in `conf.d/` cannot hold that block, or raise `worker_connections`.
+
+**Not taken.** A Unix socket between the two needs no ports, but one that a killed nginx leaves behind stops the next from starting.
 
 **Cost.** More than 2,000 wallets behind one address need a higher limit. HAProxy keeps an address in memory for a second after its
-last connection.
+last connection. nginx needs its `stream` module and port 8443 on loopback, and copies each byte once more, which was not timed. It holds about 84,000 clients at most.
 
-**Test.** `public::one_address_cannot_take_all_of_haproxys_places`. The marked test `one_address_cannot_take_all_of_nginxs_places` shows what is open.
+**Tests.** `public::one_address_cannot_take_all_of_haproxys_places` and `one_address_cannot_take_all_of_nginxs_places`.

@@ -92,7 +92,7 @@ struct Proxy {
 impl Proxy {
     /// Takes a configuration from `deploy/`, and changes only its addresses and paths.
     fn start(bank: &Bank, program: &str, mut config: String) -> Self {
-        let ([port], folder) = (free_ports(), bank.dir().to_str().unwrap());
+        let ([port, inner_port], folder) = (free_ports(), bank.dir().to_str().unwrap());
         write_certificate(bank.dir(), 1);
         for (index, (zone, url)) in ["a", "b", "c"].into_iter().zip(bank.gateways()).enumerate() {
             let metrics = bank.node(&format!("{zone}-gateway")).metrics_url.replace("/metrics", "");
@@ -100,15 +100,17 @@ impl Proxy {
             let checked = format!("{address} port {}", metrics.rsplit(':').next().unwrap());
             config = config.replace(&format!("{example} port 3339"), &checked).replace(&example, address);
         }
-        let listen = format!(" 127.0.0.1:{port} ");
-        let config = config.replace("/etc/tallow-public", folder).replace(" :443 ", &listen).replace(" 443 ", &listen);
+        let config = config.replace("/etc/tallow-public", folder).replace(" :443 ", &format!(" 127.0.0.1:{port} "));
         let (flag, config) = match program {
             "nginx" => {
-                let own =
-                    format!("daemon off; master_process off; pid {folder}/nginx.pid; error_log {folder}/nginx.log;");
+                let own = format!("daemon off; master_process off; pid {folder}/nginx.pid;");
                 let temporary = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"]
                     .map(|it| format!("{it}_temp_path {folder}/{it};"));
-                ("-c", format!("{own} events {{}} http {{ {}\n{config} }}", temporary.concat()))
+                let config = config
+                    .replace(" 443;", &format!(" 127.0.0.1:{port};"))
+                    .replace(":8443 ", &format!(":{inner_port} "))
+                    .replace("\nhttp {", &format!("\nhttp {{ {}", temporary.concat()));
+                ("-c", config.replace("user www-data;", &own))
             }
             _ => ("-f", config),
         };
@@ -358,15 +360,15 @@ fn one_address_cannot_take_all_of_haproxys_places() {
     until("most to be closed", || (1..=20).contains(&count_open()));
 }
 
+/// port-7.
 #[test]
-#[ignore = "known bug: port-7"]
-#[should_panic(expected = "one address kept its places at nginx")]
+#[ignore = "needs nginx"]
 fn one_address_cannot_take_all_of_nginxs_places() {
     let bank = Bank::start(&[]);
-    let proxy = Proxy::start(&bank, "nginx", read("deploy/nginx.conf").replace(" 2000;", " 20;"));
+    let config = read("deploy/nginx.conf").replace(" 2000;", " 20;");
+    let proxy = Proxy::start(&bank, "nginx", config.replace("\nhttp {", "\nhttp { client_header_timeout 1h;"));
     let count_open = crowd(&proxy);
-    std::thread::sleep(std::time::Duration::from_secs(5));
-    assert!(count_open() <= 20, "one address kept its places at nginx");
+    until("most to be closed", || (1..=20).contains(&count_open()));
 }
 
 /// Opens 100 silent connections, and returns a way to count those that are still open.
