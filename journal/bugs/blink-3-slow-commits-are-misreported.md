@@ -8,3 +8,6 @@
 - **`/ready` gave 200 for about 10 s** while no payment cleared within 5 s. A signer is ready while it hears from a leader, whether or not that commits.
 - **Other commands say "waiting for a leader"** while they wait for one to commit what its log held.
 - **With syncs of 6 s, `status` says "no working signer" or "no working gateway"** in most looks, since their readiness comes and goes, though `tallow issue` clears in 18 s.
+
+By reading, the last has this cause if the signers' disks are slow too. A signer answers nothing once a write of its marks has taken 2 s, since it would forget what it met. So it does stop for much of each sync, and its own row in `status` says so.
+No fix was tried, for that or for `/ready`.

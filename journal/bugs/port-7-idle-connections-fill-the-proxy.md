@@ -11,6 +11,7 @@ gateways were idle.
 
 nginx's `limit_conn` counts a connection only once a request's head has come, except in a `stream` block. So such a block now takes each connection, and passes it
 to the `http` block with the client's address. The file is a whole `nginx.conf`, since one in `conf.d/` cannot hold that block, or raise `worker_connections`.
+The tester's script wraps the file in an `http` block, so we ran a copy that does not. Beside the flood no payment failed, and on a very busy machine the longest took 1.2 s. A mock gateway got each client's own address.
 
 **Not taken.** A Unix socket between the two needs no ports, but one that a killed nginx leaves behind stops the next from starting.
 

@@ -32,3 +32,6 @@ no longer shows the bug: in one run on a very busy machine, the median payment t
 ## What is open
 Without the list, wallets cannot be told apart. To refuse `proxy = true` without `trusted_proxies` would stop plans that 0.5.0 allowed. A limit on each address's requests in the
 shipped files was not tried.
+
+On a quiet machine of 32 cores, three runs of that copy gave medians of 127, 87 and 96 ms on a kept connection, and 161, 85 and 147 on new ones, against 5 and 14 without the flood.
+No payment failed, but the longest took 352, 326 and 544 ms. To believe `X-Forwarded-For` without the list was weighed and not built: behind a proxy that only ends TLS, a stranger would get new credit with each request.

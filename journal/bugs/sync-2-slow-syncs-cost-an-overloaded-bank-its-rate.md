@@ -15,3 +15,6 @@ Those builds had two faults that are gone: a [floor that could stay too low](../
 
 **A lead.** At 4,000 a second on a busy machine, where all cleared, one signer repeated 33,000 to 53,000 reads for about 30,000 payments, and its gateway moved thousands to other signers. By reading, a moved payment
 is told to read at a position that has not committed, and then asks its store every 40 ms until it has.
+
+**On a quiet machine** of 32 cores we ran it three times with `--rate 14000 --overloaded`, and cut each run off at 80 s, before its verdict. Over 40 s after the load had ended, each still cleared only 2,200 to 3,800 a second, and 7,600 to 29,000 payments waited.
+That was not traced, and no fix was tried.
