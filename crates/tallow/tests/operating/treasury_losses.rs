@@ -95,7 +95,7 @@ fn recover_without_loss(rig: &mut Rig, generation: f64) -> String {
 fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
     rig.restore(backup);
     until("the bank to be held", || rig.status()["stoppages"].to_string().contains("the disks may be backups"));
-    rig.run(&["recover", "--disks-are-current"]);
+    until("the sequencers to answer", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
 }
 
 /// Shows the bank a mark of history that it has lost.
