@@ -283,12 +283,6 @@ impl Dispatcher {
             true => Need::Nothing,
             false => Need::Health,
         };
-        if !self.ticked.is_zero() && cx.now >= self.ticked + OUTAGE_AFTER {
-            self.reading_until = cx.now + READING_AFTER_PAUSE;
-        }
-        if cx.now < self.reading_until {
-            self.signers.iter_mut().for_each(|signer| signer.forget_round_trip());
-        }
         let due = self.signers.ping(need, catalogue, self.id_base, cx);
         self.signers.rescue(self.timings[Lane::Payment as usize].limit / 2, cx.now);
         for index in 0..self.signers.len() {
@@ -411,7 +405,12 @@ impl Dispatcher {
     /// Measures rates, and attends to the operations that are late or have rested.
     fn tick(&mut self, cx: &mut Context<NoJob>) {
         let now = cx.now;
-        let (period, stalled) = (now - std::mem::replace(&mut self.ticked, now), self.is_stalled(now));
+        let period = now - std::mem::replace(&mut self.ticked, now);
+        // The first tick has none before it.
+        if period >= OUTAGE_AFTER && period < now {
+            self.reading_until = now + READING_AFTER_PAUSE;
+        }
+        let stalled = self.is_stalled(now);
         for lane in Lane::ALL {
             let excess = self.queues[lane as usize].measure(period, stalled, now);
             self.make_room(lane, excess, now);

@@ -165,12 +165,6 @@ impl Signer {
         self.handle_rooms(&pong.rooms);
     }
 
-    /// Our own pause or backlog made the latest pong late. Room for that would only move the backlog to the signer's threads,
-    /// where every gateway's payments wait behind it.
-    pub(super) fn forget_round_trip(&mut self) {
-        self.round_trip = self.round_trip_least.unwrap_or_default();
-    }
-
     pub(super) fn handle_rooms(&mut self, rooms: &Rooms) {
         self.windows.iter_mut().zip(rooms.work).for_each(|(window, room)| window.room = room);
         (self.floor, self.backlog) = (rooms.floor.into(), rooms.backlog);

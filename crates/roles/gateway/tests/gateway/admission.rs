@@ -405,19 +405,3 @@ fn overdue_payments_whose_clients_have_left_reach_no_signer() {
     load.rig.run(3000);
     assert_eq!((started(&load), load.rig.gateway.operations()), (before, 0));
 }
-
-/// load-9. Other gateways' payments would wait behind it there.
-#[test]
-fn a_paused_gateway_does_not_pass_for_a_far_one_and_move_its_backlog_to_the_signers() {
-    let mut load = Load::new();
-    load.offer(2, 3000, |_| {});
-    let pings = |load: &Load| load.rig.signers.iter().map(|signer| signer.pings).sum::<usize>();
-    let before = pings(&load);
-    while pings(&load) == before {
-        load.offer(2, 1, |_| {});
-    }
-    load.rig.cx.now += Duration::from_millis(2500);
-    let mut held = 0;
-    load.offer(50, 100, |rig| held = rig.signers.iter().map(|signer| signer.queue.len()).fold(held, usize::max));
-    assert!(held <= 60, "a signer had {held} ms of work");
-}
