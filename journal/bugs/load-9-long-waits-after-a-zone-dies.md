@@ -1,6 +1,6 @@
 # load-9: faults in a row at peak held payments for seconds
 
-**Fixed on one machine. What showed on 30 machines is not traced,** and was not run again. **Found by** [faults at peak there](../many-machines.md#the-loss-of-a-zone-at-peak).
+**Two causes are fixed, and it is still open:** one run of four missed the 500 ms, with 664. What showed on 30 machines is not traced, and was not run again. **Found by** [faults at peak there](../many-machines.md#the-loss-of-a-zone-at-peak).
 
 **How it showed.** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` had waits of 1.9, 7.3 and 11.6 s, and up to 1.25 million errors. One fault alone cost 86 to 211 ms.
 
@@ -15,13 +15,24 @@
 An earlier attempt, whose code [was lost](../second-test-of-0.6.md), also gave overdue payments a line of their own, and had 253 to 504 ms.
 
 These are all the runs, on a quiet AMD EPYC VM of 32 cores, built with `--profile fast`. The benchmark is unchanged. The two changes were not timed apart.
+With builds and the runs of shelf-2, port-9 and sync-2, they took about 19 core-hours.
 
-| Code | Payments a second | Longest waits at `kill-leader`, ms | Longest at the other faults | Errors in any zone |
-|---|--:|---|--:|---|
-| `2aecc56e` | 10,847 | **860, 881, 836, 651** | 262 | 2,000 to 4,000 |
-| Fixed | 11,582 | 166, 264, 241, 219 | 336 | None |
-| | 10,746 | 93, 151, 197, 93 | 243 | None |
-| | 11,777 | 153, 126, 134, 180 | 311 | None |
+| Code | Payments a second | Longest waits at `kill-leader`, ms | Longest at the other faults | Median before any fault | Errors in any zone |
+|---|--:|---|--:|--:|---|
+| `2aecc56e` | 10,847 | **860, 881, 836, 651** | 262 | 35 | 2,000 to 4,000 |
+| Fixed | 11,582 | 166, 264, 241, 219 | 336 | 32 | None |
+| | 10,746 | 93, 151, 197, 93 | 243 | 27 | None |
+| | 11,777 | 153, 126, 134, 180 | 311 | 30 | None |
+| The same, on a later commit and a new VM | 11,611 | 301, 307, 222, 253 | **664** | 56 | None in the zones that count |
+| With a third change, which is undone | 12,137 | **815**, 328, 274, 199 | **537** | 60 | None |
+| | 11,030 | 250, 309, 270, 236 | 247 | 34 | None |
+| | 12,418 | 328, 322, 383, 251 | 299 | 50 | None |
+
+**What is open.** The 664 came at a `pause-zone`, in the other zones, and that run was not printed by the second. Both runs that missed had twice the usual median before any fault, so they were probably nearer the ceiling.
+In the one with 815 the backlog seems to have been set aside late or never. One that is not clearing within 10 s still holds new payments.
+
+**The third change.** Pongs that waited through a pause make a gateway look far, so signers give it more room, and in a test each then held 136 ms of its backlog. We had it report its shortest round trip for a second.
+The other zones then waited 250 ms at most when the zone came back, against up to 336. But the backlog cleared later, its own waits passed 3.5 s in ten pauses of twelve, and the next fault cost more.
 
 **Weighed, and not built.** To set aside whatever has waited 500 ms would turn a failover of 600 ms into a wait of over 2 s, and starve clients that pay again as soon as they are answered.
 
