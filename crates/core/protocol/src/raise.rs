@@ -58,6 +58,22 @@ mod tests {
         }
     }
 
+    #[test]
+    #[ignore = "known bug: weft-3"]
+    #[should_panic(expected = "one swap is booked as a fee and as honoured twice")]
+    fn a_tail_whose_outputs_are_pooled_after_its_inputs_is_no_deficit() {
+        let mut ledger = Ledger::new(fixture::view(1));
+        ledger.apply_claim(&claim([write(Note, 1, 1, 8), write(Output, 1, 2, 8)]));
+        ledger.apply_command(1, &Command::RaiseLoss(1));
+        for (position, issued, spent) in [(2, 0, 8), (3, 8, 0)] {
+            ledger.losses[0].uncounted_through = Some(2);
+            let by = [(1, Totals { issued, spent, notes: 0 })].into();
+            let raise = Raise { generation: Generation::default(), by, unrecorded: BTreeMap::new() };
+            ledger.apply_command(position, &Command::RaiseBooks(raise.into()));
+        }
+        assert_eq!((ledger.fees, ledger.deficit), (0, 0), "one swap is booked as a fee and as honoured twice");
+    }
+
     /// trail-9
     #[test]
     fn fees_hide_no_coin_that_was_honoured_twice() {
