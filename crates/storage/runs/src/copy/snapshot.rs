@@ -11,8 +11,9 @@ use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
+use tallow_cashu::Denomination;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{Positions, Record, Slots, Table};
+use tallow_protocol::{Kind, Positions, Record, Slots, Table};
 
 /// The most rows that a recount holds in memory at once.
 const COUNT_CHUNK_BYTES: usize = 1 << 20;
@@ -91,7 +92,8 @@ impl Snapshot {
         Ok(chunk)
     }
 
-    /// The records under a key, on every shelf in its scope. Tombstones are left out.
+    /// The records under a key, on every shelf in its scope. Among all serials, a tombstone is given as a coin of 1 in the
+    /// first archived epoch, with no spend.
     pub fn find(&self, Lookup { key, scope }: &Lookup) -> Result<Vec<Record>, Damage> {
         let shelf_of = |place: Place| {
             place
@@ -108,6 +110,15 @@ impl Snapshot {
             let mut scan = Scan::new(Place::Shelf(shelf), [source])?;
             while let Some(row) = scan.next()? {
                 found.extend(row.bytes.starts_with(&key.0).then(|| row.to_record(shelf)));
+            }
+        }
+        if let (Scope::AllSerials, Some(epoch)) = (scope, self.0.stages.archived().next()) {
+            let runs = self.extents(|place| place == Place::Tombstones).filter(|extent| extent.slots.contains(key));
+            let mut scan = Scan::new(Place::Tombstones, runs.map(|extent| Source::of_run(&extent.run, prefixes)))?;
+            let denomination = Denomination::of(1).expect("one is a power of two");
+            while let Some(row) = scan.next()? {
+                let stand_in = Record { epoch, key: *key, kind: Kind::Coin, denomination, spend: None, witness: None };
+                found.extend(key.0.starts_with(row.bytes).then_some(stand_in));
             }
         }
         Ok(found)

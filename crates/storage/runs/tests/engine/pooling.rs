@@ -4,7 +4,7 @@ use crate::copying::busy;
 use crate::model;
 use crate::rig::Rig;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{Record, Slots, Table};
+use tallow_protocol::{EpochState, Record, Slots, Table};
 use tallow_runs::{Config, Cursor, Snapshot, Tally};
 
 const LOW: Slots = Slots { first: 0, last: 0x7fff };
@@ -77,6 +77,24 @@ fn one_import_takes_the_first_of_two_records_of_a_key_however_few_they_are() {
     for record in [rival(7, 0), rival(6000, 1)] {
         let lookup = Lookup { key: record.key, scope: Scope::AllSerials };
         assert_eq!(rig.engine.snapshot().find(&lookup).unwrap(), [record]);
+    }
+}
+
+/// weft-2
+#[test]
+fn a_recovery_finds_a_twin_whose_keyset_is_archived() {
+    let mut rig = Rig::new(1, Config::tiny());
+    rig.fill(1, 0..200);
+    rig.save();
+    rig.advance(1, EpochState::Archived);
+    for _ in ["filed under its epoch", "a tombstone"] {
+        let find = |n| {
+            let key = model::record(1, Table::Serials, n).key;
+            rig.engine.snapshot().find(&Lookup { key, scope: Scope::AllSerials }).unwrap()
+        };
+        assert_eq!(Vec::from_iter(find(7).iter().map(|it| it.shelf().table)), [Table::Serials]);
+        assert_eq!(find(6000), []);
+        rig.save();
     }
 }
 
