@@ -82,6 +82,8 @@ pub struct Bequest {
     pub payouts: Vec<Payouts>,
     /// The [origins](Pooled::origins) that stand for claims of logs' tails, which may never have committed.
     pub tails: BTreeSet<Mark>,
+    /// The slots of those claims' records, on this source or another.
+    pub tail_slots: SlotSet,
     /// Their keys, pauses and limits.
     pub safeguards: Vec<crate::Safeguards>,
 }

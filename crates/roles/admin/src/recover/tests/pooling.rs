@@ -211,6 +211,49 @@ fn a_tail_that_a_store_pooled_is_not_read_along_with_its_committed_records() {
     assert!(!origins.contains(&tail), "a tail is pooled unjudged");
 }
 
+/// The sources of the generation that the command orders, after an interrupted run had stores 10 and 13 take a tail.
+fn sources_after_pooling_a_tail(change: impl FnOnce(&mut Bank)) -> Vec<u32> {
+    let (mut bank, origin) = (Bank::new(20, 10), summary(2, 12, 12).history.head());
+    let slots = [0, u16::MAX].map(|slot| Slots { first: slot, last: slot }.into());
+    let kept = KeptTails { origins: vec![origin], slots, ..KeptTails::default() };
+    let bequest = crate::recover::plan::plan(&bank.inventory(&bank.known(&[])), Some(&kept)).unwrap().bequest;
+    for id in [10, 13] {
+        let held = bank.store_of(id);
+        held.pooled = Some(Pooled { slots: held.complete.clone(), origins: [origin].into(), bequest: bequest.clone() });
+    }
+    change(&mut bank);
+    let command = recover(RecoverOptions { accepted_loss: Some(0), ..RecoverOptions::default() });
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+    let install = (0..2000).find_map(|tick| {
+        cx.now = Duration::from_millis(25 * tick);
+        bank.serve(&mut admin, &mut cx)
+    });
+    let sources = install.expect("it begins a generation").recovery.sources;
+    let mut sources = Vec::from_iter(sources.into_iter().flatten().map(|source| source.store.0));
+    sources.sort_unstable();
+    sources
+}
+
+/// weft-1
+#[test]
+fn a_store_with_part_of_a_tail_is_no_source_once_the_store_with_the_rest_is_gone() {
+    let silent = |ids: &[u32]| {
+        sources_after_pooling_a_tail(|bank| {
+            [10, 13].into_iter().for_each(|id| bank.store_of(id).sealed = FIRST);
+            bank.silence(ids);
+        })
+    };
+    assert_eq!([silent(&[]), silent(&[11])], [[10, 13]; 2]);
+    assert_eq!(silent(&[10]), [11, 12, 14, 15], "outputs are committed without their inputs");
+    assert_eq!(sources_after_pooling_a_tail(|bank| bank.store(10, 10)), [10, 11, 12, 14, 15]);
+    assert_eq!(silent(&[10, 14, 15]), [11, 12, 13], "the last replica of a range is given up");
+    let has_a_fork = |bank: &mut Bank| {
+        bank.store_of(13).pooled.as_mut().unwrap().origins.insert(summary(3, 5, 9).history.head());
+        bank.silence(&[10]);
+    };
+    assert_eq!(sources_after_pooling_a_tail(has_a_fork), [11, 12, 13], "committed records are given up");
+}
+
 /// pool-2
 #[test]
 fn an_epoch_that_any_donor_has_archived_is_archived() {
