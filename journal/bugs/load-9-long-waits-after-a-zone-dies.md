@@ -32,7 +32,7 @@ With builds and the runs of shelf-2, port-9 and sync-2, they took about 19 core-
 In the one with 815 the backlog seems to have been set aside late or never. One that is not clearing within 10 s still holds new payments.
 
 **The third change.** Pongs that waited through a pause make a gateway look far, so signers give it more room, and in a test each then held 136 ms of its backlog. We had it report its shortest round trip for a second.
-The other zones then waited 250 ms at most when the zone came back, against up to 336. But the backlog cleared later, its own waits passed 3.5 s in ten pauses of twelve, and the next fault cost more.
+The other zones then waited under 300 ms when the zone came back, against up to 336. But the backlog cleared later, its own waits passed 3.5 s in ten pauses of twelve, and the next fault cost more.
 
 **Weighed, and not built.** To set aside whatever has waited 500 ms would turn a failover of 600 ms into a wait of over 2 s, and starve clients that pay again as soon as they are answered.
 
