@@ -28,7 +28,7 @@ The ledger keeps the position of that entry, which no earlier place ever receive
 | A copy of the archive | It holds the entry that last named an archive, and the last recovery has closed it. The first alone [was too little](bugs/attic-1-stale-bundle-after-upgrade.md). |
 | A new beginning | An operator's offer, which states how far the log had got. It lapses once the log names any archive after that. |
 
-Restores refuse a new place until it holds the entry that names it. Before, its first object alone passed for a complete archive of an empty bank.
+Restores refuse a new place until it has caught up with the log. Before, its first object alone passed for a complete archive of an empty bank.
 
 Entries of 0.5.0 leave that position unset, so that their replay still matches the summaries of that release.
 

@@ -1,6 +1,6 @@
-# crank-2: damaged stores that are also old still force an allowance for all money ever spent
+# crank-2: damaged stores that are also old still forced an allowance for all money ever spent
 
-**Found by** a tester of recovery (a model). It is **open**. It is what the fix of [shelf-4](shelf-4-damaged-stores-forced-an-allowance.md) left.
+**Found by** a tester of recovery (a model). It is what the fix of [shelf-4](shelf-4-damaged-stores-forced-an-allowance.md) left.
 
 **How it showed.**
 
@@ -15,6 +15,8 @@ With current disks in step 4, the loss is unknown and the amount of 1 is taken.
 **Cause,** by reading. A store that the log no longer reaches withdraws its records. `RecordHoldings::damaged` comes from `Engine::damaged`, which leaves out withdrawn damage.
 So the plan never gets `Doubt::Unreadable`.
 
-**A fix to try.** Report the slots of `withdrawn_damage` as damaged too. Check that one damaged store beside whole old ones still gives a bounded loss.
+**Fix.** A store reports the damage in its withdrawn runs too, unless those are of another history. Reporting `withdrawn_damage` alone failed, since damage that was found before the withdrawal is not moved there.
 
-**Test.** `a_damaged_store_that_the_log_no_longer_reaches_still_reports_its_damage`, marked as expected to fail. It shows the cause in the store, and not the amount.
+**Cost.** The loss is then called unknown, as in shelf-4, and the recount after pooling finds what is missing.
+
+**Test.** `a_damaged_store_that_the_log_no_longer_reaches_still_reports_its_damage`. It shows the cause in the store, and not the amount.

@@ -188,7 +188,7 @@ impl CoreSystem<'_> {
             let is_fresh = |digest: Digest| schnorr::verify(&self.signer().0, &digest.0, &fresh_signature.0);
             match Self::is_signed_by(&self.signer(), &mark) && query.answer_digest(&mark.mark).is_some_and(is_fresh) {
                 true => Outcome::Cleared(mark),
-                false => Outcome::Unknown("a gateway gave a mark that the bank has not signed for this call".into()),
+                false => Outcome::Unknown("a gateway gave a mark that the bank has not signed for this call, or a revocation has replaced the bank's key".into()),
             }
         })
     }

@@ -31,10 +31,18 @@ pub struct VerifyOptions {
 }
 
 pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
-    let access = bank.open()?.archive()?;
-    let archive = access
-        .context("this takes a vault/ that names an archive; if bank.toml has one, run `tallow bundles` there")?
-        .open()?;
+    let folder = bank.open()?;
+    let access = folder
+        .archive()?
+        .context("this takes a vault/ that names an archive; if bank.toml has one, run `tallow bundles` there")?;
+    // A restore would go by the plan.
+    let planned = folder.plan().ok().and_then(|plan| plan.archive);
+    ensure!(
+        planned.is_none_or(|planned| access.is_at(&planned)),
+        "the archive of vault/ is not the one in bank.toml, so neither was read; run `tallow apply`, or for a restore or a \
+         drill `tallow bundles`"
+    );
+    let archive = access.open()?;
     let (url, mut shown_at) = (archive.url(), Instant::now());
     let progress = |objects| {
         if shown_at.elapsed() >= PROGRESS_EVERY {

@@ -11,7 +11,8 @@ use tallow_protocol::{Edition, Fingerprint, Generation};
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
 pub const UNTOLD: &str = "warning: the bank's earlier archive does not say that the bank has left it, so a restore from there \
-    would lose all that follows. Unless this is a drill, delete it once `tallow verify-archive` passes.";
+    would lose all that follows. In a drill, or if it is only another name of the same bucket or folder, delete nothing. \
+    Otherwise delete it once `tallow verify-archive` passes.";
 
 const NEEDED_BY_LIMIT: &str = "`at_risk` is set, so with no archive the bank could commit nothing, and nothing was changed. Only \
     `tallow apply` lifts the limit, and that takes an archive that works.";
@@ -20,7 +21,7 @@ const NEEDED_BY_LIMIT: &str = "`at_risk` is set, so with no archive the bank cou
 pub struct Without {
     /// Give up an archive that is emptied or gone for good, and begin anew at the `url` in bank.toml
     ///
-    /// The old archive is not told. If it comes back, delete it, since a restore from it would lose all that follows.
+    /// The old archive is not told. If it comes back as a separate copy, delete it, since a restore from it would lose all that follows.
     #[arg(long, value_name = "WHAT", value_parser = ["archive"])]
     without: Option<String>,
 }

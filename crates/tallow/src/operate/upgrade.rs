@@ -41,9 +41,12 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
     let _turn = folder.lock_bundles()?;
     let view = unless_switched(operator.run(ReadView));
     let view = view.map_err(|error| if error.is::<VersionConflict>() { anyhow!(OTHER_RELEASE) } else { error })?;
-    let members = match &view {
-        Some(view) => check_bundles(&operator, view)?,
-        None => operator.roster()?,
+    let (members, may_have_archive) = match &view {
+        Some(view) => {
+            let archive = operator.run(ReadArchive)?.named;
+            (check_bundles(&operator, view, archive)?, archive.is_some())
+        }
+        None => (operator.roster()?, true),
     };
     let present = view.as_ref().and_then(|view| Some(view.controls.switch.as_ref()?.to));
     let (program, nodes) = (folder.stage(&path)?, presence::planned(plan, &members));
@@ -69,14 +72,19 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
         ensure!(running.is_empty() || running.contains(&Some(program)), OTHER_RELEASE);
     }
     let count = upgrade.await_return(is_resumed)?;
-    upgrade.await_archive()?;
+    if may_have_archive {
+        upgrade.await_archive()?;
+    }
     print(format_args!("{count} nodes run the new program. Now install it as `tallow`, here and on every machine."))
 }
 
 /// Refuses bundles that are older than the bank, since they are about to be copied over the nodes' own. Returns their nodes.
-fn check_bundles(operator @ Operator { folder, plan, .. }: &Operator, view: &View) -> Result<Vec<Member>> {
+fn check_bundles(
+    Operator { folder, plan, .. }: &Operator,
+    view: &View,
+    archive: Option<Fingerprint>,
+) -> Result<Vec<Member>> {
     let members = [&view.members[..], &view.registry.enrolled].concat();
-    let archive = operator.run(ReadArchive)?.named;
     let mut tried = None;
     for Member { name, id, role, .. } in &members {
         let mut check = || {

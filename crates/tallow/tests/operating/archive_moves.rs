@@ -2,10 +2,11 @@
 
 use crate::archive::{Place, await_archived, verification};
 use crate::at_risk::limited_bank;
-use crate::bank::{Bank, Paid, copy_folder, fail, until};
+use crate::bank::{Bank, Paid, TALLOW, copy_folder, fail, tallow, until};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 use tallow_archive::Archive;
 use tallow_protocol::Generation;
 use tallow_setup::ArchiveAccess;
@@ -95,10 +96,8 @@ fn no_bundle_names_a_place_that_apply_cannot_reach_or_lacks_the_archive_that_a_l
     Paid::new(&bank.client(), bank.issue(1));
 }
 
-/// attic-5
-#[test]
-fn no_command_waits_for_an_archive_that_the_bank_has_stopped() {
-    let place = Place::new();
+/// A bank that has stopped archiving to this place, which its sequencers' bundles still name.
+pub fn bank_with_stale_bundles(place: &Place) -> Bank {
     let bank = Bank::start(&[]);
     bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\n", place.url()));
     bank.run(&["apply"]);
@@ -108,5 +107,56 @@ fn no_command_waits_for_an_archive_that_the_bank_has_stopped() {
     bank.run(&["apply"]);
     paths.iter().for_each(|path| tallow_setup::write_atomically(path, &stale).unwrap());
     until("three alarms", || bank.status()["alarms"].to_string().matches("that the bank has left").count() == 3);
-    bank.run(&["pause", "payouts"]);
+    bank
+}
+
+/// attic-5
+#[test]
+fn no_command_waits_for_an_archive_that_the_bank_has_stopped() {
+    let place = Place::new();
+    bank_with_stale_bundles(&place).run(&["pause", "payouts"]);
+}
+
+/// hoist-3
+#[test]
+fn no_archive_is_verified_in_place_of_the_one_in_the_plan() {
+    let [live, empty] = [(); 2].map(|()| Place::new());
+    let bank = Bank::start(&[&live.flag()]);
+    until("a sound archive", || verification(&bank)["sound"] == true);
+    rename(&bank, &live, &empty);
+    fail(bank.dir(), &["verify-archive"], "is not the one in bank.toml");
+}
+
+/// hoist-4
+#[test]
+fn giving_up_one_name_of_an_archive_does_not_advise_deleting_it() {
+    let [place, link] = [(); 2].map(|()| Place::new());
+    let mut rig = Rig::new(&[&place.flag()]);
+    await_archived(&rig);
+    rig.end("all", Signal::KILL);
+    _ = fs::remove_dir(link.folder());
+    std::os::unix::fs::symlink(place.folder(), link.folder()).unwrap();
+    rename(&rig, &place, &link);
+    let said = String::from_utf8(tallow(rig.dir(), &["bundles", "--without=archive"]).stderr).unwrap();
+    assert!(said.contains("if it is only another name of the same bucket or folder, delete nothing"), "{said}");
+}
+
+/// hoist-5
+#[test]
+fn a_copy_of_an_archive_that_was_being_left_can_be_restored_on_an_operators_word() {
+    let [old, new, copy] = [(); 3].map(|()| Place::new());
+    let mut rig = Rig::take_over(limited_bank(&old, 0));
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    rename(&rig, &old, &new);
+    rig.run(&["apply"]);
+    rig.erase("all");
+    copy_folder(&old.folder(), &copy.folder());
+    rename(&rig, &new, &copy);
+    rig.run(&["bundles"]);
+    rig.start("all");
+    let mut recover = Command::new(TALLOW);
+    recover.current_dir(rig.dir()).args(["recover", "--accept-loss=0", "--skip-damaged-objects"]);
+    let mut recover = tallow::Process::spawn(&mut recover).unwrap();
+    until("the recovery to end", || !recover.is_running());
+    paid.still_stands(&rig.gateways());
 }

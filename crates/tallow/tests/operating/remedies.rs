@@ -46,6 +46,8 @@ fn a_treasury_that_is_kept_apart_gets_the_key_of_a_revocation() {
     bank.run(&["rotate", "seed"]);
     let file = bank.dir().join("successors.json");
     assert!(bank.run(&["revoke"]).contains(file.to_str().unwrap()));
+    let said = String::from_utf8(tallow(desk.path(), &["issue", "1"]).stderr).unwrap();
+    assert!(said.contains("a revocation has replaced the bank's key"), "{said}");
     fs::copy(file, desk.path().join("treasury/successors.json")).unwrap();
     succeed(desk.path(), &["issue", "1"]);
 

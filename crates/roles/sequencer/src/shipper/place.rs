@@ -8,6 +8,7 @@
 
 use super::{Shipper, shuts_out};
 use crate::group::Group;
+use crate::state::State;
 use tallow_archive::TipState;
 use tallow_protocol::{Command, Fingerprint, Ledger, Mark};
 
@@ -19,9 +20,15 @@ impl Shipper {
     /// Whether the log and this node's bundle differ. It then writes nothing, and no commit counts on its archive.
     pub(super) fn is_misplaced(&self, ledger: &Ledger) -> bool {
         match ledger.archive {
-            None => self.archive.is_some() && !ledger.never_had_archive(),
+            None => self.archive.is_some() && (!ledger.never_had_archive() || self.was_stopped(ledger)),
             named => !self.is_own(named),
         }
+    }
+
+    /// Whether release 0.5.0 stopped this node's archive, in a bank whose books show none. Only the place itself says so.
+    fn was_stopped(&self, ledger: &Ledger) -> bool {
+        let end = self.catalogue.as_ref().map(|it| &it.tip.state);
+        ledger.at_risk.is_none() && end.is_some_and(|it| it.is_abandoned && it.mark.position > 0)
     }
 
     /// Whether the bank has gone on without this node's archive, which ends so.
@@ -32,9 +39,12 @@ impl Shipper {
     }
 
     /// Whether a restore must refuse the object that follows `tip` and reaches `mark`. A new place lacks confirmed spends until
-    /// it has the entry that named it.
-    pub(super) fn abandons(&self, tip: &TipState, mark: &Mark, ledger: &Ledger) -> bool {
-        let is_arriving = (tip.is_abandoned || tip.offered_at.is_some()) && !ledger.named_archive_by(mark);
+    /// it has caught up with the `replicated` log.
+    pub(super) fn abandons(&self, tip: &TipState, mark: &Mark, replicated: &State) -> bool {
+        let ledger = &replicated.ledger;
+        // On a first archive the mark would read as that of release 0.5.0.
+        let is_behind = *mark != replicated.mark() && !ledger.never_had_archive();
+        let is_arriving = (tip.is_abandoned || tip.offered_at.is_some()) && is_behind;
         is_arriving || ledger.next_archive.is_some_and(|next| !self.is_own(next))
     }
 
@@ -73,7 +83,8 @@ fn may_stand_in(end: &TipState, ledger: &Ledger) -> bool {
         Some(edition) => edition >= ledger.archive_since,
         None => {
             let is_closed = end.fence > end.mark.generation() && end.fence >= ledger.view.generation;
-            is_closed && !end.is_abandoned && ledger.named_archive_by(&end.mark)
+            // The books of a copy that was taken during a move show that move.
+            is_closed && (!end.is_abandoned || ledger.next_archive.is_some()) && ledger.named_archive_by(&end.mark)
         }
     }
 }

@@ -152,3 +152,68 @@ fn an_archive_that_release_0_5_0_stopped_stays_stopped() {
     let leader = rig.leader();
     assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
 }
+
+/// attic-6
+#[test]
+fn an_archive_that_release_0_5_0_stopped_and_marked_stays_stopped() {
+    let (mut rig, bucket) = bank(9);
+    rig.run(ms(1000));
+    VOTERS.into_iter().for_each(|id| rig.kill(id));
+    // That release left the same mark.
+    bucket.archive().reserve().unwrap();
+    rig.bucket = None;
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.propose(Command::SetArchive(None));
+    restart_with(&mut rig, &bucket);
+    rig.run(ms(3000));
+    let leader = rig.leader();
+    assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
+    assert!(alarms(&mut rig).contains("an archive that the bank has left"));
+
+    begin_move(&mut rig, &bucket);
+    rig.run(ms(2000));
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
+}
+
+#[test]
+#[ignore = "known bug: hoist-1"]
+#[should_panic(expected = "a spend was confirmed that the planned server lacks")]
+fn no_commit_counts_on_a_server_that_release_0_5_0_left() {
+    // The name of a bucket without a server is the one that release gave it on any.
+    let (mut rig, bucket) = limited_bank(10, 0);
+    rig.commit(0..1);
+    let (left, planned) = (bucket.undamaged().on("first"), bucket.undamaged().on("second"));
+    assert!(
+        !(clears_with(&mut rig, &left, 1) && loses(&planned, 1)),
+        "a spend was confirmed that the planned server lacks"
+    );
+}
+
+/// Whether a restore would at some time take this place without deposit 0, while the leader fills it.
+fn passes_too_early(rig: &mut Rig, place: &SimBucket) -> bool {
+    place.set_latency(ms(20));
+    restart_with(rig, place);
+    let is_early = rig.until(ms(3000), |_| loses(place, 0).then_some(())).is_some();
+    rig.run(ms(1000));
+    assert!(place.archive().verify(|_| true, drop).unwrap().is_sound() && !loses(place, 0));
+    is_early
+}
+
+/// hoist-2
+#[test]
+fn an_emptied_archive_is_refused_until_it_has_caught_up() {
+    let (mut rig, _) = places(11);
+    let emptied = SimBucket::new().on("first");
+    begin_anew(&rig, &emptied);
+    assert!(!passes_too_early(&mut rig, &emptied), "a restore takes an archive that has not caught up");
+}
+
+#[test]
+#[ignore = "known bug: hoist-2"]
+#[should_panic(expected = "a restore takes an archive that has not caught up")]
+fn a_first_archive_is_refused_until_it_has_caught_up() {
+    let mut rig = Rig::created(12);
+    VOTERS.into_iter().for_each(|id| rig.start(id));
+    rig.commit(0..1);
+    assert!(!passes_too_early(&mut rig, &SimBucket::new()), "a restore takes an archive that has not caught up");
+}

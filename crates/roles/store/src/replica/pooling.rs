@@ -10,10 +10,13 @@ impl Replica {
     /// What it tells a recovery.
     pub(crate) fn holdings(&self) -> RecordHoldings {
         let summary = Summary { history: self.note.history.clone(), ledger: self.note.ledger.clone() };
+        // A recovery also reads the records that it withdrew when the log no longer reached it.
+        let withdrawn =
+            if self.note.has_foreign_withdrawn { SlotSet::default() } else { self.engine.damaged_withdrawn() };
         RecordHoldings {
             written: self.note.written,
             has_books: self.has_books(),
-            damaged: self.damaged.clone(),
+            damaged: self.damaged.union(&withdrawn),
             touched: self.engine.held().clone(),
             withdrawn: self.engine.withdrawn(),
             has_foreign_withdrawn: self.note.has_foreign_withdrawn,

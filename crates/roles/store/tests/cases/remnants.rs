@@ -117,10 +117,8 @@ fn files_that_are_removed_under_every_running_store_are_written_again() {
     assert!(finds_all(&mut rig, 10, &spends));
 }
 
-/// A recovery that hears of no damage takes every spend for lost, and demands an allowance for them all.
+/// crank-2: a recovery that hears of no damage takes every spend for lost, and demands an allowance for them all.
 #[test]
-#[ignore = "known bug: crank-2"]
-#[should_panic(expected = "the store no longer tells a recovery of its damage")]
 fn a_damaged_store_that_the_log_no_longer_reaches_still_reports_its_damage() {
     let mut rig = Rig::new(1, 1);
     lose_the_newest_runs(&mut rig);

@@ -24,6 +24,12 @@ impl Engine {
         self.damage.iter().chain(&self.withdrawn_damage)
     }
 
+    /// The slots in which withdrawn runs are known to be damaged or missing.
+    pub fn damaged_withdrawn(&self) -> SlotSet {
+        let lost = self.shelves.withdrawn().iter().filter_map(|part| part.run.loss()?.slots.overlap(part.slots));
+        self.withdrawn_damage.iter().map(|damage| damage.slots).chain(lost).collect()
+    }
+
     /// Whether any damage is known, in use or withdrawn, that no import has replaced.
     pub fn has_damage(&self) -> bool {
         !self.damage.is_empty() || !self.withdrawn_damage.is_empty()

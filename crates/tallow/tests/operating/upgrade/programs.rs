@@ -2,6 +2,7 @@
 
 use super::{log_of, release, release_in, run};
 use crate::archive::Place;
+use crate::archive_moves::bank_with_stale_bundles;
 use crate::bank::{Bank, TALLOW, page, until};
 use crate::keys::copy_of;
 use crate::rig::Rig;
@@ -130,4 +131,13 @@ fn an_upgrade_ends_only_once_its_switch_is_archived() {
     place.set_mounted(true);
     until("the upgrade to end", || !upgrade.is_running());
     assert!(!fs::read_to_string(&progress).unwrap().contains("error"));
+}
+
+/// hoist-6
+#[test]
+fn an_upgrade_waits_for_no_archive_that_the_bank_has_stopped() {
+    let place = Place::new();
+    let bank = bank_with_stale_bundles(&place);
+    release(&bank, "next", 1);
+    bank.run(&["upgrade", "--patience=2min", "next"]);
 }
