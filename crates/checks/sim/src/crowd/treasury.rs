@@ -127,8 +127,8 @@ impl Crowd {
         let is_locked = |spend: &Spend| spend.inputs.iter().any(|input| lock::is_condition(&input.proof.secret));
         let melt = &self.spends[melt];
         // The key of a refund is on record, so a loss can take it, and rival histories can give one quote two.
-        let may_be_lost = world.observer.tree.branches.len() > 1 || !world.observer.lost_spends().is_empty();
-        let melts = || self.spends.iter().filter(|spend| spend.form == melt.form);
+        let (melts, lost) = (|| self.spends.iter().filter(|it| it.form == melt.form), world.observer.lost_spends());
+        let may_be_lost = melts().any(|it| lost.contains(&it.id) || world.observer.tree.has_left_behind(&it.id));
         let is_in_doubt = may_be_lost && melts().any(is_locked);
         // Its password covers the coins, and rival histories can melt one quote with different ones.
         let may_differ = is_in_doubt || may_be_lost && melts().count() > 1;

@@ -479,9 +479,11 @@ impl Task {
 fn check_attribution(world: &mut World) {
     let (ledger, commands) = (world.log().ledger(), world.nodes.values().filter(|it| it.member.role > Role::Auditor));
     let names: Vec<_> = commands.map(|command| ledger.view.controls.name_of(command.member.id)).collect();
-    let changes =
-        Vec::from_iter(ledger.changes.latest.iter().filter(|it| !it.attribution.change.starts_with("recovered")));
-    if changes.is_empty() || changes.iter().any(|change| !names.contains(&change.attribution.operator)) {
+    let (recoveries, changes): (Vec<_>, Vec<_>) =
+        ledger.changes.latest.iter().map(|it| &it.attribution).partition(|it| it.change.starts_with("recovered"));
+    let admin = ledger.view.controls.name_of(tallow_protocol::ADMIN);
+    let is_named = changes.iter().all(|it| names.contains(&it.operator));
+    if changes.is_empty() || !is_named || recoveries.iter().any(|it| it.operator != admin) {
         world.fail(Breach::WrongAnswer.because("the log does not say who made a change"));
     }
 }

@@ -245,7 +245,8 @@ impl Excuses {
         let (in_reach, salvage, lineage, hidden_terms) = &self.planned[&recovery.term.generation];
         let is_proven = recovery.loss.as_ref().is_none_or(|loss| loss.bound.is_some());
         let may_be_misled = is_proven && (!self.forks.is_empty() || self.has_image() || self.is_misled);
-        let leniency = Leniency { hidden_terms: hidden_terms.clone(), may_be_misled };
+        let time = self.inquiries.values().map(Inquiry::time).fold(tree.furthest_time(), u64::max);
+        let leniency = Leniency { hidden_terms: hidden_terms.clone(), may_be_misled, time };
         salvage.iter().try_for_each(|copy| copy.check(&tree.branches[branch], position, &leniency, tree))?;
         let (first, own) = (parent.generation(), recovery.term.generation);
         let is_ended = |other: &Generation| {

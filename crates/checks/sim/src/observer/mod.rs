@@ -82,6 +82,8 @@ pub(crate) struct Observer {
     pub complete: BTreeMap<NodeId, SlotSet>,
     /// The stores that a recovery has ever had pool, or stay where they were.
     pub pooling: BTreeSet<NodeId>,
+    /// The ends of the histories for whose records each node has asked the bank to stop.
+    pub unpooled: BTreeMap<NodeId, BTreeSet<Mark>>,
     /// How many requests of `tallow recover` have carried a fence.
     pub fences_sent: u64,
     /// The generations whose first entry holds a loss, each with the command that ordered it.
@@ -131,6 +133,7 @@ impl Observer {
             shown: BTreeSet::new(),
             complete: BTreeMap::new(),
             pooling: BTreeSet::new(),
+            unpooled: BTreeMap::new(),
             fences_sent: 0,
             holding_mints: BTreeSet::new(),
             ordered_losses: BTreeMap::new(),
@@ -309,6 +312,7 @@ impl Observer {
                 self.excuses.plan(from, &install.lineage, &self.tree, &self.memories);
                 self.saved.enter(self.tree.era(recovery.term.generation));
             }
+            Message::Unpooled(held) => self.unpooled.entry(from).or_default().extend(&held.origins),
             Message::Inspect(Inspect { fence: Some(_), .. }) => {
                 self.fences_sent += 1;
                 self.excuses.inquiries.get_mut(&from).into_iter().for_each(Inquiry::ask_again);
@@ -654,6 +658,8 @@ impl Observer {
         // A memory image can vote twice in a term.
         let may_be_twice = self.excuses.has_image();
         self.voters.lead(from, term, coverage).or_else(|twice| if may_be_twice { Ok(()) } else { Err(twice) })?;
+        // If disks have gone back and the term is used again, its leader may have been a deputy the first time.
+        self.offers.remove(&(from, term));
         self.liars.speak(from, term, committed);
         self.recover(from, Some(committed));
         self.saved.commit(term, committed);

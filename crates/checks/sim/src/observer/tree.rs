@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Claim, Record, Term};
+use tallow_protocol::{Claim, Record, Term, Timestamp};
 use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
@@ -47,9 +47,12 @@ struct Sent {
 }
 
 impl Sent {
+    fn entry(&self) -> Option<Entry> {
+        if let Payload::Entry(bytes) = &self.payload { borsh::from_slice(bytes).ok() } else { None }
+    }
+
     fn claims(&self) -> impl Iterator<Item = (Mark, Claim)> {
-        let entry = if let Payload::Entry(bytes) = &self.payload { borsh::from_slice(bytes).ok() } else { None };
-        let claims = if let Some(Entry::Claims(claims)) = entry { claims } else { Vec::new() };
+        let claims = if let Some(Entry::Claims(claims)) = self.entry() { claims } else { Vec::new() };
         claims.into_iter().map(|claim| (self.mark, claim))
     }
 }
@@ -236,11 +239,36 @@ impl Tree {
             .any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if bytes[..] == note))
     }
 
-    /// Whether any leader has moved log time past this second.
-    pub(super) fn has_passed(&self, second: u64) -> bool {
-        let is_past =
-            |bytes: &[u8]| matches!(borsh::from_slice(bytes), Ok(Entry::Command(Command::Time(it))) if it > second);
-        self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_past(bytes)))
+    /// The furthest log time that any history has committed.
+    pub(super) fn furthest_time(&self) -> Timestamp {
+        let entries = self.branches.iter().flat_map(|branch| branch.entries(0, branch.position()));
+        let times = entries.filter_map(|logged| match logged.entry {
+            Some(Entry::Command(Command::Time(time) | Command::FurthestTime(time))) => Some(time),
+            _ => None,
+        });
+        times.max().unwrap_or(0)
+    }
+
+    /// Whether some history has committed the spend in an entry that the current one lacks.
+    pub fn has_left_behind(&self, spend: &tallow_cashu::SpendId) -> bool {
+        let mut entries = self.branches.iter().filter_map(|it| it.mark_at(it.spends().get(spend)?.position));
+        entries.any(|mark| !self.log().holds(mark))
+    }
+
+    /// Whether the current history lacks a claim, a record or a remedy of the one that ends at this entry.
+    ///
+    /// Retries may have written a lost claim's records again, but the bank cannot know that before it has read them.
+    pub fn lacks_work_of(&self, end: Mark) -> bool {
+        let log = self.log();
+        let is_lacked = |sent: &Sent| {
+            let is_remedy = matches!(sent.entry(), Some(Entry::Command(it)) if it.is_remedy());
+            let mut records = sent.claims().flat_map(|(_, claim)| claim.into_records());
+            match log.holds(sent.mark) {
+                true => records.any(|record| !log.has_key_of(&record, log.position())),
+                false => is_remedy || sent.claims().next().is_some(),
+            }
+        };
+        std::iter::successors(self.find(end), |sent| self.find(sent.parent)).any(is_lacked)
     }
 
     /// Whether a recovery put the spend on record, though no history had committed it.

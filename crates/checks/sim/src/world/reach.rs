@@ -186,10 +186,11 @@ impl World {
         stores.into_iter().filter(may_wait).any(awaits)
     }
 
-    /// Whether the bank has stopped for a member's records, and may have cause: some history or record has been left behind.
+    /// Whether the bank has stopped for a member's records, and has cause: that member's history has work which it lacks.
     pub(crate) fn awaits_pooling(&self) -> bool {
-        let ledger = self.log().ledger();
-        !ledger.unpooled.is_empty() && (self.observer.tree.branches.len() > 1 || !ledger.losses.is_empty())
+        let (ledger, tree) = (self.log().ledger(), &self.observer.tree);
+        let mut origins = ledger.unpooled.iter().filter_map(|member| self.observer.unpooled.get(member)).flatten();
+        (tree.branches.len() > 1 || !ledger.losses.is_empty()) && origins.any(|end| tree.lacks_work_of(*end))
     }
 
     /// Whether two sequencers cannot know that their disks are current.
