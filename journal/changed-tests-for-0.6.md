@@ -4,27 +4,30 @@ A fault test that is wrong must be replaced by one as strict. So a reader (a mod
 checker, recorder, scenario and fault test with that of `6da1c039`, as of `6d5eb4bc`. It read all changes in `crates/checks`, and elsewhere
 those that their authors had named. It ran nothing.
 
-## Looser than they need be
+## Looser than they needed be
 
-None is known to hide a bug.
+None was known to hide a bug. Another model has since tightened them, and nobody else has read that.
 
-| Check | What now passes | What would mend it |
+| Check | What passed | Now |
 |---|---|---|
-| Simulator, `has_no_rival` | A recovery may drop any tail's claim that touches a revoked keyset. The bank keeps a recoup that has its voucher. | Excuse only claims without one. |
-| The same | It may drop a claim whose deadline was passed by any `Time` entry that was sent, even one that never committed. | Count only committed entries, and those of tails in reach. |
-| Simulator, `awaits_pooling` | After any loss or fork, the bank's own list of unpooled members excuses its stop. So a needless stop passes. | Demand that the member holds a committed record which the log lacks. |
-| Simulator, `keep_refund` | After any loss or fork, a locked melt's refund may have any key or none, even if the loss did not touch it. | Excuse only melts that were lost or are in two histories. |
-| Simulator, `check_attribution` | It skips recoveries. They were not listed before, so no old check is gone, but it does not check the new entries. | Add the recovering commands to its names. |
-| Chaos, doubtful payouts | Each must now have a melt, but the list is read only if a node stays out, which has become rare. | Read it after every recovery. |
-| Mutant `PoolWithdrawn` | Its replacement gives `remains_in_use` an argument that no longer exists, so it cannot compile. | Drop that argument. |
-| The tests of Prometheus and of the status page | Their traffic may retry, though they cause no fault. | Use `under_load` again. |
+| Simulator, `has_no_rival` | A recovery could drop any tail's claim that touched a revoked keyset. The bank keeps a recoup that has its voucher. | Only a claim without one is excused. |
+| The same | It could drop a claim whose deadline was passed by any `Time` entry that was sent, even one that never committed. | Only committed entries count, and the logs that a recovery has read. |
+| Simulator, `awaits_pooling` | After any loss or fork, the bank's own list of unpooled members excused its stop. | The member's history must have a claim, a record or a remedy that the log lacks. To demand a record would fail a bank whose retries had written them all again, which it cannot know. |
+| Simulator, `keep_refund` | After any loss or fork, a locked melt's refund could have any key or none. | Only if a melt of that quote was lost, pooled or left on another branch. |
+| Simulator, `check_attribution` | It skipped recoveries. | They must name `admin`. |
+| Chaos, doubtful payouts | The list was read only if a node stayed out, which is rare. | The three scenarios with a silent zone always read it. The other recoveries still do not. |
+| Mutant `PoolWithdrawn` | It could not compile. | It does, since that argument is back, and the fourth seed of `second-loss` catches it. |
+| The tests of Prometheus and of the status page | Their traffic could retry, though they cause no fault. | It may not, and CI runs them with nothing beside them. |
+
+`27 --disaster rival-generation` failed at `2aecc56e`, and the judge was wrong. Disks went back, so term 7 was used twice. A deputy of its first leader then led it, and its
+first commit was judged as a deputy's. A node that leads a term is now no deputy in it, and its commits are judged as any leader's are.
 
 ## Looser, since the old check was wrong
 
 | Check | Verdict |
 |---|---|
 | Seed 423's judge | The old one demanded a second filing of a payout whose retry had cleared. Its first replacement excused too much. The present one excuses a claim only if another claim of that spend has every key on record, its filing included. That is narrow enough. |
-| A tail's claim that is late, revoked, under a replaced treasury key, or whose payment id is used | The bank may have refused it for good, so to demand it contradicted a promise. Two of the excuses are too wide, as above. |
+| A tail's claim that is late, revoked, under a replaced treasury key, or whose payment id is used | The bank may have refused it for good, so to demand it contradicted a promise. Two of the excuses were too wide, as above. |
 | `two-zones-back`, `zone-and-reboot` | The third zone always had to rejoin unaided. It may now stay out if it alone does, nobody has led since, its log is the longest, and a voter lacked its last commit. That voter cannot be told from a backup. The record still allows no loss. `leader-back-last` accepts both outcomes too, so no scenario is sure to reach the second. |
 | A melt may be on the doubtful list in place of the feed | Only if it was open when the loss was accepted, with the same amount and destination. A unit test shows that an answered melt is not excused. |
 | `upgrade-recovered` | It demanded "Nothing is lost" after two emptied logs, which the manual calls unknown. The record still allows no loss. |
