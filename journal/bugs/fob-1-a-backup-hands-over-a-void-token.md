@@ -6,4 +6,8 @@
 
 **Cause.** A repeat does not ask the bank about a token, which would link the payer to its spender. A copy's scan asks only about the purse.
 
-It is **open**.
+**Fix.** A folder that turns out to be a copy, or is given `rescan`, notes its open payments. The bank is asked once about each before its token is handed over.
+
+**Cost.** That first repeat needs the bank, and shows it the coins.
+
+**Test.** `a_backup_hands_over_no_token_that_its_original_took_back`.

@@ -6,4 +6,6 @@
 
 **Cause.** Opening a wallet writes a stamp, and only a disk that failed after that counted as doubt.
 
-It is **open**.
+**Fix.** A command that can give an order exits with 4 if the disk fails while the wallet is opened. A damaged database still gives 1. It costs nothing.
+
+**Test.** `a_repeat_on_a_full_disk_gives_4`.

@@ -9,4 +9,8 @@
 
 **Cause.** Only upkeep looks at a payment's deadline. A repeat did none, and a server's first came after its first answers. It is [trail-32](trail-32-issue-prints-an-expired-token.md)'s mistake.
 
-It is **open**.
+**Fix.** Once the machine's clock is past the deadline, a command first does what `balance` does, and a refund is `pending`. The bank's time still decides what becomes of the token.
+
+**Cost.** Such a repeat waits for the bank. If that is silent, it gives 4 or the token.
+
+**Tests.** `a_repeat_hands_over_no_token_that_has_expired` and `a_refund_whose_coins_have_expired_is_never_ready`.

@@ -7,4 +7,6 @@ With `balance` in place of `settle`, or with `--order`, it gave the token and 0.
 
 **Cause.** `hand_over` made an exception for a settled payment with no id, and had one status for every closed payment.
 
-It is **open**.
+**Fix.** The exception is gone, and `untraced` gives 1, as in every other command. It costs nothing.
+
+**Test.** `an_invoice_gives_the_same_token_once_settle_has_seen_it_collected`.

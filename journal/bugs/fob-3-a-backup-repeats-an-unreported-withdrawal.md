@@ -7,4 +7,8 @@ The repeated `withdraw` in the backup made a second payout. In the original it m
 
 **Cause.** A copy dropped its finished payments from the list of unreported ones, since the original may have reported them.
 
-It is **open**.
+**Fix.** It keeps them, and a command on the same terms says `untraced` until `balance` or `settle` has shown the first. To resume it would be wrong too, if the original had reported it.
+
+**Cost.** Until then, another payment on those terms needs `--order`.
+
+**Test.** `a_backup_does_not_repeat_a_withdrawal_that_may_be_unreported`.

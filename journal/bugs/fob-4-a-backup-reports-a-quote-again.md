@@ -7,4 +7,8 @@ A backup from between the mint and its report gave 5, though nobody had reported
 
 **Cause.** A retry of the mint gets the same answer, and only `receive` read a copy's doubt.
 
-It is **open**.
+**Fix.** A copy that has the quote's mint, and no report of it, says `untraced`.
+
+**Cost.** It says so too if the original never sent that mint. The money is in the balance.
+
+**Test.** `a_backup_does_not_call_a_quote_new_money_if_it_cannot_know`.

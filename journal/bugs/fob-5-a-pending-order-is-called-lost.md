@@ -6,4 +6,6 @@
 
 **Cause.** Before it refuses, the server asks the bank whether the order's name is used. Its own swap had used it.
 
-It is **open**.
+**Fix.** While a token for the order is with the bank, the answer is 503, `bank_unavailable`. It costs nothing.
+
+**Test.** `the_refund_of_an_order_whose_token_is_with_the_bank_is_not_known_yet`, which loses the swap and not its reply.

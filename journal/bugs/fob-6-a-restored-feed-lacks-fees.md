@@ -9,4 +9,4 @@ Their events had fees of 7 and 6, and now have 0. The balance is right, so the f
 
 **A fix to try.** Put the fee in the note. That changes a format that the bank keeps, and would not help the notes that exist.
 
-It is **open**, and no fix was tried.
+It is **open**, and no fix was tried. **Test.** `a_restored_feed_has_the_fee_of_a_withdrawal`, which is expected to fail.

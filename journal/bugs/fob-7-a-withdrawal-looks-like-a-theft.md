@@ -6,4 +6,6 @@
 
 **Cause.** A withdrawal that a scan has rebuilt lacks its destination, so it cannot ask for its quote and ends like a collected token.
 
-It is **open**.
+**Fix.** `settle` says `withdrawn`, as the history and the merchant's server do, and that it cannot see a rejection. Nobody else had the token. It costs nothing.
+
+**Test.** `a_backup_knows_its_originals_withdrawal_from_a_theft`.

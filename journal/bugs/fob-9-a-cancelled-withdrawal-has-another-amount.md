@@ -7,4 +7,6 @@ It called the withdrawal of 60 off, with an event whose amount was 1.
 
 **Cause.** The event is that of the swap of one coin which calls a payment off, and had that coin's value.
 
-It is **open**.
+**Fix.** The feed gives such an event the withdrawal's amount as it reads it. That costs one more row for each event of a refresh.
+
+**Test.** `a_withdrawal_that_is_called_off_has_its_own_amount_in_the_feed`.

@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
-use tallow_wallet::{Cursor, Event, EventKind, Shop};
+use tallow_wallet::{Cursor, Ending, Event, EventKind, Order, Shop, Task};
 
 /// The wallet has one set of names for all kinds of order. This keeps the ids of withdrawals apart from those of sales.
 pub const WITHDRAWAL_PREFIX: &str = "withdrawal:";
@@ -111,7 +111,15 @@ pub async fn page(handle: &ShopHandle, after: Place, limit: usize, wait: Duratio
             let events = shop.events(page.cursor.0, limit)?;
             let Some(last) = events.last() else { return Ok(Seen::SoFar(page)) };
             page.cursor = Place(Some(last.cursor));
-            for event in events {
+            for mut event in events {
+                // The event of a withdrawal that is called off has the value of the coin whose swap did that.
+                if event.kind == EventKind::Refreshed
+                    && let Some(Order { task: Task::Pay(payment), ending: Some(Ending::CalledOff), .. }) =
+                        shop.order(event.key)?
+                    && payment.payout.is_some()
+                {
+                    event.amount = payment.amount.into();
+                }
                 let item = Item { recovered: crate::restores::may_be_repeat(shop, &event)?, ..event.into() };
                 let is_news = item.fee > 0 || !matches!(item.kind, Kind::AsInTheWallet(EventKind::Refreshed));
                 page.events.extend(is_news.then_some(item));

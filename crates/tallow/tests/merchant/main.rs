@@ -14,6 +14,7 @@ mod orders;
 mod pages;
 mod public;
 mod restored;
+mod restored_feed;
 mod rig;
 mod teller;
 mod trial;

@@ -1,7 +1,7 @@
 //! Refunds and withdrawals.
 
 use crate::link::proxy_without;
-use crate::orders::summary;
+use crate::orders::{shop_with_outage, summary};
 use crate::rig::{Market, Till, in_parallel, text, until};
 use serde_json::{Value, json};
 use tallow_cashu::token::Token;
@@ -124,9 +124,8 @@ fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
     assert_eq!(story(), told);
 }
 
-/// lapse-2
-#[test]
-fn a_refund_whose_coins_have_expired_is_not_called_returned() {
+/// A server that has just started, and a refund whose coins expired while it was down.
+fn with_expired_refund() -> (Market, Till) {
     let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);
     let issue = || (0..5).find_map(|_| market.client.issue(&market.treasury, 100).into_result().ok()).unwrap();
     till.sell("1", 100, &issue());
@@ -138,9 +137,23 @@ fn a_refund_whose_coins_have_expired_is_not_called_returned() {
         keysets.iter().any(|it| it.expired && it.id.as_bytes().starts_with(keyset.as_bytes()))
     });
     market.serve();
+    (market, till)
+}
+
+/// lapse-2
+#[test]
+fn a_refund_whose_coins_have_expired_is_not_called_returned() {
+    let (_market, till) = with_expired_refund();
     assert_eq!(till.ok("DELETE", "orders/1/refunds/r", Value::Null)["state"], "failed");
     assert_eq!(summary(&till), ["paid 1", "refunded 1", "refund_failed 1"]);
     assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(0), 0));
+}
+
+/// fob-12
+#[test]
+fn a_refund_whose_coins_have_expired_is_never_ready() {
+    let (_market, till) = with_expired_refund();
+    assert_eq!(till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 100 }))["state"], "failed");
 }
 
 #[test]
@@ -261,4 +274,18 @@ fn a_refund_stays_collected_while_its_evidence_waits_for_the_bank() {
     let get = |path| till.send(&crate::rig::agent(), "GET", path, "").unwrap();
     assert_eq!(get("orders/1/refunds/a/evidence").status, 503);
     assert_eq!(get("orders/1/refunds/a").body["state"], "collected");
+}
+
+/// fob-5
+#[test]
+fn the_refund_of_an_order_whose_token_is_with_the_bank_is_not_known_yet() {
+    let market = Market::start(&[]);
+    let (till, _) = shop_with_outage(&market);
+    till.order("1", 20);
+    let token = crate::calls::with(&market.issue(20));
+    until("the token to be saved", || till.call("POST", "orders/1/token", token.clone()).status == 202);
+    assert_eq!(till.call("PUT", "orders/1/refunds/r", json!({ "amount": 5 })).body["code"], "bank_unavailable");
+    market.merchant(&["gateways", "--url", market.url()]);
+    until("the payment", || till.get("orders/1")["state"] == "paid");
+    assert_eq!(till.ok("PUT", "orders/1/refunds/r", json!({ "amount": 5 }))["state"], "ready");
 }

@@ -4,6 +4,7 @@
 #![cfg(test)]
 
 mod accounts;
+mod backups;
 mod commands;
 mod files;
 mod link;

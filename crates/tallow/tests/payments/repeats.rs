@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, Instant};
 
 /// Runs a command until it has sent a request to `lost`, which gets no answer.
-fn interrupt(customer: &Customer, lost: &'static str, arguments: &[&str]) {
+pub fn interrupt(customer: &Customer, lost: &'static str, arguments: &[&str]) {
     let was_sent = Arc::new(AtomicBool::new(false));
     let note = Arc::clone(&was_sent);
     customer.set(move |path| (path == lost).then(|| note.store(true, SeqCst)).map(|()| (503, Vec::new())));
@@ -18,7 +18,7 @@ fn interrupt(customer: &Customer, lost: &'static str, arguments: &[&str]) {
     customer.set(|_| None);
 }
 
-fn closed_pipe() -> std::io::PipeWriter {
+pub fn closed_pipe() -> std::io::PipeWriter {
     std::io::pipe().unwrap().1
 }
 
@@ -173,6 +173,11 @@ fn evidence_that_is_asked_for_after_a_revocation_has_the_new_key() {
     }
     let verdict = ann.ok(&["verify", &file, "--bank-key", ann.json(&["keys"])["bank"].as_str().unwrap()]);
     assert!(verdict.contains("21 went to the payee"), "{verdict}");
+
+    // fob-8
+    let keys = ann.ok(&["keys"]);
+    ann.ok(&["gateways", "--url", &town.url]);
+    assert_eq!(ann.ok(&["keys"]), keys);
 }
 
 /// clasp-1
@@ -223,4 +228,44 @@ fn a_restored_history_has_an_adopted_token_once() {
     let restored = town.restored("shop");
     assert_eq!([&sale[..2], &sale].map(|it| restored.once(it).status), [5, 0]);
     assert_eq!(restored.json(&["history"]).as_array().unwrap().len(), 1, "the history has the token twice");
+}
+
+/// fob-2
+#[test]
+fn an_invoice_gives_the_same_token_once_settle_has_seen_it_collected() {
+    let town = Town::start(&[]);
+    let (ann, shop) = (town.user("ann"), town.user("shop"));
+    let invoice = shop.ok(&["invoice", "21"]);
+    let token = ann.ok(&["pay", &invoice]);
+    shop.ok(&["receive", &token]);
+    ann.ok(&["settle", &invoice]);
+    assert_eq!(ann.ok(&["pay", &invoice]), token);
+}
+
+/// fob-10
+#[test]
+fn a_repeat_on_a_full_disk_gives_4() {
+    let town = Town::start(&[]);
+    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account", "--order=rent"]);
+    let (result, command) = (ann.ok(&withdraw), ann.command(&withdraw));
+    let mut limited = std::process::Command::new("sh");
+    limited.args(["-c", r#"trap "" XFSZ; ulimit -f 1; exec "$0" "$@""#]).arg(command.get_program());
+    let reply = Reply::from(limited.args(command.get_args()).output().unwrap());
+    assert!(reply.status == 4 && reply.remarks.contains("cannot be read or written"), "{reply:?}");
+    assert_eq!(ann.ok(&withdraw), result);
+}
+
+/// fob-11
+#[test]
+fn a_repeat_hands_over_no_token_that_has_expired() {
+    let town = Town::start(&["--epoch=10s", "--spendable=40s", "--retry-window=1h"]);
+    let (ann, send, began) = (town.user("ann"), ["send", "30", "--order=1"], Instant::now());
+    let keyset = ann.ok(&send).parse::<tallow_cashu::token::Token>().unwrap().coins[0].id;
+    let client = tallow_wallet::Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    let has_expired = |it: &tallow_wallet::KeysetInfo| it.expired && it.id.as_bytes().starts_with(keyset.as_bytes());
+    while !client.keysets().into_result().unwrap().iter().any(has_expired) {
+        assert!(began.elapsed() < Duration::from_secs(300), "the coins do not expire");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    assert_eq!(ann.insist(&send).status, 3);
 }

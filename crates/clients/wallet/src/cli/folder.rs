@@ -3,7 +3,7 @@
 use super::args::Line;
 use super::output::note;
 use super::stamp::{self, Stamp};
-use super::unreported;
+use super::{unchecked, unreported};
 use crate::import::{self, History, Old};
 use crate::orders::{Error, FILE as DATABASE, MAIN, Online, Settings, Shop, Wallet};
 use crate::{Origin, Seed};
@@ -21,6 +21,7 @@ use tallow_disk::{Disk, OsDisk};
 /// The keys of the commands' own rows.
 const LINE: &str = "gateways";
 const RESTORED: &str = "restored";
+const MET_KEY: &str = "bank key before the gateways changed";
 /// For so long a new wallet repeats its question to a gateway that fails, once another has answered.
 const SPARE_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -113,6 +114,8 @@ impl Folder {
             ensure!(key == ours, "nothing was changed, since {url} is another bank: its key is {key}, not {ours}");
         }
         wallet.with_shop(MAIN, |shop| {
+            let met = newest_bank_key(shop)?;
+            shop.set_remark(MET_KEY, &met)?;
             shop.set_mint(&urls[0]);
             shop.set_remark(LINE, &line.absolute()?)
         })?;
@@ -140,7 +143,7 @@ impl Folder {
 
     /// Saves a new stamp, in one turn with other changes.
     pub fn stamp(&self, wallet: &mut Wallet, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<()> {
-        Ok(wallet.with_shop(MAIN, |shop| self.stamp_in(shop, change))?.supersede(&self.disk)?)
+        Ok(wallet.with_shop(MAIN, |shop| self.stamp_in(shop, change))?.supersede(&self.disk).map_err(Error::Disk)?)
     }
 
     fn stamp_in(&self, shop: &mut Shop, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<Stamp, Error> {
@@ -163,7 +166,8 @@ impl Folder {
             }
             note!("This folder may be an old copy, so its coins will be checked against the bank.");
             shop.suspect_copy()?;
-            unreported::drop_ended(shop)
+            unchecked::add_all(shop)?;
+            unreported::note_copy(shop)
         })?;
         Ok(Some(wallet))
     }
@@ -246,6 +250,12 @@ fn ensure_one_bank(line: &Line, key: Point) -> Result<()> {
         let checks: Vec<_> = line.urls.iter().map(|url| scope.spawn(move || check(url))).collect();
         checks.into_iter().try_for_each(|thread| thread.join().expect("a check does not panic"))
     })
+}
+
+/// A change of gateways makes the shop go back to the bank's first key, which may be a stolen one, until its next receipt.
+pub fn newest_bank_key(shop: &mut Shop) -> Result<Point, Error> {
+    let (key, met) = (shop.receipt_key(), shop.remark(MET_KEY)?);
+    Ok(met.filter(|_| key == shop.settings().receipt_key).unwrap_or(key))
 }
 
 fn no_wallet(path: &Path) -> String {

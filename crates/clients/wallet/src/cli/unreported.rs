@@ -10,7 +10,7 @@ fn doubt_row(key: Key) -> String {
     format!("unreported in a copy {}", key.id())
 }
 
-/// Whether the folder was copied before a token was reported, so that nothing can tell whether the original reported it.
+/// Whether the folder was copied before an order was reported, so that nothing can tell whether the original reported it.
 pub fn is_in_doubt(shop: &mut Shop, key: Key) -> Result<bool, Error> {
     Ok(shop.remark(&doubt_row(key))? == Some(()))
 }
@@ -62,16 +62,21 @@ fn payments(shop: &mut Shop) -> Result<Vec<Key>, Error> {
     Ok(all(shop)?.into_iter().filter(|key| matches!(key, Key::Out(_))).collect())
 }
 
-/// For a copy of a folder, whose original may have gone on to report any that had cleared.
-pub fn drop_ended(shop: &mut Shop) -> Result<(), Error> {
-    let mut open = BTreeSet::new();
+/// For a copy of a folder, whose original may have gone on to report any of them.
+pub fn note_copy(shop: &mut Shop) -> Result<(), Error> {
+    let mut kept = BTreeSet::new();
     for key in all(shop)? {
-        if matches!(key, Key::In(_)) {
-            shop.set_remark(&doubt_row(key), &())?;
-        }
-        open.extend((shop.standing(key)? == Some(Standing::Working)).then_some(key));
+        let (is_kept, is_in_doubt) = match (key, shop.standing(key)?) {
+            // The bank tells a copy that has saved no mint whether another has minted the quote.
+            (Key::In(_), Some(Standing::Requested(_))) => (true, false),
+            (Key::In(_), standing) => (standing == Some(Standing::Working), true),
+            (Key::Out(_), None) => (false, false),
+            (Key::Out(_), Some(standing)) => (true, standing != Standing::Working),
+        };
+        is_in_doubt.then(|| shop.set_remark(&doubt_row(key), &())).transpose()?;
+        kept.extend(is_kept.then_some(key));
     }
-    shop.set_remark(REMARK, &open)
+    shop.set_remark(REMARK, &kept)
 }
 
 fn all(shop: &mut Shop) -> Result<BTreeSet<Key>, Error> {

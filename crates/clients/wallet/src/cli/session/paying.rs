@@ -50,6 +50,7 @@ impl Session {
             return self.order(start, report);
         }
         let resume_or_start = |shop: &mut Shop| match unreported::payment(shop, amount, destination)? {
+            Some(key) if unreported::is_in_doubt(shop, key)? => Ok(key),
             Some(key) => {
                 note!("This resumes payment {}, which an earlier run began. For another, give an --order.", key.id());
                 Ok(key)
@@ -57,6 +58,10 @@ impl Session {
             None => start(shop).and_then(|key| unreported::add(shop, [key]).map(|()| key)),
         };
         self.order(resume_or_start, |session, key| {
+            if session.online.shop(|shop| unreported::is_in_doubt(shop, key))? {
+                note!("`tallow wallet settle {}` tells what became of it. For another, give an --order.", key.id());
+                return session.report_doubt(key, "a payment on these terms was made from this wallet");
+            }
             let status = report(session, key)?;
             if status != EXIT_NOT_KNOWN_YET.into() {
                 session.mark_reported(key)?;
@@ -71,7 +76,7 @@ impl Session {
             Err(status) => return Ok(status),
         };
         let (order, token) = self.online.shop(|shop| Ok((shop.order(key)?, shop.token(key)?)))?;
-        let Some((name, Task::Pay(payment))) = order.map(|it| (it.name, it.task)) else { bail!("it is no payment") };
+        let Some(Task::Pay(payment)) = order.map(|it| it.task) else { bail!("it is no payment") };
         let token = match (standing, token) {
             (Standing::Handed(token), _) => {
                 note!("Hand this token over. `tallow wallet settle {}` tells who got it, or takes it back.", key.id());
@@ -79,16 +84,14 @@ impl Session {
                 token
             }
             // That the wallet has seen it collected must not change what a repeated command gives.
-            (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token))
-                if name.is_some() || payment.order.is_some() || payment.settling.is_none() =>
-            {
+            (Standing::Ended(Ending::Taken { back: 0, .. }), Some(token)) => {
                 note!("This token has been collected.");
                 token
             }
             (Standing::Ended(ending), _) => {
                 let (text, json) = self.describe(key, &ending, None)?;
                 self.format.remark(&format!("This payment is closed, so it has no token: {text}"), &json)?;
-                return Ok(EXIT_REFUSED.into());
+                return Ok(if matches!(json.state, State::Untraced) { ExitCode::FAILURE } else { EXIT_REFUSED.into() });
             }
             _ => bail!("it is no payment"),
         };
@@ -125,11 +128,25 @@ impl Session {
                     session.mark_reported(key).map(|()| status)
                 }
                 Standing::Ended(ending) => {
-                    let status = session.report(key, &ending, evidence)?;
+                    let status = session.report_settled(key, &ending, evidence)?;
                     session.mark_reported(key).map(|()| status)
                 }
                 _ => session.still_open(key),
             },
         )
+    }
+
+    /// Only a copy of the wallet can have spent a withdrawal's token, and only its command knows the destination.
+    fn report_settled(&mut self, key: Key, ending: &Ending, evidence: Option<&Path>) -> Result<ExitCode> {
+        match (ending, self.online.shop(|shop| shop.order(key))?.map(|order| order.task)) {
+            (Ending::Taken { back: 0, spends }, Some(Task::Pay(it))) if it.is_withdrawal() && !spends.is_empty() => {
+                self.describe(key, ending, evidence)?;
+                note!("If its payout is rejected, only its `withdraw --order` or its refund's quote takes that back.");
+                let text = format!("withdrawn: {}, by another copy of this wallet", self.show(it.amount));
+                let json = self.outcome(key, State::Withdrawn, Some(it.amount.into()))?;
+                self.format.print(text, &json).map(|()| ExitCode::SUCCESS)
+            }
+            _ => self.report(key, ending, evidence),
+        }
     }
 }

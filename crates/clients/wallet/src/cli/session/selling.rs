@@ -1,6 +1,6 @@
 //! `invoice` and `receive`.
 
-use super::{Session, check_memo};
+use super::{HAS_MONEY, Session, check_memo};
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_ALREADY_RECEIVED, EXIT_REFUSED, describe, unreported};
@@ -103,7 +103,7 @@ impl Session {
                     && !is_anothers
                     && self.online.shop(|shop| unreported::is_in_doubt(shop, key))?
                 {
-                    return self.report_doubt(key);
+                    return self.report_doubt(key, HAS_MONEY);
                 }
                 self.report_sale(key, &ending, order, is_repeat)?;
                 if is_repeat && order.is_none() { EXIT_ALREADY_RECEIVED.into() } else { ExitCode::SUCCESS }
@@ -118,7 +118,7 @@ impl Session {
                         && !matches!(shop.standing(Key::In(shop.id_of(name)))?, Some(Standing::Ended(_))))
                 };
                 if self.online.shop(may_be_for_order)? {
-                    return self.report_doubt(key);
+                    return self.report_doubt(key, HAS_MONEY);
                 }
                 let reason = "this wallet has the token's money already, for another order or for none";
                 let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Refused, None)? };
@@ -143,12 +143,6 @@ impl Session {
             if is_anothers && shop.is_saved(key)? { Ok(()) } else { unreported::remove(shop, key) }
         })?;
         Ok(status)
-    }
-
-    fn report_doubt(&mut self, key: Key) -> Result<ExitCode> {
-        let reason = "the money is in this wallet, which is a copy and cannot tell whether its original reported it";
-        let json = Outcome { reason: Some(reason.into()), ..self.outcome(key, State::Untraced, None)? };
-        self.format.print(format!("untraced: {reason}"), &json).map(|()| ExitCode::FAILURE)
     }
 
     fn report_sale(&mut self, key: Key, ending: &Ending, order: Option<&OrderId>, is_repeat: bool) -> Result<()> {
