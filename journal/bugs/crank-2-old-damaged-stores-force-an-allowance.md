@@ -18,5 +18,6 @@ So the plan never gets `Doubt::Unreadable`.
 **Fix.** A store reports the damage in its withdrawn runs too, unless those are of another history. Reporting `withdrawn_damage` alone failed, since damage that was found before the withdrawal is not moved there.
 
 **Cost.** The loss is then called unknown, as in shelf-4, and the recount after pooling finds what is missing.
+That also happens if only one of three such old stores is damaged: a loss that was bounded by 1 is now unknown, so the feeds' numbers jump. The fix was kept, since the allowance could never be lowered.
 
 **Test.** `a_damaged_store_that_the_log_no_longer_reaches_still_reports_its_damage`. It shows the cause in the store, and not the amount.
