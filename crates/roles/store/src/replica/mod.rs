@@ -292,6 +292,8 @@ impl Replica {
 
     fn land_on(&mut self, summary: Summary) {
         (self.note.written, self.note.history) = (summary.history.head(), summary.history);
+        // What it now copies of an older generation is more than the recovery that sealed it has read.
+        self.note.has_outgrown_seal |= self.head().generation() < self.note.sealed;
         self.hashes = [self.head().hash].into();
         self.note.summaries = Summaries::default();
         self.note.trail.push(&self.head(), self.trail_entries);

@@ -197,3 +197,22 @@ fn a_store_copies_what_it_missed_from_the_peer_that_was_not_refilled_meanwhile()
         assert!(rig.metric(12, "store_catch_ups") == 1.0 && copied < 2000, "it copied {copied} bytes");
     }
 }
+
+/// sim-4
+#[test]
+fn a_store_that_copies_what_it_missed_after_a_recovery_has_read_it_must_be_read_again() {
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    pay(&mut rig, 10);
+    rig.run(100);
+    rig.seal(10, Default::default());
+    assert!(!rig.inspect(10).has_outgrown_seal);
+    rig.stop(10);
+    let missed = pay(&mut rig, 10);
+    rig.run(100);
+    rig.log.trim_all();
+    start_until_it_skips(&mut rig);
+    rig.run_until_whole(10);
+    assert!(finds_all(&mut rig, 10, &missed));
+    assert!(rig.inspect(10).has_outgrown_seal, "it would drop the records that it has copied");
+}
