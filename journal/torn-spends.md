@@ -14,7 +14,7 @@ The retry must write its missing inputs. The difficulty is the books, which usua
 
 Fillers were once turned down, since a retired keyset refuses outputs and an empty one calls the claim an overdraft. The ledger now knows a filler by the end of its key, and makes both exceptions.
 
-Any record that names the spend shows a retry: an input, a tab or an allotment. The tabs hold a copy of the allotment, so a melt whose payout is on file never has to clear again for its change.
+Any record that names the spend shows a retry: an input, a tab or an allotment. The last counts only if the retry can write [both the coins and the payout](bugs/shim-1-a-retry-restores-half-of-a-melt.md). The tabs hold a copy of the allotment, so a melt whose payout is on file never has to clear again for its change.
 A retry's signatures and witnesses are not checked, so each input is written as a plain coin with no witness.
 
 If only a melt's output in the books is left, nothing names the spend. The quote is then `UNPAID`. Any valid melt completes it, with fillers in the place of that output, and its payout is doubtful.

@@ -2,7 +2,7 @@
 //!
 //! The books counted the spend when it first cleared. So an input that is written again is given back to its keyset as
 //! [fillers](Write::filler), and a payout that is filed again is only listed as doubtful. A payout is never filed unless
-//! its coins are on record, or are written with it.
+//! some of its coins are on record, or all are written with it.
 
 use super::deal::{self, Deal};
 use super::survey::Survey;
@@ -79,7 +79,7 @@ impl Mending {
         for (write, _) in self.writes.iter().zip(answers).filter(|(_, answer)| **answer == Answer::Absent) {
             if refund::is_stub(write) {
                 claim.writes.push(write.clone());
-            } else if known.view.epoch(write.epoch).is_some_and(|it| it.state < EpochState::Expired && !it.revoked) {
+            } else if can_write(write, known) {
                 claim.writes.extend([write.clone(), write.filler(write.denomination, known.view.generation)]);
             }
         }
@@ -89,6 +89,16 @@ impl Mending {
         }
         claim
     }
+}
+
+/// Whether [`Mending`] would both spend the coins of this melt and file its payout, if a loss had taken all of those.
+pub(super) fn can_make_whole(claim: &Claim, deal: Deal, known: &Known) -> bool {
+    matches!(deal, Deal::Melt(melt) if filing::rests_on_tabs(&melt.quote, known))
+        && claim.writes[..deal.inputs().len()].iter().all(|input| can_write(input, known))
+}
+
+fn can_write(input: &Write, known: &Known) -> bool {
+    known.view.epoch(input.epoch).is_some_and(|it| it.state < EpochState::Expired && !it.revoked)
 }
 
 /// Turns a new melt's claim into that of one whose payout the books count already, but which is not on file.

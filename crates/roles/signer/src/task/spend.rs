@@ -19,7 +19,9 @@ use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Code, Hex, Refusal, SaleNames, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{BOOKS, Claim, Epoch, EpochState, Key, Kind, Position, Provisos, Table, View, Write, displaced};
+use tallow_protocol::{
+    BOOKS, CHANGE, Claim, Epoch, EpochState, Key, Kind, Position, Provisos, Table, View, Write, displaced,
+};
 
 pub(super) struct Spend {
     /// The key of each input, and then of each output to sign.
@@ -295,9 +297,11 @@ impl Spend {
         let (inputs, outputs) = answers.split_at(self.input_count());
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
         // a recovery can leave them with the ids of rivals, and each of those spends was answered.
-        // A melt's tabs and allotment name it too.
+        // A melt's tabs name it too. So does its allotment, but that shows neither a coin spent nor a payout on file.
         let records = inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
-        let is_own = |it: &Answer| matches!(it, Answer::Found(it) if it.spend == Some(self.claim.spend));
+        let counts = |epoch| epoch != CHANGE || mending::can_make_whole(&self.claim, deal, setting.known);
+        let is_own =
+            |it: &Answer| matches!(it, Answer::Found(it) if it.spend == Some(self.claim.spend) && counts(it.epoch));
         if inputs.iter().chain(outputs).any(is_own) {
             return Ok(self.repeat(reading.found_by, deal, setting));
         }

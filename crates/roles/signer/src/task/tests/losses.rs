@@ -111,6 +111,41 @@ fn whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its
     after_each_loss(|rig| _ = melt(rig, ["a", "d"], ["b", "c"]), is_tab, check);
 }
 
+/// After each loss that frees the coin of a melt and takes its payout, a retry must bring back both or neither.
+fn assert_coin_and_payout_go_together(quote: &MeltQuote, is_revoked: bool) {
+    let melt = |rig: &mut Rig| {
+        let (inputs, outputs) = (vec![rig.coin("a", 8)], Some(vec![rig.output("b", 0)]));
+        let melt = tallow_cashu::treasury::MeltRequest { quote: quote.clone(), inputs, outputs };
+        matches!(rig.run(super::deposits::call(Call::Melt(melt))), Outcome::Treasury(_))
+    };
+    let steps = |rig: &mut Rig| {
+        assert!(melt(rig));
+        if is_revoked {
+            rig.reseed();
+            rig.revoke();
+        }
+    };
+    let is_tab = |record: &Record| record.epoch == tallow_protocol::TABS;
+    let check = |rig: &mut Rig, is_left: bool| {
+        let is_answered = melt(rig);
+        let (is_spent, is_filed) = (rig.records.iter().any(is_input), rig.records.iter().any(is_tab));
+        assert!(is_left || [is_spent, is_filed] == [is_answered; 2], "spent: {is_spent}, filed: {is_filed}");
+    };
+    after_each_loss(steps, |record| is_input(record) || is_tab(record), check);
+}
+
+/// shim-1. Its nonce names no source, as in release 0.5.0.
+#[test]
+fn a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file() {
+    assert_coin_and_payout_go_together(&MeltQuote { amount: 4, nonce: Hex([1; 16]), destination: "x".into() }, false);
+}
+
+/// shim-2
+#[test]
+fn a_retry_files_no_lost_payout_for_a_freed_coin_that_is_revoked() {
+    assert_coin_and_payout_go_together(&MeltQuote::with_password(4, "x".into(), Hex([1; 16])), true);
+}
+
 /// relic-19
 #[test]
 fn whatever_is_lost_of_a_swap_a_retry_that_is_answered_has_spent_every_coin() {
