@@ -29,6 +29,7 @@ If only a melt's output in the books is left, nothing names the spend. The quote
 
 - Missing outputs, sales' names and coins of revoked keysets are not written. So a restore misses those outputs, though the retry gets their signatures.
 - Where pooling brought only part of a spend, the books stay as the recount left them (stitch-3).
+- If a second loss takes a retry and pooling brings it back, its fillers count as a deficit ([shim-3](bugs/shim-3-pooled-fillers-count-as-coins.md)).
 - A home-made quote that names a source of a password, and that 0.5.0 melted, has no tab. After a recovery it is `UNPAID` until its melt is sent again, and could take other coins.
 
 ## Leads

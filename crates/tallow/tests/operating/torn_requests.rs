@@ -191,3 +191,27 @@ fn a_payout_that_is_filed_for_a_pooled_input_is_in_the_books() {
     assert_eq!(listed(&rig, "payouts", 0).len() + listed(&rig, "doubtful", 0).len(), melts.len());
     assert_eq!(money(&rig)["payouts_owed"], 8 * 255, "the books lack a payout");
 }
+
+#[test]
+#[ignore = "known bug: shim-3"]
+#[should_panic(expected = "pooled fillers count as coins")]
+fn retries_that_are_lost_and_pooled_leave_the_books_as_they_were() {
+    let (mut rig, melts) = after_losing(&[1], 1, melt);
+    let before = money(&rig);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    melts.iter().for_each(|melt| _ = send(&rig, melt).into_result().unwrap());
+    money(&rig);
+    rig.end("c", Signal::TERM);
+    rig.power_off("c");
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    recover(&rig, &[]);
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    rig.await_health();
+    let after = money(&rig);
+    let sums = |books: &Value| ["outstanding", "deficit"].map(|name| books[name].clone());
+    assert_eq!(sums(&after), sums(&before), "pooled fillers count as coins");
+}
