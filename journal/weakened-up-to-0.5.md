@@ -45,7 +45,7 @@ All are by reading.
 | kw-20 | `HadExpired`, for the rest of a run once time has gone back. `PaidOut`, once log time has spanned 30 days. | Ending each excuse with its cause |
 | kw-25 | Whatever the testers' own checkers were changed to pass | They are not in the project, so nobody else has read them. |
 | kw-30, kw-31 | Two trials run on one seed, and one with more patient clients. Trials share coins, and no zones move apart under load. | More of CI's time |
-| kw-32 | No seed reaches `ReadPastLoss`, and the mutants' counts are of older seeds. | A full run of the mutants |
+| kw-32 | No seed reaches `ReadPastLoss`, and the mutants' counts are of older seeds. `StoreWindow` has been run, and the first seed catches it. | A full run of the mutants |
 
 ## Fixed bugs whose tests could not be found
 

@@ -12,3 +12,6 @@ When it met the new generation it refilled, as if all that it held had been read
 **Cost.** A second recovery reads such a store even if the entries that it skipped wrote nothing, unless the new history has them.
 
 **Test.** `a_store_that_copies_what_it_missed_after_a_recovery_has_read_it_must_be_read_again`, which failed first.
+
+**A lead.** `14 --disaster lone-zone` fails the same check at `1747c5c8`, with this fix and without. The store was down when `recover` began, so the simulated operator
+probably gave it up by `--without`, and it returned before the command ended. The judge has no excuse for that. This was not confirmed, and the judge is unchanged.
