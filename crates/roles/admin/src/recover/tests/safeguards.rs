@@ -153,3 +153,24 @@ fn a_recovery_keeps_the_lowest_at_risk_of_histories_that_share_an_archive() {
     ledger.apply_recovery(11, &recovery);
     assert!(ledger.at_risk == Some(0), "the limit on what is at risk is lifted");
 }
+
+/// The members after a recovery that pools a fork in which these were removed. The lead's view has changed too.
+fn members_after_a_fork_without(removed: &[u32]) -> Vec<u32> {
+    let left = fixture::view(2).members.into_iter().filter(|it| !removed.contains(&it.id.0));
+    let (bank, _) = forked(&rotations(60), &[Command::Members(left.collect())]);
+    bank.plan().unwrap().view().members.iter().map(|it| it.id.0).collect()
+}
+
+/// gusset-1
+#[test]
+fn a_signer_or_gateway_that_a_pooled_history_has_removed_stays_out() {
+    assert_eq!(members_after_a_fork_without(&[4, 8]), [1, 2, 3, 5, 6, 7, 9, 10, 11, 12, 13, 14, 15]);
+    assert!(members_after_a_fork_without(&[4, 5, 6]).contains(&4), "no signer is left");
+}
+
+#[test]
+#[ignore = "known bug: gusset-1"]
+#[should_panic(expected = "a removed store is a member again")]
+fn a_store_that_a_pooled_history_has_removed_stays_out() {
+    assert!(!members_after_a_fork_without(&[13]).contains(&13), "a removed store is a member again");
+}
