@@ -3,6 +3,7 @@
 use crate::problem::{Code, Reply};
 use crate::profile::Profile;
 use crate::webhooks;
+use tallow_cashu::Digest;
 use tallow_wallet::{Error, Event, EventKind, Order, Shop, Task, unix_now};
 
 /// The row which says that the shop's settings may be older than the operator's last `configure`.
@@ -53,8 +54,11 @@ pub fn resume(shop: &mut Shop) -> Result<bool, Error> {
     shop.remove_remark(HELD).map(|()| was_held)
 }
 
-/// Comes before each call that can spend the shop's money, or show a refund's token.
-pub fn check_key(shop: &mut Shop) -> Reply<()> {
+/// Comes before each call that can spend the shop's money, or show a refund's token. `key` is the digest of the caller's.
+pub fn check_key(shop: &mut Shop, key: &Digest) -> Reply<()> {
+    if Profile::of(shop)?.key_digest != *key {
+        return Err(Code::Unauthorized.because("this key was replaced while the call was under way"));
+    }
     if is_held(shop)? {
         return Err(Code::Restored.because(
             "the server runs from a copy, whose key may be a replaced one, so send the same request once its operator \
@@ -62,8 +66,7 @@ pub fn check_key(shop: &mut Shop) -> Reply<()> {
         ));
     }
     // Only the bank can give away a snapshot of the whole disk.
-    let key = Profile::of(shop)?.key_digest;
-    if shop.is_replaced(&key)? {
+    if shop.is_replaced(key)? {
         return Err(Code::Restored.because(
             "the server runs from a copy, and this key has since been replaced, so its operator must run `tallow \
              merchant configure --new-key`",

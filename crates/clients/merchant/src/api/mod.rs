@@ -11,6 +11,7 @@ use crate::extract::{Path, trust};
 use crate::listen::with_fallbacks;
 use crate::merchant::Server;
 use crate::problem::{Code, Problem, Reply};
+use crate::profile::key_digest;
 use crate::shop::ShopHandle;
 use axum::extract::FromRequestParts;
 use axum::http::header::AUTHORIZATION;
@@ -21,6 +22,7 @@ pub use orders::CHECK_PATIENCE;
 use serde::{Deserialize, Serialize};
 use std::sync::Arc;
 use std::time::Duration;
+use tallow_cashu::Digest;
 use tallow_wallet::{Balance, Payment, Payout, Task};
 
 const WAIT_SECONDS_MAX: u64 = 60;
@@ -47,6 +49,7 @@ pub fn routes(server: Arc<Server>) -> Router {
 struct Caller {
     shop: Arc<ShopHandle>,
     public_url: Arc<str>,
+    key_digest: Digest,
 }
 
 impl FromRequestParts<Arc<Server>> for Caller {
@@ -64,7 +67,7 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let shop = server.merchant.shop(&shop).filter(|shop| shop.has_key(key.trim()));
         let shop = shop.ok_or_else(|| Code::Unauthorized.because("no shop of this name has this key"))?;
         trust(parts);
-        Ok(Self { shop, public_url: server.public_url.clone() })
+        Ok(Self { shop, public_url: server.public_url.clone(), key_digest: key_digest(key.trim()) })
     }
 }
 

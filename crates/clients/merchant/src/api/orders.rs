@@ -41,7 +41,7 @@ impl FromRequestParts<Arc<Server>> for Named {
         struct InPath {
             order: String,
         }
-        let Caller { shop, public_url } = Caller::from_request_parts(parts, server).await?;
+        let Caller { shop, public_url, .. } = Caller::from_request_parts(parts, server).await?;
         let Path(InPath { order }) = Path::from_request_parts(parts, server).await?;
         if order.starts_with(WITHDRAWAL_PREFIX) {
             return Err(Code::InvalidRequest.because(format!("an order's id cannot begin with `{WITHDRAWAL_PREFIX}`")));
