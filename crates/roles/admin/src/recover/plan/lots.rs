@@ -38,9 +38,11 @@ pub(super) fn lots<'r, 'a>(
     inventory: &Inventory<'a>,
     choice: &Choice,
     replicas: &[Replica<'a>],
-    shares: Shares<'r, 'a>,
+    mut shares: Shares<'r, 'a>,
     kept: Option<&KeptTails>,
 ) -> (Shares<'r, 'a>, BTreeMap<NodeId, Vec<Lot>>) {
+    // A donor whose history has removed a store refuses it.
+    shares.sort_by_key(|(source, _)| inventory.known.is_shunned(source.node));
     let read = |source: &Replica<'a>, share: &SlotSet| {
         let mut reading = Reading::new(inventory, choice, source, share);
         replicas.iter().for_each(|donor| reading.add_store(donor));

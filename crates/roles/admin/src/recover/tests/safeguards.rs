@@ -174,3 +174,15 @@ fn a_signer_or_gateway_that_a_pooled_history_has_removed_stays_out() {
 fn a_store_that_a_pooled_history_has_removed_stays_out() {
     assert!(!members_after_a_fork_without(&[13]).contains(&13), "a removed store is a member again");
 }
+
+/// gusset-2
+#[test]
+fn a_store_that_the_donor_has_removed_reads_nothing_that_its_peers_can_read() {
+    let readers = |removed: &[u32]| {
+        let left = fixture::view(2).members.into_iter().filter(|it| !removed.contains(&it.id.0));
+        let (bank, _) = forked(&rotations(60), &[Command::Members(left.collect())]);
+        Vec::from_iter(bank.plan().unwrap().lots.into_keys().map(|it| it.0))
+    };
+    assert_eq!(readers(&[]), [13]);
+    assert_eq!(readers(&[13]), [14]);
+}
