@@ -1,6 +1,6 @@
 # What the fixes of 0.6.0 cost
 
-Several fixes add work to a payment's path, so we timed `6d5eb4bc` against release 0.5.0, which is `6da1c039`. [A later commit](#the-later-fixes) was timed too.
+Several fixes add work to a payment's path, so we timed `6d5eb4bc` against release 0.5.0, which is `6da1c039`. [Two later commits](#the-later-fixes) were timed too.
 
 **The runs show no difference.** For each shape the two commits' ranges overlap, in both ceiling and CPU.
 One commit's runs differ by up to a fifth, so a cost of several percent would not have shown.
@@ -90,3 +90,17 @@ with those above. Every range overlaps, and the new code has the worst run of tw
 
 On that path, a signer makes a few more comparisons, a leader two more checks, and a coin's strings are read by our own function.
 Not measured: a melt writes and looks up two more records, a refusal in a recovered bank takes a second read, and a wallet reads one more row for each token.
+
+## The last fixes
+
+`cb5dcc67` was timed against `6da1c039` by the first method, with release builds, on a third such machine. Every range overlaps, and 0.5.0 has the worst run of each shape.
+But the new code's medians are 5%, 0% and 8% lower, and it took 7%, 2% and 8% more CPU, so it may cost that much.
+
+| Three rounds | `6da1c039`, thousands a second | `cb5dcc67` | `6da1c039`, µs a payment | `cb5dcc67` |
+|---|--:|--:|--:|--:|
+| One-coin | 73.7, 86.9, 87.6 | 82.3, 91.7, 78.7 | 103, 85, 83 | 91, 80, 94 |
+| Wallet-shaped | 23.7, 27.2, 25.9 | 25.8, 25.3, 26.3 | 321, 279, 290 | 296, 301, 287 |
+| Invoices | 16.9, 19.5, 21.1 | 17.2, 17.9, 18.1 | 443, 379, 350 | 436, 406, 410 |
+
+On that path, the ledger compares 8 more bytes for each output, a gateway looks at its line of overdue payments, and followers relay claims over another connection.
+Not measured: a melt writes more, a retry in a recovered bank takes one more read, and the fixes after `cb5dcc67`.
