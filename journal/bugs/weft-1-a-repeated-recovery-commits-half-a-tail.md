@@ -19,9 +19,12 @@ and it does nothing while the log is silent.
 
 **Cost.** A store's note grows by up to four bytes for each record of a tail. If the log is silent too, its claims wait for it whole, within the loss that was accepted.
 
-**Open by reading.** These are further cases of [loom-2](bobbin-4-an-abandoned-recovery-commits-a-tail.md), and each needs one more fault.
+**Open.** These are further cases of [loom-2](bobbin-4-an-abandoned-recovery-commits-a-tail.md), and each needs one more fault.
 
-- The store is kept, half and all, if it has pooled committed records too, or is the last replica of a range.
-- The store dies only after the second run has judged the tail, or the run that replaces it is interrupted as well.
+- The store is kept, half and all, if it has pooled committed records too, or is the last replica of a range. A tester showed the second on real processes, by also killing
+  the store's two peers: 6 of 20 coins stayed unspent, with their outputs on record.
+- The run that replaces the store is interrupted as well. That comes from reading, and two tries on real processes did not show it.
+
+A store that dies only after the second run has judged the tail is [cleat-1](cleat-1-a-verdict-outlives-the-store-it-rests-on.md).
 
 **Test.** `a_store_with_part_of_a_tail_is_no_source_once_the_store_with_the_rest_is_gone`.

@@ -3,6 +3,7 @@
 use super::*;
 use crate::LostKeyset;
 use crate::recover::plan::KeptTails;
+use tallow_protocol::message::recover::Tail;
 use tallow_protocol::{Epoch, EpochState, Lot, Pooled};
 
 impl Bank {
@@ -213,6 +214,11 @@ fn a_tail_that_a_store_pooled_is_not_read_along_with_its_committed_records() {
 
 /// The sources of the generation that the command orders, after an interrupted run had stores 10 and 13 take a tail.
 fn sources_after_pooling_a_tail(change: impl FnOnce(&mut Bank)) -> Vec<u32> {
+    sources_of_a_repeated_run(change, |_| {})
+}
+
+/// The same, with a change before each turn of the command.
+fn sources_of_a_repeated_run(change: impl FnOnce(&mut Bank), mut meanwhile: impl FnMut(&mut Bank)) -> Vec<u32> {
     let (mut bank, origin) = (Bank::new(20, 10), summary(2, 12, 12).history.head());
     let slots = [0, u16::MAX].map(|slot| Slots { first: slot, last: slot }.into());
     let kept = KeptTails { origins: vec![origin], slots, ..KeptTails::default() };
@@ -226,6 +232,7 @@ fn sources_after_pooling_a_tail(change: impl FnOnce(&mut Bank)) -> Vec<u32> {
     let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
     let install = (0..2000).find_map(|tick| {
         cx.now = Duration::from_millis(25 * tick);
+        meanwhile(&mut bank);
         bank.serve(&mut admin, &mut cx)
     });
     let sources = install.expect("it begins a generation").recovery.sources;
@@ -252,6 +259,24 @@ fn a_store_with_part_of_a_tail_is_no_source_once_the_store_with_the_rest_is_gone
         bank.silence(&[10]);
     };
     assert_eq!(sources_after_pooling_a_tail(has_a_fork), [11, 12, 13], "committed records are given up");
+}
+
+/// cleat-1
+#[test]
+fn the_tails_are_judged_again_if_a_store_with_part_of_one_dies_after_the_verdict() {
+    let sources_without = |id: u32| {
+        let has_a_tail = |bank: &mut Bank| {
+            let (settled, after) = (summary(1, 20, 6), LogId { term: 1, position: 6 });
+            bank.log(3, 6, 9).tail = Some(Box::new(Tail { settled, after, entries: Vec::new() }));
+        };
+        sources_of_a_repeated_run(has_a_tail, |bank| {
+            if bank.store_of(13).sealed != Generation::default() {
+                bank.silence(&[id]);
+            }
+        })
+    };
+    assert_eq!(sources_without(11), [10, 13]);
+    assert_eq!(sources_without(10), [11, 12, 14, 15], "outputs are committed without their inputs");
 }
 
 /// pool-2
