@@ -155,7 +155,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Circles of imports, and assertions](import-circles.md)
 - [What the bank believes of its archive](archive-trust.md), [one archive at a time](one-archive-at-a-time.md), and [which program a node runs](which-program-a-node-runs.md)
 - [The first tests of 0.6.0's fixes](first-test-of-0.6.md), [the tests that changed](changed-tests-for-0.6.md), and [what the fixes cost](cost-of-the-fixes.md)
-- [The second tests of 0.6.0](second-test-of-0.6.md), with the leads that are left
+- [The second](second-test-of-0.6.md) and [third tests of 0.6.0](third-test-of-0.6.md), with the leads that are left
 - [Where the manual of 0.5.0 disagreed with itself](contradictions-in-0.5.md), and [the tests and promises that it had weakened](weakened-up-to-0.5.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
 - [Measurements of earlier releases](past-measurements.md)

@@ -97,3 +97,18 @@ Readers (models) who wrote none of these changes compared them by reading. The c
 | `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry` | It demands the filing that causes stitch-4. |
 | `test_rotation.py` | Its coins lived 120 s, and expired in one run on a busy machine. They now live an hour. As strict. |
 | `old_data/recovered.rs` | It now gives `--without archive` for its relocated archive. As strict. |
+
+## After `2aecc56e`
+
+Testers (models) who wrote none of these changes compared them by reading. `was_ended_by_loss` and the operator's thawing are gone, and `verdict()` is as it was, since a loss opens no keyset.
+
+| Check | Verdict |
+|---|---|
+| Simulator, `keep_refund` | Looser than it need be. After a loss, with two melts of one quote, the retries of one melt may get different passwords. |
+| Simulator, the log's judge | A balanced claim with fillers counts as no spend, by the product's own `is_filler`, even with no loss. It was not shown that the simulator ever mends a spend. |
+| Simulator, `Written` | As exact, but it calls the product's `is_remedy`, so it cannot notice a missing command. |
+| `a_refund_is_the_same_after_a_revocation_…` | Looser for a rival history: it compares only the deposit. |
+| The sweep of a melt's losses | Stricter, but it no longer has a quote with its owner's password. |
+| crank-1's tests | Stricter for nodes that return. None has a `--store-backup` folder with only remedies. |
+| `a_snapshot_does_not_bring_back_a_replaced_key` | It waits for the server's swap, and demands more. A marked test has the case with no coins, and none has that with no bank. |
+| basket-1's test | Expected to fail again, since its fix was undone. |
