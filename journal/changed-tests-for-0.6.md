@@ -112,3 +112,7 @@ Testers (models) who wrote none of these changes compared them by reading. `was_
 | crank-1's tests | Stricter for nodes that return. None has a `--store-backup` folder with only remedies. |
 | `a_snapshot_does_not_bring_back_a_replaced_key` | It waits for the server's swap, and demands more. A marked test has the case with no coins, and none has that with no bank. |
 | basket-1's test | Expected to fail again, since its fix was undone. |
+| CI's chaos | Less strict: [most stalls are timed in memory](bugs/chaos-4-a-failure-in-ci-that-left-no-trace.md). |
+| `restore_unnoticed` | It repeated `recover` after any failure. It now does so only if a node did not answer, as the reader advised. |
+| Simulator, five narrowed excuses, and deputies | Stricter, but a node's offer as deputy is forgotten once it leads that term, even if no disk went back. |
+| Chaos, doubtful payouts | They are now read in three scenarios even if the zone rejoins, so an unanswered melt may be on that list in place of the feed. |

@@ -10,6 +10,7 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | shim | Mending torn spends, and kb-3 | 3 | All |
 | gusset | Settings in recoveries | 2 | |
 | ferrule | The merchant's fixes, scans and overdue payments | 1 | |
+| cleat | Interrupted recoveries, and relays | 1 | A remainder of weft-1 |
 @MORE@
 ## Records
 
@@ -18,6 +19,7 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | `2aecc56e` | 390,984 | 1,033 | weft-3 |
 | `843ffab7`, and just after | 135,400 | 594 | loom-3, and `/ready` as below |
 | `61f89f26`, and just before | 78,848 | 176 | Every rule held. |
+| `1747c5c8` | 95,049 | 255 | Every rule held. |
 @RECORD@
 They had power cuts, long outages, revocations, limits, home-made quotes and repeated recoveries. The checker was corrected twice after false alarms.
 Its rules for revocations and limits were never seen to fail. No random record met weft-1, so the rare stages of a recovery are thinly covered.
@@ -32,7 +34,7 @@ Its rules for revocations and limits were never seen to fail. No random record m
 @SEEDS@| `a_refused_certificate_is_named_…`, once | About `843ffab7` | It looked for a word that a line of progress had too. Mended. |
 | `melts_that_survive_on_a_store_of_a_fork_are_listed`, once | About `5f162a17` | No sequencer answered within 3 s on a starved machine. Its set-up now asks again. |
 | `an_import_that_is_killed_at_any_sync_is_done_again`, once | About `0097d39a` | Its folder vanished while we deleted old temporary folders by their age. |
-| A swap got 200 just after both followers were paused, once | `2aecc56e` | Probably a late signal on a starved machine. Not traced. |
+| A swap got 200 just after both followers were paused, twice | `2aecc56e`, `1747c5c8` | Their threads took up to 14 ms to stop. After that none of 500 swaps cleared. |
 
 These tests were not seen to fail without their fixes: 19 that guard old bugs, `a_retry_that_is_answered_spends_the_coins_that_a_loss_had_freed`, `a_retry_after_a_loss_restores_the_stub_that_a_refund_needs`,
 and in their final form those of booth-2, 5 and 6, awning-10, awning-13, kiosk-18 and port-7. The migration of a store's old notes has no test of its own. hoist-7's script was not run again.
@@ -52,4 +54,5 @@ These come from reading, or from a run or two. [The earlier ones](second-test-of
   A snapshot that has never scanned can call a returned refund `collected`.
 - **Shops.** A snapshot that learns of a replaced key does not scan. `add-shop --words` does not mark the old key as replaced. The teller's preview calls an expired token `unspent`.
   Four random runs ended 76 to 255 sat away from their rigs' estimates, which were not traced.
-@GATE@
+- **Stalls.** Nothing clears if signers reach only one follower, and it and the leader can dial only one way. 0.5.0's `upgrade` had not ended after 70 s with a zone cut off.
+  With six pauses in 25 s on a starved machine, payments took up to 17 s. With three cores of their own, the longest waits were 4.2 and 4.6 s before load-9's fix, and 4.7 and 4.9 s after it, in a slower build.

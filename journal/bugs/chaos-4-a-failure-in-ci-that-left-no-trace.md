@@ -11,11 +11,11 @@ Two more runs failed in 19 plays, while other work starved them, so that payment
 
 | Suspect | Evidence | What was done |
 |---|---|---|
-| A pause of the disk. All zones of eight banks share one, and that commit was the first to fail for a stall of 2 s. | Beside one run, an unrelated `fdatasync` took 0.56 and 0.80 s. At those times four banks stalled for up to 0.92 s, one of them with no fault. | CI times stalls with the banks in memory, and plays five scenarios on the disk without that bound. |
+| A pause of the disk. All zones of eight banks share one, and that commit was the first to fail for a stall of 2 s. | Beside one run, an unrelated `fdatasync` took 0.56 and 0.80 s. At those times four banks stalled for up to 0.92 s, one of them with no fault. | CI times stalls with the banks in memory, and `leader` alone on the disk. Five more play there without that bound. |
 | `copied-disk` let go of two ports that the system had chosen, and then opened proxies on ports that the system chose. | By reading. | The copy takes ports of its bank's block. |
 | The keyset that a loss opened, which had failed `rival-generation` once before. | None for this run. | [Deleted](../no-new-keyset-at-a-loss.md), for other reasons. |
 | An interrupted recovery, as in weft-1, which `recover-killed` might meet. | None for this run. | Fixed. |
 
-**Cost.** Most scenarios no longer meet a real disk's delays in CI. A pause of the whole machine still fails a run.
+**Cost.** Most scenarios no longer meet a real disk's delays in CI, so a second reader (a model) found the check less strict. `leader` was put back on the disk for that reason. A pause of the whole machine still fails a run.
 
 **Test.** None. CI now repeats each failed scenario's name, seed and reasons at the end of its output.

@@ -95,7 +95,12 @@ fn recover_without_loss(rig: &mut Rig, generation: f64) -> String {
 fn restore_unnoticed(rig: &mut Rig, backup: &Backup) {
     rig.restore(backup);
     until("the bank to be held", || rig.status()["stoppages"].to_string().contains("the disks may be backups"));
-    until("the sequencers to answer", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
+    until("the sequencers to answer", || {
+        let run = tallow(rig.dir(), &["recover", "--disks-are-current"]);
+        let said = String::from_utf8_lossy(&run.stderr);
+        assert!(run.status.success() || said.contains("there is no answer from"), "{said}");
+        run.status.success()
+    });
 }
 
 /// Shows the bank a mark of history that it has lost.
