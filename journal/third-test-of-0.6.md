@@ -11,7 +11,7 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | gusset | Settings in recoveries | 2 | |
 | ferrule | The merchant's fixes, scans and overdue payments | 1 | |
 | cleat | Interrupted recoveries, and relays | 1 | A remainder of weft-1 |
-@MORE@
+
 ## Records
 
 | Code | Requests | Faults and backups | Outcome |
@@ -20,7 +20,7 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | `843ffab7`, and just after | 135,400 | 594 | loom-3, and `/ready` as below |
 | `61f89f26`, and just before | 78,848 | 176 | Every rule held. |
 | `1747c5c8` | 95,049 | 255 | Every rule held. |
-@RECORD@
+
 They had power cuts, long outages, revocations, limits, home-made quotes and repeated recoveries. The checker was corrected twice after false alarms.
 Its rules for revocations and limits were never seen to fail. No random record met weft-1, so the rare stages of a recovery are thinly covered.
 
@@ -31,7 +31,7 @@ Its rules for revocations and limits were never seen to fail. No random record m
 | Chaos, in CI | `2aecc56e` | [Not found](bugs/chaos-4-a-failure-in-ci-that-left-no-trace.md). |
 | `27 --disaster rival-generation` | `2aecc56e` | The judge took a leader for a deputy. Mended. |
 | `4 --disaster lone-zone` | `1747c5c8` | sim-4. Fixed. |
-@SEEDS@| `a_refused_certificate_is_named_…`, once | About `843ffab7` | It looked for a word that a line of progress had too. Mended. |
+| `a_refused_certificate_is_named_…`, once | About `843ffab7` | It looked for a word that a line of progress had too. Mended. |
 | `melts_that_survive_on_a_store_of_a_fork_are_listed`, once | About `5f162a17` | No sequencer answered within 3 s on a starved machine. Its set-up now asks again. |
 | `an_import_that_is_killed_at_any_sync_is_done_again`, once | About `0097d39a` | Its folder vanished while we deleted old temporary folders by their age. |
 | A swap got 200 just after both followers were paused, twice | `2aecc56e`, `1747c5c8` | Their threads took up to 14 ms to stop. After that none of 500 swaps cleared. |
