@@ -510,3 +510,35 @@ fn a_pooling_outlasts_a_pause_of_the_command() {
     bank.store_of(13).taken = (generation, bank.plan().unwrap().lots[&NodeId(13)].clone());
     assert!(bank.installs_soon(&mut admin, &mut cx));
 }
+
+/// sim-1004
+#[test]
+fn a_removed_store_that_the_sources_refuse_is_not_sealed_as_read_unless_it_is_given_up() {
+    for is_given_up in [false, true] {
+        let (mut bank, removed) = (Bank::new(20, 10), NodeId(12));
+        bank.store_on(12, summary(2, 9, 9));
+        for id in 1..=3 {
+            let view = &mut bank.log(id, 10, 10).ledger.view;
+            let members = view.members.iter_mut().map(|member| &mut member.id);
+            let replicas = view.placement.ranges.iter_mut().flat_map(|range| &mut range.replicas);
+            members.chain(replicas).filter(|id| **id == removed).for_each(|id| *id = NodeId(16));
+            view.registry.access.revoked.extend([removed]);
+        }
+        [10, 11, 13, 14, 15].into_iter().for_each(|id| bank.store_of(id).refused.extend([removed]));
+        // The operator's roster is older than the removal.
+        let mut recover = recover(RecoverOptions { accepted_loss: Some(1000), ..RecoverOptions::default() });
+        let members = fixture::view(2).members;
+        assert_eq!(bank.plan_for(&members).unwrap().missed, [removed]);
+        if is_given_up {
+            recover.do_without(fixture::view(2).member(removed).unwrap().name.clone());
+        }
+        let (mut admin, mut cx) = (Admin::new(recover, members), Context::new(1));
+        let install = (0..800).find_map(|tick| {
+            cx.now = Duration::from_millis(25 * tick);
+            bank.serve(&mut admin, &mut cx)
+        });
+        let generation = install.expect("it begins a generation").recovery.term.generation;
+        assert_eq!(bank.store_of(10).sealed, generation);
+        assert_eq!(bank.store_of(12).sealed == generation, is_given_up, "no recovery reads a sealed store's folder");
+    }
+}
