@@ -35,6 +35,8 @@ pub(crate) struct Excuses {
     /// For each generation that a command has planned.
     planned: BTreeMap<Generation, Planned>,
     pub(super) seals: Seals,
+    /// Each node that an operator has given up by name, with each generation that the same command has planned.
+    pub(super) given_up: BTreeSet<(NodeId, Generation)>,
     /// The most that the operator has agreed to lose.
     pub consent: Option<u128>,
     /// The commands whose operators have vouched for two harmed logs.
@@ -132,6 +134,7 @@ impl Excuses {
     pub(super) fn plan(&mut self, admin: NodeId, lineage: &Lineage, tree: &Tree, memories: &Memories) {
         self.is_misled |= self.false_words.contains(&admin);
         let inquiry = &self.inquiries[&admin];
+        self.given_up.extend(inquiry.without.iter().map(|node| (*node, lineage.generation)));
         self.planned.entry(lineage.generation).or_insert_with(|| {
             let present = memories.in_reach(Duration::MAX, inquiry.began_at);
             // When a signer or a whole zone is silent, the command must know that it cannot state the loss. That does

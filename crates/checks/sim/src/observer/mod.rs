@@ -472,6 +472,7 @@ impl Observer {
     }
 
     /// A store gives up its records only for a history that has them, whether or not the recovery could reach it.
+    /// The exception is one that a command has sealed whose operator gave it up by name.
     pub fn read_disk(&mut self, store: NodeId, message: &Message, shelved: Arc<Shelved>) -> Result<(), Violation> {
         match message {
             Message::Inspected(Inspected { holdings: Holdings::Records(held), .. }) => {
@@ -483,7 +484,13 @@ impl Observer {
                     salvage::first_lacked(&shelved.all, &all, (log, after.position), &tree.rewritten_terms(), tree)
                 };
                 let lacked = tree.holding(*after).next().and_then(lacks);
-                require!(lacked.is_none(), Forgotten, "node {store} gave up {lacked:?} to join {after:?}");
+                let seal = (store, after.generation());
+                let is_given_up = self.excuses.given_up.contains(&seal) && self.excuses.seals.contains_key(&seal);
+                require!(
+                    lacked.is_none() || is_given_up,
+                    Forgotten,
+                    "node {store} gave up {lacked:?} to join {after:?}"
+                );
             }
             _ => {}
         }

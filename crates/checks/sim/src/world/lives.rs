@@ -92,7 +92,10 @@ impl World {
             .unpooled
             .iter()
             .filter(|id| !self.is_well(**id) || !self.is_linked(**id, **id) || self.network.isolated.contains(*id));
-        lost.filter_map(|id| members.iter().find(|it| it.id == *id)).for_each(|it| recover.do_without(it.name.clone()));
+        for member in lost.filter_map(|id| members.iter().find(|it| it.id == *id)) {
+            recover.do_without(member.name.clone());
+            inquiry.without.insert(member.id);
+        }
         self.offer_archive(&mut recover, &mut inquiry);
         let id = self.run_command(Role::Vault, Admin::new(recover, members.clone()), members);
         self.observer.excuses.inquiries.insert(id, inquiry);
