@@ -45,7 +45,7 @@ From the start of the run either change passes, which shows only that it moves t
    Going by the code, a signer takes such a wait for a queue, and gives status queries its least room. From 20 s to 25 s, 37 of 2,517 state checks were answered.
    Stores also read each restore to its end, though two in three had lost their client.
 
-**Fix.**
+**Fixed in part.**
 1. During a scan, a keyset that has no walk left is searched only once the scan has ended.
 2. A signer sends a large query to the stores in turns of 64 keys, so a small one waits for a turn of each and not for the whole. What is unsent when the client leaves is dropped.
    Turns that fit a store's window still travel in one read. Spends are not cut, and payments have their own line.
@@ -56,3 +56,34 @@ All of `0..200 --market` passed at 2d642c3c. Nineteen of those seeds have the sl
 
 **Tests.** `a_scan_does_not_wait_for_the_search_of_keysets_that_retire_meanwhile` and `a_small_query_does_not_wait_for_whole_restores_at_slow_stores`.
 `a_keyset_that_retires_during_a_scan_is_searched_after_it` guards the other side.
+
+**Still open.** `175 --market` fails again at cb5dcc67 and 8aba36bf, as Burned at 54 s. A user's first token, of eight coins, expires before its wallet can swap it. The wallet is told so, and no answer is wrong.
+
+A wallet checks a token's coins before it swaps them. This one asked 210 times from 16 s to 48 s: 175 tries got 503, and 35 no answer in time. In that span 584 of all 17,197 state checks were answered, while swaps cleared.
+
+1. **The status queue outlasts its clients,** as first guessed. Its least room is 256 units, whatever the bank's rate.
+2. **A check with receipts counts 16 times as much as one without,** though only a spent coin gets a receipt. So few fill a signer's room. Going by the code, a full queue also displaces the largest first.
+3. **Searches still crowd out a scan.** From 60 s the bank answers about 15 restores a second, and 14 wallets get equal shares.
+
+Each change below was switched on at 16 s, so that the faults were not redrawn. Any change redraws what follows, so one run of each is weak evidence.
+
+| Change | That token's check is first answered at | The run |
+|---|---|---|
+| None | 54 s | Burned |
+| The shorter status queue | 31 s | Stuck at 90 s |
+| Status queries in order of arrival, and none displaced | 34 s | The same |
+| Both | 34 s | The same |
+| Newest first, and none displaced | 23 s | The same |
+| Receipts count as nothing, which would let a client overload signers | 20 s | The same |
+| That, and the shorter queue | 23 s | The same |
+| Restores are not sent in turns | 33 s | The same |
+
+In each stuck run the same user, who restored its words at 6.5 s, has not finished. None of these changes was adopted: none passes the seed, and each would move other slow seeds.
+
+We suspected two recent changes. Without the turns of 43a13568, state checks fare as badly: 330 were answered from 16 s to 40 s, against 437. The overdue line of 440e98bd is never used in this run.
+The simulator's wallets repeat a request within 200 ms, while real ones back off to 3.2 s, so real wallets would press less hard. The workload and the judge are unchanged.
+
+Next we would shorten the queue, ask for receipts only of coins that turn out spent, and let a search outside a scan rest longer after a failure.
+
+**Tests of what is open.** `an_overloaded_slow_bank_keeps_under_half_a_second_of_status_queries` is marked, and shows the first cause only. It passes with the shorter queue. We failed to starve a larger query on the gateway's rig.
+CI plays seed 175 apart from the range again, and expects this failure.
