@@ -80,7 +80,7 @@ Each change below was switched on at 16 s, so that the faults were not redrawn. 
 
 In each stuck run the same user, who restored its words at 6.5 s, has not finished. None of these changes was adopted: none passes the seed, and each would move other slow seeds.
 
-We suspected two recent changes. Without the turns of 43a13568, state checks fare as badly: 330 were answered from 16 s to 40 s, against 437. The overdue line of 440e98bd is never used in this run.
+We suspected two recent changes. Without the turns of 43a13568, state checks fare as badly: 369 were answered from 16 s to 40 s, against 437. The overdue line of 440e98bd is never used in this run.
 The simulator's wallets repeat a request within 200 ms, while real ones back off to 3.2 s, so real wallets would press less hard. The workload and the judge are unchanged.
 
 Next we would shorten the queue, ask for receipts only of coins that turn out spent, and let a search outside a scan rest longer after a failure.
