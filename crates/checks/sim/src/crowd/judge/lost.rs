@@ -73,9 +73,8 @@ impl Lost {
     }
 
     /// Whether the input is recouped, and the spend that paid for it is lost.
-    pub fn has_origin_of(&self, Input { proof, .. }: &Input) -> bool {
-        let origin = proof.backing.factor().and_then(|r| tallow_curve::wallet::blind(proof.secret.as_bytes(), &r.0));
-        origin.is_some_and(|b| self.outputs.contains(&(proof.id, tallow_cashu::Hex(b))))
+    pub fn has_origin_of(&self, input: &Input) -> bool {
+        origin(input).is_some_and(|name| self.outputs.contains(&name))
     }
 
     /// Whether the spend is lost, or is a rival of one that is.
@@ -86,6 +85,12 @@ impl Lost {
             || quote(spend).is_some_and(|quote| self.quotes.contains(&quote))
             || spend.form.report().is_some_and(|report| self.payments.contains(&report.payment))
     }
+}
+
+/// The output that a recouped input names as its origin.
+pub(super) fn origin(Input { proof, .. }: &Input) -> Option<Name> {
+    let b = tallow_curve::wallet::blind(proof.secret.as_bytes(), &proof.backing.factor()?.0)?;
+    Some((proof.id, tallow_cashu::Hex(b)))
 }
 
 fn quote(spend: &Spend) -> Option<Digest> {

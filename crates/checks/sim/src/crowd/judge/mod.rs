@@ -321,8 +321,12 @@ impl Judge<'_> {
         let is_about_treasury_key = matches!(spend.standing, Standing::Note(_))
             && (refused.is(Code::ProofInvalid) || refused.is(Code::SignatureInvalid));
         let has_bare_coin = spend.inputs.iter().any(|it| matches!(it.proof.backing, tallow_cashu::Backing::Coin(_)));
+        let lacks_origin = |input: &Input| {
+            let paid_by = lost::origin(input).and_then(|name| self.outputs.get(&name));
+            self.lost.has_origin_of(input) || paid_by.is_some_and(|(payer, _)| self.is_on_other_side(*payer, exchange))
+        };
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
-            || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(|input| self.lost.has_origin_of(input))
+            || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(lacks_origin)
             || refused.is(Code::KeysetRevoked) && self.lost.revoked_at.is_some_and(|at| at <= exchange.answered_at) && has_bare_coin
             || self.lost.has_key_change && is_about_treasury_key
             // Its output was found on one side of a fork, and its input was absent on the other.
