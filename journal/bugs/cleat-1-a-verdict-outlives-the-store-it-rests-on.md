@@ -16,3 +16,26 @@ the tail's log answered throughout, and the store's return mended nothing.
 **Cost.** In that case the recovery fences and judges once more, which takes a few seconds.
 
 **Test.** `the_tails_are_judged_again_if_a_store_with_part_of_one_dies_after_the_verdict`.
+
+## The last replica of a range
+
+**Found by** the same tester.
+
+**Steps.** Follow weft-1's, and also kill both peers of the store that is left.
+
+**How it showed.** In two runs of two, coins stayed unspent with their outputs on record: 6 of 20, and 4 of 20. No disk was lost, and the stores' return mended nothing.
+
+**Cause.** weft-1's fix does without a store that has half of a tail only if other replicas can stand in for it. The last replica stayed a source, half and all.
+
+**Fix.** `recover` refuses, and names the silent stores. On real processes, all 20 swaps were whole once the store with the other half was back, and also once a peer was.
+weft-1's test had required the last replica to be a source at once. The new test requires that only after the silent stores are given up.
+
+**Not chosen.** Completing the tail from its log has the flaws that weft-1 lists: an output names no spend, and the log may be silent.
+
+**Cost.** The bank stays stopped until one of those stores is back, or the operator gives up every silent store. A store's note does not say whether it has taken outputs yet,
+so a run that was interrupted among the inputs can cause a needless refusal.
+
+**Open.** If the silent stores come back empty, or `--without` gives them up, the half is committed. With `--without`, 6 of 20 coins were honoured twice on real processes.
+The refusal warns of that, but nothing warns of empty disks before the recovery. A store could take a tail's records back out, but that was not tried.
+
+**Tests.** `part_of_a_tail_on_the_last_replica_of_a_range_waits_for_the_silent_stores`. For what is open, `part_of_a_tail_is_not_committed_when_the_other_stores_come_back_empty` is marked as a known bug.

@@ -21,8 +21,8 @@ and it does nothing while the log is silent.
 
 **Open.** These are further cases of [loom-2](bobbin-4-an-abandoned-recovery-commits-a-tail.md), and each needs one more fault.
 
-- The store is kept, half and all, if it has pooled committed records too, or is the last replica of a range. A tester showed the second on real processes, by also killing
-  the store's two peers: 6 of 20 coins stayed unspent, with their outputs on record.
+- The store is kept, half and all, if it has pooled committed records too, or if each of its peers has pooled that half as well.
+  The last replica of a range is under [cleat-1](cleat-1-a-verdict-outlives-the-store-it-rests-on.md#the-last-replica-of-a-range).
 - The run that replaces the store is interrupted as well. That comes from reading, and two tries on real processes did not show it.
 
 A store that dies only after the second run has judged the tail is [cleat-1](cleat-1-a-verdict-outlives-the-store-it-rests-on.md).

@@ -80,6 +80,8 @@ pub(super) enum Blocker {
     Rereading(u64),
     /// The node of this name is silent, and the log says that it has spends which the bank lacks.
     Unpooled(String),
+    /// The store of this name has part of the tails. These silent ones may have the rest, or could stand in for it.
+    Torn(String, Vec<Silent>),
 }
 
 /// What is kept of the logs' tails, once they have been judged.
@@ -142,6 +144,10 @@ pub(super) fn plan_unfenced(inventory: &Inventory, kept: Option<&KeptTails>) -> 
     absent.retain(|store| store.id.is_none_or(|id| !known.has_folder_of(id) && !known.without.contains(&id)));
     if !unheld.is_empty() && !absent.is_empty() {
         return Err(Blocker::Slots(unheld, absent));
+    }
+    // Once there is a verdict, this run's own sources take the tails, one before another.
+    if let Some(store) = inventory.torn_last_replica().filter(|_| kept.is_none() && !absent.is_empty()) {
+        return Err(Blocker::Torn(known.name(store), absent));
     }
     let is_listed = |it: &&Replica| view.member(it.node).is_some() && !known.is_removed(it.node, Some(&choice.later));
     let listed = Vec::from_iter(replicas.iter().filter(is_listed));

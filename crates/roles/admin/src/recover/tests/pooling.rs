@@ -1,8 +1,10 @@
 //! What a source takes from other nodes before the new generation begins.
 
 use super::*;
-use crate::LostKeyset;
+use crate::recover::blocked;
 use crate::recover::plan::KeptTails;
+use crate::{Error, LostKeyset};
+use std::collections::BTreeSet;
 use tallow_protocol::message::recover::Tail;
 use tallow_protocol::{Epoch, EpochState, Lot, Pooled};
 
@@ -217,8 +219,8 @@ fn sources_after_pooling_a_tail(change: impl FnOnce(&mut Bank)) -> Vec<u32> {
     sources_of_a_repeated_run(change, |_| {})
 }
 
-/// The same, with a change before each turn of the command.
-fn sources_of_a_repeated_run(change: impl FnOnce(&mut Bank), mut meanwhile: impl FnMut(&mut Bank)) -> Vec<u32> {
+/// A bank in which an interrupted run had stores 10 and 13 take a tail.
+fn bank_that_pooled_a_tail() -> Bank {
     let (mut bank, origin) = (Bank::new(20, 10), summary(2, 12, 12).history.head());
     let slots = [0, u16::MAX].map(|slot| Slots { first: slot, last: slot }.into());
     let kept = KeptTails { origins: vec![origin], slots, ..KeptTails::default() };
@@ -227,6 +229,12 @@ fn sources_of_a_repeated_run(change: impl FnOnce(&mut Bank), mut meanwhile: impl
         let held = bank.store_of(id);
         held.pooled = Some(Pooled { slots: held.complete.clone(), origins: [origin].into(), bequest: bequest.clone() });
     }
+    bank
+}
+
+/// The sources that the command orders in that bank, with one change first and another before each of its turns.
+fn sources_of_a_repeated_run(change: impl FnOnce(&mut Bank), mut meanwhile: impl FnMut(&mut Bank)) -> Vec<u32> {
+    let mut bank = bank_that_pooled_a_tail();
     change(&mut bank);
     let command = recover(RecoverOptions { accepted_loss: Some(0), ..RecoverOptions::default() });
     let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
@@ -253,12 +261,48 @@ fn a_store_with_part_of_a_tail_is_no_source_once_the_store_with_the_rest_is_gone
     assert_eq!([silent(&[]), silent(&[11])], [[10, 13]; 2]);
     assert_eq!(silent(&[10]), [11, 12, 14, 15], "outputs are committed without their inputs");
     assert_eq!(sources_after_pooling_a_tail(|bank| bank.store(10, 10)), [10, 11, 12, 14, 15]);
-    assert_eq!(silent(&[10, 14, 15]), [11, 12, 13], "the last replica of a range is given up");
     let has_a_fork = |bank: &mut Bank| {
         bank.store_of(13).pooled.as_mut().unwrap().origins.insert(summary(3, 5, 9).history.head());
         bank.silence(&[10]);
     };
     assert_eq!(sources_after_pooling_a_tail(has_a_fork), [11, 12, 13], "committed records are given up");
+}
+
+/// The plan in that bank, once it has done without these stores.
+fn plan_without(bank: &Bank, stores: &[u32]) -> Result<Plan, Blocker> {
+    let mut known = bank.known(&[]);
+    known.without = stores.iter().copied().map(NodeId).collect();
+    let torn = bank.inventory(&known).torn_stores();
+    known.without.extend(torn);
+    crate::recover::plan::plan(&bank.inventory(&known), None)
+}
+
+/// cleat-1
+#[test]
+fn part_of_a_tail_on_the_last_replica_of_a_range_waits_for_the_silent_stores() {
+    let plan = |silent: &[u32], without: &[u32]| {
+        let mut bank = bank_that_pooled_a_tail();
+        bank.silence(silent);
+        plan_without(&bank, without).map(|plan| BTreeSet::from_iter(plan.sources().iter().map(|it| it.store.0)))
+    };
+    for without in [&[][..], &[10, 14]] {
+        let blocker = plan(&[10, 14, 15], without).expect_err("outputs are committed without their inputs");
+        assert!(matches!(blocked(blocker), Err(Error::Refused(why)) if why.contains("only part of some spends")));
+    }
+    assert_eq!(plan(&[14, 15], &[]), Ok([10, 13].into()), "the store with the rest is back");
+    assert_eq!(plan(&[10, 14], &[]), Ok([11, 12, 15].into()), "a peer is back");
+    assert_eq!(plan(&[10, 14, 15], &[10, 14, 15]), Ok([11, 12, 13].into()), "the last replica is given up");
+}
+
+#[test]
+#[ignore = "known bug: cleat-1"]
+#[should_panic(expected = "outputs are committed without their inputs")]
+fn part_of_a_tail_is_not_committed_when_the_other_stores_come_back_empty() {
+    let mut bank = bank_that_pooled_a_tail();
+    [10, 14, 15].into_iter().for_each(|id| bank.store(id, 0));
+    let commits_half = plan_without(&bank, &[])
+        .is_ok_and(|plan| plan.tails.is_empty() && plan.sources().iter().any(|source| source.store == NodeId(13)));
+    assert!(!commits_half, "outputs are committed without their inputs");
 }
 
 /// cleat-1
