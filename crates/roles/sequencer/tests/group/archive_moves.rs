@@ -217,3 +217,14 @@ fn a_first_archive_is_refused_until_it_has_caught_up() {
     rig.commit(0..1);
     assert!(!passes_too_early(&mut rig, &SimBucket::new()), "a restore takes an archive that has not caught up");
 }
+
+#[test]
+#[ignore = "known bug: mortise-1"]
+#[should_panic(expected = "a restore takes an old copy that no leader has written to")]
+fn an_old_copy_that_is_offered_is_refused_until_it_has_caught_up() {
+    let (mut rig, [first, ..]) = places(13);
+    let copy = first.undamaged().on("copy");
+    assert!(clears(&mut rig, 1, 4000));
+    begin_anew(&rig, &copy);
+    assert!(!loses(&copy, 1), "a restore takes an old copy that no leader has written to");
+}
