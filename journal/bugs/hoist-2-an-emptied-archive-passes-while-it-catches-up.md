@@ -4,6 +4,6 @@
 - **How it showed.** Empty the bucket, and run `bundles --without archive` with the same `url`. Let the bucket fail after the leader's first object. `verify-archive` exited with 0, and `recover` took the archive with no flag, though it lacked all 20 spends.
 - **Cause.** A new place was refused until it held the entry that named it. A place that keeps its name is not named again.
 - **Fix.** A place that was offered or reserved is also refused until one object has reached the end of the leader's log.
-- **Cost.** None.
+- **Cost.** It caused [mortise-2](mortise-2-spends-clear-on-a-refused-object.md). After a power cut while it catches up, `recover --disks-are-current` needs `--without archive`.
 - **What is left.** A first archive that a leader begins by itself, without `apply`, still passes while it catches up. It cannot say that it is arriving, since in a bank that never had an archive that same mark means [attic-6](attic-6-stale-bundle-restarts-archive.md).
 - **Tests.** `an_emptied_archive_is_refused_until_it_has_caught_up`. What is left has `a_first_archive_is_refused_until_it_has_caught_up`, marked as expected to fail.

@@ -2,9 +2,11 @@
 
 use crate::archive::{alarms, archived_keys, bank, clears, is_archived, restart_with};
 use crate::at_risk::limited_bank;
-use crate::rig::{Rig, VOTERS, keys_of, ms};
+use crate::rig::{Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{ArchiveDonor, Condition, SimBucket};
-use tallow_protocol::{Command, Edition};
+use tallow_protocol::fixture::{claim, write};
+use tallow_protocol::message::sequencer_admin::Action;
+use tallow_protocol::{Command, Edition, Kind};
 
 /// A bank at `at_risk = 0`, its archive, and two empty places.
 fn places(seed: u64) -> (Rig, [SimBucket; 3]) {
@@ -227,4 +229,29 @@ fn an_old_copy_that_is_offered_is_refused_until_it_has_caught_up() {
     assert!(clears(&mut rig, 1, 4000));
     begin_anew(&rig, &copy);
     assert!(!loses(&copy, 1), "a restore takes an old copy that no leader has written to");
+}
+
+/// mortise-2
+#[test]
+fn no_commit_counts_on_an_object_that_a_restore_refuses() {
+    let (mut rig, [own, other, _]) = places(14);
+    rig.is_roomy = true;
+    assert!(clears_with(&mut rig, &own, 2));
+    begin_move(&mut rig, &other);
+    own.set_latency(ms(200));
+    let leader = rig.leader();
+    let before = rig.status(leader).committed;
+    // While one write is under way, the move is called off, and more than one object's worth follows.
+    rig.send_claim(leader, before, deposit(1, 1));
+    rig.run(ms(10));
+    let (version, command) =
+        (rig.status(leader).ledger.view.version, Command::SetArchive(Some(own.archive().fingerprint())));
+    rig.try_order(leader, Action::Propose { version, command }, ms(10));
+    let called_off = rig.status(leader).last;
+    for n in 1..3000 {
+        rig.send_claim(leader, before, claim((0..128).map(|it| write(Kind::Note, 1, 128 * n + it, 1))));
+        rig.run(ms(u64::from(n % 50 == 0)));
+    }
+    rig.until(ms(20_000), |rig| (rig.status(leader).committed > called_off + 2).then_some(())).expect("a commit");
+    assert!(!own.archive().tip().unwrap().state.is_abandoned, "a spend counted on an object that a restore refuses");
 }

@@ -97,6 +97,8 @@ pub struct Rig {
     pub markers_created_at: u64,
     /// If present, sequencers have a real bank's sizes, and the links between them have a capacity.
     pub links: Option<crate::links::Links>,
+    /// Whether a leader may hold as much uncommitted log as a real one.
+    pub is_roomy: bool,
     /// What the test has been sent, and by whom.
     pub inbox: Vec<(u32, Message)>,
     /// If present, a copy of every message between sequencers.
@@ -132,6 +134,7 @@ impl Rig {
             bucket: None,
             markers_created_at: 0,
             links: None,
+            is_roomy: false,
             inbox: Vec::new(),
             tape: None,
             observers: [4, 5, 6, 10, 11, 12].map(|id| (id, Seen::default())).into(),
@@ -196,6 +199,8 @@ impl Rig {
             ..Config::new(NodeId(id), self.genesis.clone())
         };
         let config = if self.links.is_some() { Config::new(NodeId(id), self.genesis.clone()) } else { config };
+        let roomy = Config { recent_bytes: 32 << 20, uncommitted_bytes_max: 16 << 20, ..config.clone() };
+        let config = if self.is_roomy { roomy } else { config };
         let mut cx = Context::new(self.random.u64(..));
         cx.now = self.now;
         let node = self.node(id);
