@@ -116,3 +116,6 @@ Testers (models) who wrote none of these changes compared them by reading. `was_
 | `restore_unnoticed` | It repeated `recover` after any failure. It now does so only if a node did not answer, as the reader advised. |
 | Simulator, five narrowed excuses, and deputies | Stricter, but a node's offer as deputy is forgotten once it leads that term, even if no disk went back. |
 | Chaos, doubtful payouts | They are now read in three scenarios even if the zone rejoins, so an unanswered melt may be on that list in place of the feed. |
+| Simulator, `read_disk` and `lacks_origin` | Each has one more excuse, and both are narrow: a store that the operator gave up by name, and a recouped coin whose origin is across an excused fork. The mutants were not run on them. |
+| weft-1's test | It demanded that a last replica with half a tail become a source, which was cleat-1. That is now demanded only once the others are given up. |
+| `175 --market` | CI expects it to fail, as scan-3. |

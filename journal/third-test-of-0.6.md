@@ -11,6 +11,9 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | gusset | Settings in recoveries | 2 | |
 | ferrule | The merchant's fixes, scans and overdue payments | 1 | |
 | cleat | Interrupted recoveries, and relays | 1 | A remainder of weft-1 |
+| mortise | The archive's fixes | 2 | mortise-2 |
+
+No tester has tried the fixes of cleat-1, sim-1004 or mortise-2. Those of crank-2, sim-4, shim-1 and 2, gusset-1 and 2, ferrule-1, keel-1 and 2, and loom-3 were only read.
 
 ## Records
 
@@ -20,6 +23,8 @@ Testers, all models, tried the real programs. Three had `2aecc56e`, and the othe
 | `843ffab7`, and just after | 135,400 | 594 | loom-3, and `/ready` as below |
 | `61f89f26`, and just before | 78,848 | 176 | Every rule held. |
 | `1747c5c8` | 95,049 | 255 | Every rule held. |
+| `4575f15e` | 55,516 | 329 | Every rule held. |
+| `5cf08877`, with recoveries | 58,072 | 131 | Every rule held. |
 
 They had power cuts, long outages, revocations, limits, home-made quotes and repeated recoveries. The checker was corrected twice after false alarms.
 Its rules for revocations and limits were never seen to fail. No random record met weft-1, so the rare stages of a recovery are thinly covered.
@@ -31,6 +36,9 @@ Its rules for revocations and limits were never seen to fail. No random record m
 | Chaos, in CI | `2aecc56e` | [Not found](bugs/chaos-4-a-failure-in-ci-that-left-no-trace.md). |
 | `27 --disaster rival-generation` | `2aecc56e` | The judge took a leader for a deputy. Mended. |
 | `4 --disaster lone-zone` | `1747c5c8` | sim-4. Fixed. |
+| `14 --disaster lone-zone`, `26 --disaster rival-generation` | `1747c5c8`, `5f162a17` | Gaps in the judge. Mended. |
+| Seed `1004` | `cb5dcc67` | sim-1004, a loss. Fixed. |
+| Seed `175 --market` | `cb5dcc67` | scan-3, which is open. CI expects this failure. |
 | `a_refused_certificate_is_named_…`, once | About `843ffab7` | It looked for a word that a line of progress had too. Mended. |
 | `melts_that_survive_on_a_store_of_a_fork_are_listed`, once | About `5f162a17` | No sequencer answered within 3 s on a starved machine. Its set-up now asks again. |
 | `an_import_that_is_killed_at_any_sync_is_done_again`, once | About `0097d39a` | Its folder vanished while we deleted old temporary folders by their age. |
@@ -44,7 +52,8 @@ Those of awning-13, hoist-4, port-7 and port-9 ran as copies with the new steps.
 
 These come from reading, or from a run or two. [The earlier ones](second-test-of-0.6.md#leads) stand, unless a bug's file took them up.
 
-- **Recovery.** After a loss and before `confirm-time`, `/ready` gave 200 for 30 s while payments got 503. A recount nets pooled records against an earlier loss's missing ones. A mended coin has no witness.
+- **Recovery.** A missed node that is still a member is sealed unread. `may_have_twin` holds for every coin of a claim with one unbound lock.
+  After a loss and before `confirm-time`, `/ready` gave 200 for 30 s while payments got 503. A recount nets pooled records against an earlier loss's missing ones. A mended coin has no witness.
   If every signer was replaced since the vault's copy, `recover` says to start one. Alarms say "spends" of a node that has only remedies. gusset-2 remains if the removed store is the fullest.
 - **Refunds.** A signer that stalls across `revoke` and a rejection might mint for the thief; three tries did not show it. A refund's quote with a forged password reads `PAID`, though no money moves.
   A home-made quote that names an unknown seed gets 503 for ever.
