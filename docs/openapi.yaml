@@ -7,6 +7,7 @@ info:
     protocol.md gives the limits, the error codes and the hashes, and treasury.md how money goes in and out.
     On any path, an HTTP/1.1 request whose head cannot be read gets the response `Refused`, with the code 10000, and an
     HTTP/2 request whose headers are past their limit gets 431 with no body.
+    Every answer has `Cache-Control: no-store`.
     With the query `?bank`, a 200 or a 400 that is a JSON object with members has one more, which the schemas leave out:
     `bank`, the `pubkey` of `/v1/info`.
   license: { name: Apache-2.0, identifier: Apache-2.0 }

@@ -20,11 +20,14 @@ const fn fixed(name: HeaderName, value: &'static str) -> Header {
 }
 
 /// Any page may call the bank, since no request carries credentials that a browser would add by itself.
-static JSON: [Header; 2] =
-    [fixed(header::CONTENT_TYPE, "application/json"), fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
-static BINARY: [Header; 2] =
-    [fixed(header::CONTENT_TYPE, "application/octet-stream"), fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*")];
-static PREFLIGHT: [Header; 4] = [
+///
+/// A cache may keep an answer that does not forbid it, and every answer can change. Even a keyset's keys come with `active`.
+static ANSWER: [Header; 2] =
+    [fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"), fixed(header::CACHE_CONTROL, "no-store")];
+static JSON: Header = fixed(header::CONTENT_TYPE, "application/json");
+static BINARY: Header = fixed(header::CONTENT_TYPE, "application/octet-stream");
+static PREFLIGHT: [Header; 5] = [
+    fixed(header::CACHE_CONTROL, "max-age=86400"),
     fixed(header::ACCESS_CONTROL_ALLOW_ORIGIN, "*"),
     fixed(header::ACCESS_CONTROL_ALLOW_METHODS, "GET, POST"),
     fixed(header::ACCESS_CONTROL_ALLOW_HEADERS, "*"),
@@ -56,7 +59,8 @@ impl Reply {
     pub(crate) fn headers(&self, worker: &Worker, mut add: impl FnMut(&HeaderName, &HeaderValue)) {
         match self {
             Self::Json(response) => {
-                if response.is_binary { &BINARY } else { &JSON }.iter().for_each(|(name, value)| add(name, value));
+                let media_type = if response.is_binary { &BINARY } else { &JSON };
+                [media_type].into_iter().chain(&ANSWER).for_each(|(name, value)| add(name, value));
                 response.allow.inspect(|methods| add(&header::ALLOW, &HeaderValue::from_static(methods)));
                 if let Some(signature) = &response.signature {
                     let value = signature.to_string().try_into().expect("hex is plain text");

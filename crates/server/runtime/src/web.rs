@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use http_body_util::Full;
-use hyper::header::CONTENT_TYPE;
+use hyper::header::{CACHE_CONTROL, CONTENT_TYPE};
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper::{Request, Response};
@@ -52,6 +52,7 @@ pub async fn serve(listener: TcpListener, page: impl AsyncFn(&str) -> Page + 'st
                     Response::builder()
                         .status(status)
                         .header(CONTENT_TYPE, content_type)
+                        .header(CACHE_CONTROL, "no-store")
                         .body(Full::<Bytes>::from(body))
                 }
             });

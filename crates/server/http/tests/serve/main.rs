@@ -220,6 +220,30 @@ fn one_plain_port_speaks_both_versions() {
     });
 }
 
+/// A cache before the bank may keep any answer that does not forbid it, such as "this deposit is unpaid" (field-12).
+#[test]
+fn every_answer_says_how_it_may_be_cached() {
+    with_bank(None, async |bank| {
+        for is_http2 in [false, true] {
+            let ask = async |request| {
+                let response = exchange(bank.connect().await, is_http2, request).await;
+                let rule = response.headers().get("cache-control").map(|it| it.to_str().unwrap().to_owned());
+                (response.status().as_u16(), rule.unwrap_or_default())
+            };
+            assert_eq!(ask(status_of(1)).await, (200, "no-store".into()));
+            for (method, path, status, rule) in [
+                ("GET", "/v1/keys/none", 400, "no-store"),
+                ("GET", "/v1/none", 404, "no-store"),
+                ("HEAD", "/v1/swap", 405, "no-store"),
+                ("OPTIONS", "/v1/swap", 204, "max-age=86400"),
+            ] {
+                let request = Request::builder().method(method).uri(format!("http://localhost{path}"));
+                assert_eq!(ask(request.body(Full::default()).unwrap()).await, (status, rule.into()), "{method} {path}");
+            }
+        }
+    });
+}
+
 /// reply-1. A request can fit in one frame while its response takes several.
 #[test]
 fn responses_of_every_size_arrive_whole() {
