@@ -59,7 +59,7 @@ def main() -> None:
         "",
         "[bank]",
         'name = "Benchmark"',
-        'archive = "none"',
+        "dev = true",
         "",
         "[public]",
         *public,

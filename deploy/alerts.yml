@@ -79,6 +79,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} has raised the alarm {{ $labels.alarm }}."}
 
+      - alert: TallowNoArchive
+        expr: max(tallow_archive_configured) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The bank has no archive, so a fire or a restored disk could make spent coins good again."}
+
       - alert: TallowPaymentsSlow
         expr: >-
           histogram_quantile(0.99, sum by (le) (rate(tallow_gateway_latency_seconds_bucket{kind="swap"}[5m]))) > 0.05

@@ -23,10 +23,11 @@ pub struct InitOptions {
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     plan.refuse_hazards(file)?;
-    if let Err(error) = plan.demand_archive(file) {
+    let folder = BankFolder::new(std::path::absolute(file)?.parent().unwrap_or(file))?;
+    // A plan that is kept apart from its bank looks like that of a new one.
+    if let (Err(error), false) = (plan.demand_at_risk(file), folder.has_bank()) {
         eprintln!("warning: {error}");
     }
-    let folder = BankFolder::new(std::path::absolute(file)?.parent().unwrap_or(file))?;
     terms::check(&plan, file, folder.known_view().as_ref())?;
     folder.roster().iter().try_for_each(|roster| roster.refuse_dev(&plan, file))?;
     let schedule = plan.terms.schedule;
@@ -45,7 +46,9 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
         print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
     }
     traffic.print_needs(&plan)?;
-    apply::check(&Operator { is_dry_run: true, ..Operator::with_plan(folder, plan) })
+    let operator = Operator { is_dry_run: true, ..Operator::with_plan(folder, plan) };
+    apply::check(&operator)?;
+    Ok(operator.plan.demand_archive(file)?)
 }
 
 pub fn targets(folder: &BankFolder) -> Result<()> {

@@ -69,6 +69,7 @@ impl BankFolder {
         }
         plan.refuse_hazards(&self.plan_path())?;
         plan.demand_archive(&self.plan_path())?;
+        plan.demand_at_risk(&self.plan_path())?;
         plan.archive.iter().try_for_each(PlannedArchive::create_folder)?;
         let staged = self.path.join(STAGED);
         if !PARTS.iter().any(|part| staged.join(part).exists()) {

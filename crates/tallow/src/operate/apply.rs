@@ -49,6 +49,7 @@ pub fn run(options: Options) -> Result<()> {
     let (mut checked, view) = Checked::with_bank(&operator)?;
     refuse_strangers(&operator, &checked)?;
     let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
+    plan.demand_archive(&folder.plan_path())?;
     let settings = settings(plan, &view, &archive);
     if !options.overwrite {
         drift::refuse(&settings, &checked.vault.roster.agreed)?;
@@ -112,7 +113,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
         archive.refuse_move(&without)?;
         archive.prepare(&operator.plan)?;
     } else {
-        archive_change::keep_limited_archive(&operator)?;
+        archive_change::keep_needed_archive(&operator)?;
         follow_archive(&operator.plan, &mut checked.vault)?;
     }
     without.begin_anew(&operator, &checked.vault)?;

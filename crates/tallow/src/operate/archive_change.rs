@@ -59,9 +59,15 @@ pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
     Ok(())
 }
 
-/// Without a leader, the limit is taken from the last plan that was written here.
-pub fn keep_limited_archive(Operator { folder, plan, .. }: &Operator) -> Result<()> {
-    ensure!(plan.archive.is_some() || folder.archive()?.is_none_or(|last| last.at_risk.is_none()), NEEDED_BY_LIMIT);
+/// Refuses to take away the archive of a real bank, or of one with a limit. Without a leader, the archive and the limit are
+/// taken from the last plan that was written here.
+pub fn keep_needed_archive(Operator { folder, plan, .. }: &Operator) -> Result<()> {
+    if plan.archive.is_none()
+        && let Some(last) = folder.archive()?
+    {
+        plan.demand_archive(&folder.plan_path())?;
+        ensure!(last.at_risk.is_none(), NEEDED_BY_LIMIT);
+    }
     Ok(())
 }
 
@@ -108,9 +114,9 @@ impl Change {
         let plan = &operator.plan;
         let old = run_with_vault(operator, vault, ReadArchive)?;
         ensure!(
-            old.named.is_none() || plan.archive.is_some() || plan.declines_archive,
-            "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml, or put \
-             `archive = \"none\"` under [bank] to stop archiving."
+            old.named.is_none() || plan.archive.is_some() || plan.declines_archive && plan.dev,
+            "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml. Only a bank \
+             with `dev = true` may stop archiving, by `archive = \"none\"` under [bank]."
         );
         let access = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, vault)).transpose()?;
         let bundled =

@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// How long the public address has to show its certificate.
 const HANDSHAKE_MAX: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(200);
+const NO_ARCHIVE: &str = "the bank has no archive, so a restored disk could make spent coins good again; add an [archive] \
+    to bank.toml, and run `tallow apply`";
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -60,6 +62,9 @@ pub fn look(operator: &Operator) -> Result<StatusReport> {
         let mut report = look_inside(operator)?;
         for (node, page) in operator.plan.nodes.iter().zip(pages.join().unwrap_or_default()) {
             page.inspect(|page| add_program(&mut report, &node.name, page));
+        }
+        if !operator.plan.dev && report.archive.is_none() {
+            report.alarms.push(NO_ARCHIVE.into());
         }
         let faults = faults.join().unwrap_or_default();
         report.alarms.extend(faults.iter().map(|fault| format!("wallets cannot connect to {fault}")));

@@ -33,6 +33,11 @@ impl Place {
         format!("--archive={}", self.url())
     }
 
+    /// For the plan of a real bank.
+    pub fn section(&self) -> String {
+        format!("[archive]\nurl = {:?}\nat_risk = 'unlimited'\n", self.url())
+    }
+
     pub fn set_mounted(&self, is_mounted: bool) {
         let (here, away) = (self.folder(), self.0.path().join("away"));
         if is_mounted { fs::rename(away, here) } else { fs::rename(here, away) }.unwrap();

@@ -350,8 +350,7 @@ struct Region {
 impl Region {
     fn planned(place: &Place) -> Self {
         let folder = TempDir::new().unwrap();
-        let mut plan =
-            format!("version = 1\n[bank]\nname = 'B'\n[archive]\nurl = {:?}\n[public]\nproxy = true\n", place.url());
+        let mut plan = format!("version = 1\n[bank]\nname = 'B'\n{}[public]\nproxy = true\n", place.section());
         for zone in ["a", "b", "c"] {
             plan +=
                 &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = '../../data'\n");

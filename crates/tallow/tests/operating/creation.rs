@@ -22,7 +22,7 @@ struct Site {
 impl Site {
     fn init(flags: &[&str]) -> Self {
         let site = Self { scratch: TempDir::new().unwrap(), _turn: Turn::take() };
-        let mut plan = String::from("version = 1\n[bank]\nname = 'B'\narchive = 'none'\n[public]\nproxy = true\n");
+        let mut plan = String::from("version = 1\n[bank]\nname = 'B'\ndev = true\n[public]\nproxy = true\n");
         for zone in MACHINES {
             plan +=
                 &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = '../data'\n");

@@ -21,10 +21,9 @@ fn a_bank_comes_up_from_its_plan_and_serves_tls() {
     let dir = scratch.path();
     renew_public_certificate(dir);
     let (certificate, key) = (dir.join("public.pem"), dir.join("public.key"));
-    let mut plan = format!(
-        "version = 1\n[bank]\nname = 'B'\narchive = 'none'\n[public]\ncertificate = {certificate:?}\nkey = {key:?}\n"
-    );
-    plan += "authority = 'public.pem'\n";
+    let place = crate::archive::Place::new();
+    let mut plan = format!("version = 1\n[bank]\nname = 'B'\n{}", place.section());
+    plan += &format!("[public]\ncertificate = {certificate:?}\nkey = {key:?}\nauthority = 'public.pem'\n");
     for zone in ["a", "b", "c"] {
         plan += &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '127.0.0.1'\ndata = '../data'\n");
         for role in ["gateway", "signer", "sequencer", "store"] {

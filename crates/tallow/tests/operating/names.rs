@@ -54,7 +54,7 @@ fn a_machine_with_a_host_name_listens_on_every_interface() {
     }
     let (_turn, scratch) = (Turn::take(), TempDir::new_in(env!("CARGO_TARGET_TMPDIR")).unwrap());
     let (dir, library) = (scratch.path(), name_server(&scratch));
-    let mut plan = "version = 1\n[bank]\nname = 'B'\narchive = 'none'\n[public]\nproxy = true\n".to_owned();
+    let mut plan = "version = 1\n[bank]\nname = 'B'\ndev = true\n[public]\nproxy = true\n".to_owned();
     for (zone, listen) in [("a", ""), ("b", ""), ("c", ""), ("d", "listen = '0.0.0.0'")] {
         plan += &format!("[[machine]]\nname = '{zone}'\nzone = '{zone}'\naddress = '{zone}.file.test'\n");
         plan += &format!("data = '../data'\n{listen}\n");

@@ -1,6 +1,7 @@
 //! `check` and `bundles` refuse the plans that `apply` refuses.
 
-use crate::bank::{Bank, fail, free_ports, succeed};
+use crate::archive::Place;
+use crate::bank::{Bank, Paid, TALLOW, fail, free_ports, succeed, tallow};
 use crate::keys::copy_of;
 use std::path::Path;
 use tempfile::TempDir;
@@ -72,8 +73,9 @@ fn moves_of_running_nodes_and_a_forgotten_archive() {
 fn a_real_bank_never_becomes_one_for_trials() {
     const CAUSE: &str = "`dev = true` cannot be added";
     let bank = Bank::start(&[]);
-    let (for_trials, born_real) = (plan_of(&bank), TempDir::new().unwrap());
-    bank.edit_plan(|plan| plan.replace("dev = true", "archive = \"none\""));
+    let place = Place::new();
+    let (for_trials, born_real) = (plan_of(&bank) + &place.section(), TempDir::new().unwrap());
+    bank.edit_plan(|plan| plan.replace("dev = true", "") + &place.section());
     bank.run(&["apply"]);
     std::fs::write(born_real.path().join("bank.toml"), plan_of(&bank)).unwrap();
     succeed(born_real.path(), &["init"]);
@@ -89,11 +91,60 @@ fn a_real_bank_never_becomes_one_for_trials() {
 #[test]
 fn a_flood_asks_the_bank_whether_it_is_one_for_trials() {
     let mut rig = crate::rig::Rig::new(&[]);
-    let for_trials = plan_of(&rig);
-    rig.edit_plan(|plan| plan.replace("dev = true", "archive = \"none\""));
+    let place = Place::new();
+    let for_trials = plan_of(&rig) + &place.section();
+    rig.edit_plan(|_| for_trials.replace("dev = true", ""));
     rig.run(&["apply"]);
     rig.reboot("gateway");
     rig.await_health();
     rig.edit_plan(|_| for_trials);
     fail(rig.dir(), &["load", "flood", "melts", "--dir=.", "--duration=1s", "--connections=1"], "not one for trials");
+}
+
+#[test]
+fn a_new_real_bank_needs_an_archive_and_must_say_what_is_at_risk() {
+    let (folder, example) = (TempDir::new().unwrap(), tallow_setup::EXAMPLE);
+    let write = |plan: &str| std::fs::write(folder.path().join("bank.toml"), plan).unwrap();
+    let mut unarchived: toml::Table = example.parse().unwrap();
+    unarchived.remove("archive").unwrap();
+    for plan in [unarchived.to_string(), unarchived.to_string().replace("[bank]", "[bank]\narchive = 'none'")] {
+        write(&plan);
+        ["check", "init"].iter().for_each(|command| fail(folder.path(), &[command], "needs an [archive]"));
+    }
+    let with_limit = |line| example.replace("at_risk = \"unlimited\"", line);
+    for wrong in ["at_risk = 'none'", "at_risk = -1", "at_risk = 1.5", "at_risk = '5'"] {
+        write(&with_limit(wrong));
+        fail(folder.path(), &["init"], "a whole amount in the smallest unit, or \"unlimited\"");
+    }
+    write(&with_limit(""));
+    fail(folder.path(), &["init"], "`at_risk = AMOUNT`");
+    assert!(!folder.path().join("vault").exists());
+    write(&with_limit("at_risk = 5"));
+    succeed(folder.path(), &["init"]);
+}
+
+/// Earlier releases made such banks.
+#[test]
+fn a_real_bank_without_an_archive_runs_with_an_alarm_until_it_gets_one_for_good() {
+    let (place, mut bank) = (Place::new(), Bank::start(&[]));
+    let unarchived = plan_of(&bank).replace("dev = true", "archive = 'none'");
+    bank.edit_plan(|_| unarchived.clone());
+    for command in [&["apply"][..], &["check"], &["upgrade", TALLOW]] {
+        fail(bank.dir(), command, "needs an [archive]");
+    }
+    for remedy in [&["bundles"][..], &["rotate", "seed"]] {
+        bank.run(remedy);
+    }
+    Paid::new(&bank.client(), bank.issue(1));
+    assert!(bank.status()["alarms"].to_string().contains("has no archive"));
+    assert!(!tallow(bank.dir(), &["status"]).status.success());
+
+    bank.edit_plan(|plan| plan.replace("archive = 'none'", "") + &format!("[archive]\nurl = {:?}\n", place.url()));
+    bank.run(&["apply"]);
+    bank.await_health();
+    bank.edit_plan(|_| unarchived);
+    all_refuse(bank.dir(), "Only a bank with `dev = true`");
+    fail(bank.dir(), &["bundles", "--without", "archive"], "Only a bank with `dev = true`");
+    bank.stop();
+    fail(bank.dir(), &["bundles", "--without", "archive"], "Only a bank with `dev = true`");
 }

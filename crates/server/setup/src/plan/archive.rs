@@ -1,7 +1,8 @@
 //! The plan's `[archive]`.
 
-use super::{Checker, syntax};
-use std::path::PathBuf;
+use super::{Checker, Plan, syntax};
+use crate::Error;
+use std::path::{Path, PathBuf};
 use tallow_bucket::{Place, S3Access};
 use toml::Spanned;
 
@@ -21,9 +22,10 @@ pub struct PlannedArchive {
     /// How often each range gets a new base.
     pub base_seconds: u64,
     /// The most that unarchived payments may be worth. With it the bank restarts by itself after a power cut, and at zero it loses
-    /// nothing with its region. It is unset by default, since payments then stop while the bucket is down. Set it where the bucket
-    /// is as dependable as the bank must be. See journal/at-risk.md.
+    /// nothing with its region. But payments then stop while the bucket is down, so a new bank must choose. See journal/at-risk.md.
     pub at_risk: Option<u64>,
+    /// Whether the file has an `at_risk`. Without one there is no limit, as with "unlimited".
+    pub states_at_risk: bool,
 }
 
 /// How to reach an S3 server.
@@ -35,6 +37,25 @@ pub struct PlannedS3 {
     pub region: String,
     /// The file that holds the access key.
     pub credentials: PathBuf,
+}
+
+impl Plan {
+    /// Refuses a plan for a real bank that names no archive. `path` is its file.
+    ///
+    /// This is apart from [`Self::read`], since a bank that has such a plan must still start, and be recovered.
+    pub fn demand_archive(&self, path: &Path) -> Result<(), Error> {
+        let cause = "a bank needs an [archive] with a `url`, or a fire or a restored disk could make spent coins good again; \
+                     see `tallow example`. Only a bank with `dev = true` may do without";
+        if self.dev || self.archive.is_some() { Ok(()) } else { Err(Error::file(path, cause)) }
+    }
+
+    /// Refuses a plan for a new real bank that does not say how much may be unarchived. `path` is its file.
+    pub fn demand_at_risk(&self, path: &Path) -> Result<(), Error> {
+        let cause = "a new bank must say under [archive] what it may lose with its region: `at_risk = AMOUNT` stops payments \
+                     once that much is unarchived, and `at_risk = \"unlimited\"` clears them however long the bucket is down";
+        let is_silent = !self.dev && self.archive.as_ref().is_some_and(|it| !it.states_at_risk);
+        if is_silent { Err(Error::file(path, cause)) } else { Ok(()) }
+    }
 }
 
 impl Checker<'_> {
@@ -74,7 +95,8 @@ impl Checker<'_> {
             s3,
             key_number: key_number.unwrap_or(1),
             base_seconds,
-            at_risk: *at_risk,
+            at_risk: at_risk.and_then(|it| it.0),
+            states_at_risk: at_risk.is_some(),
         })
     }
 }

@@ -122,13 +122,6 @@ impl Plan {
         if mistakes.is_empty() { Ok(()) } else { Err(Error::Plan { path: path.to_owned(), mistakes }) }
     }
 
-    /// Refuses a plan for a new bank that says nothing of an archive. A bank from before there were archives starts without.
-    pub fn demand_archive(&self, path: &Path) -> Result<(), Error> {
-        let cause = "a new bank needs an [archive] with a `url`, or one fire would make every spent coin good again; see \
-                     `tallow example`. To do without, put `archive = \"none\"` under [bank]";
-        if self.dev || self.archive.is_some() || self.declines_archive { Ok(()) } else { Err(Error::file(path, cause)) }
-    }
-
     /// Whether [`Self::refuse_hazards`] would refuse it.
     pub(crate) fn has_hazards(&self) -> bool {
         !self.hazards.is_empty()

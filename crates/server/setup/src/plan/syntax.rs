@@ -81,7 +81,27 @@ pub struct Archive {
     pub credentials: Option<PathBuf>,
     pub key_number: Option<u32>,
     pub base_every: Option<String>,
-    pub at_risk: Option<u64>,
+    pub at_risk: Option<AtRisk>,
+}
+
+/// An amount, or `None` for "unlimited".
+#[derive(Clone, Copy)]
+pub struct AtRisk(pub Option<u64>);
+
+impl<'de> Deserialize<'de> for AtRisk {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        #[derive(Deserialize)]
+        #[serde(untagged)]
+        enum Given {
+            Amount(u64),
+            Word(String),
+        }
+        match Given::deserialize(deserializer) {
+            Ok(Given::Amount(amount)) => Ok(Self(Some(amount))),
+            Ok(Given::Word(word)) if word == "unlimited" => Ok(Self(None)),
+            _ => Err(de::Error::custom("`at_risk` is a whole amount in the smallest unit, or \"unlimited\"")),
+        }
+    }
 }
 
 #[derive(Deserialize)]
