@@ -751,7 +751,7 @@ components:
               detail: { type: string }
               reason:
                 description: Take a word that you do not know for `unavailable`.
-                enum: [overloaded, unavailable, locktime, unpaid, frozen, books, paused, limit, archived]
+                enum: [overloaded, unavailable, locktime, unpaid, frozen, books, paused, limit, archived, early]
               opens_at: { type: integer, description: "With `locktime`, the Unix time at which every lock is open." }
 
   schemas:

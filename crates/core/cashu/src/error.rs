@@ -115,6 +115,8 @@ pub enum Reason {
     Limit,
     /// The records that would tell are archived, so the request will never have an answer.
     Archived,
+    /// The bank's time has not reached what the request needs. Send it again later; nobody has to act.
+    Early,
     /// A reason that a later release has added. Treat it like [`Reason::Unavailable`].
     #[serde(other)]
     Other,

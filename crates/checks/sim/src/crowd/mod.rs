@@ -139,7 +139,8 @@ impl Crowd {
             tracing::debug!("call {} has no answer: {response:?}", id.0);
             response.iter().try_for_each(|response| self.check_not_restricted(&open, response, world))?;
             // Coins from a spend that was lost unnoticed can overdraw their keyset, and then only an operator can help.
-            let is_hopeless = response == Some(Doubt::Alarm.into()) && world.observer.has_unnoticed_loss();
+            let is_barred = [Doubt::Alarm, Doubt::CatchingUp].iter().any(|it| response == Some((*it).into()));
+            let is_hopeless = is_barred && world.observer.has_unnoticed_loss();
             world.coverage.hit(&response.map_or("answer: timeout".into(), |response| {
                 format!("answer: {} {}", response.status, String::from_utf8_lossy(&response.body))
             }));

@@ -151,11 +151,18 @@ pub enum Doubt {
     /// A signature covers outputs of the next keyset, which is allowed once that is the active one.
     #[error("the bank cannot answer now: a SIG_ALL spend or a locked mint must use the active keyset, not the next")]
     NotActive,
+    /// Log time is behind a time that the bank may once have reached, and by which the sale or keyset had ended.
+    #[error("the bank cannot answer now: the sale or keyset may have ended, and the bank's time is still catching up")]
+    CatchingUp,
 }
 
 impl From<Objection> for Doubt {
     fn from(objection: Objection) -> Self {
-        if let Objection::Restricted(restriction) = objection { restriction.into() } else { Self::Alarm }
+        match objection {
+            Objection::Restricted(restriction) => restriction.into(),
+            Objection::HadExpired => Self::CatchingUp,
+            _ => Self::Alarm,
+        }
     }
 }
 
@@ -163,9 +170,8 @@ impl From<Doubt> for Unanswered {
     fn from(doubt: Doubt) -> Self {
         let reason = match doubt {
             Doubt::Busy => Reason::Overloaded,
-            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived | Doubt::NotActive => {
-                Reason::Unavailable
-            }
+            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived => Reason::Unavailable,
+            Doubt::NotActive | Doubt::CatchingUp => Reason::Early,
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,
             Doubt::TooOld => Reason::Archived,

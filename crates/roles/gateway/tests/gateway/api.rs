@@ -33,6 +33,10 @@ fn a_refusal_has_a_code_and_a_doubt_has_a_reason() {
         (Doubt::Behind, "unavailable"),
         (Doubt::Frozen, "frozen"),
         (Doubt::Alarm, "books"),
+        (tallow_protocol::Objection::MintsHeld.into(), "books"),
+        // Neither needs an operator, and no part of the bank is down.
+        (tallow_protocol::Objection::HadExpired.into(), "early"),
+        (Doubt::NotActive, "early"),
         // The gateway tries other signers for these two, until it has held the request for as long as it may.
         (Doubt::Busy, "unavailable"),
         (Doubt::Unavailable, "unavailable"),
