@@ -282,9 +282,9 @@ impl Leader {
         let position = self.append(encode(&Entry::Command(command.clone())), group);
         self.ledger.apply_command(position, &command);
         self.conflicts.record(position, &command);
-        if matches!(command, Command::TreasuryKeys(_) | Command::Rewind(_)) {
+        if matches!(command, Command::TreasuryKeys(_) | Command::Rewind(_) | Command::Revoke { .. }) {
             // A note that was verified under the old keys must not commit after a refusal under the new ones. Nor may a
-            // lock that was found open at the later time.
+            // lock that was found open at the later time, nor the mint of a refund whose seed was not yet revoked.
             self.read_min = position;
         }
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));

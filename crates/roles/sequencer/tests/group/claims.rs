@@ -91,6 +91,19 @@ fn a_new_leader_sends_back_what_was_read_under_other_treasury_keys() {
     assert_eq!(rig.claim(new, read_at, deposit(1, 1)), Verdict::ReadAgain(changed_at));
 }
 
+/// Whether the mint of a refund needs its stub depends on the revocation, and its writes do not show that.
+#[test]
+fn a_leader_sends_back_what_was_read_before_a_revocation() {
+    let mut rig = Rig::new(3);
+    let (leader, keep) = (rig.leader(), tallow_cashu::Hex([9; 16]));
+    assert!(matches!(rig.propose(Command::Reseed(keep)), Outcome::Committed(_)));
+    let (read_at, epoch) = (rig.status(leader).committed, rig.status(leader).ledger.view.active_epoch().number);
+    let revoke = Command::Revoke { keep, receipt_key: tallow_cashu::Hex([3; 33]) };
+    let Outcome::Committed(revoked_at) = rig.propose(revoke) else { panic!("it commits") };
+    assert_eq!(rig.claim(leader, read_at, deposit(epoch, 1)), Verdict::ReadAgain(revoked_at));
+    assert_eq!(rig.claim(leader, revoked_at, deposit(epoch, 1)), Verdict::Committed);
+}
+
 #[test]
 fn a_claim_that_is_overwritten_is_never_called_committed() {
     let mut rig = Rig::new(4);

@@ -140,9 +140,9 @@ impl<'a> Deal<'a> {
         Some(mint.quote.request())
     }
 
-    pub(super) fn needed_stub(self, known: &Known) -> Option<Lookup> {
+    pub(super) fn stub_lookup(self, known: &Known) -> Option<Lookup> {
         let Self::Mint(mint) = self else { return None };
-        refund::needed_stub(&mint.quote, known)
+        refund::stub_lookup(&mint.quote, known)
     }
 
     /// Stops the mint of a refund without its password, and a melt whose answer this signer could not give.

@@ -9,7 +9,7 @@ use tallow_cashu::treasury::{DepositRequest, MeltQuote, MintQuote, PasswordSourc
 use tallow_cashu::{Code, Digest, Hex, Point, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::{BOOKS, VOUCHERS, Write, voucher};
+use tallow_protocol::{BOOKS, VOUCHERS, View, Write, voucher};
 
 /// The first half of a password from a seed.
 pub(super) type CoinsHash = [u8; 8];
@@ -25,12 +25,19 @@ pub(super) fn stub(melted: &MeltQuote, coins: CoinsHash, known: &Known) -> Optio
     has_seed.then(|| stub_of(&melted.refund_request(), coins, known))
 }
 
-/// The [`stub`] that must be on record for this quote to be paid, if a thief could have made its password.
-pub(super) fn needed_stub(quote: &MintQuote, known: &Known) -> Option<Lookup> {
+/// Looks up the [`stub`] of this quote's password, if that comes from a seed.
+pub(super) fn stub_lookup(quote: &MintQuote, known: &Known) -> Option<Lookup> {
+    seed_of(quote).map(|_| deal::lookup(&stub_of(&quote.request(), coins_of(quote), known)))
+}
+
+/// Whether a thief could have made this quote's password, so that it is paid only if its [`stub`] is on record.
+pub(super) fn needs_stub(quote: &MintQuote, view: &View) -> bool {
+    seed_of(quote).is_some_and(|seed| view.epochs.iter().any(|epoch| epoch.revoked && epoch.seed.0.starts_with(&seed)))
+}
+
+fn seed_of(quote: &MintQuote) -> Option<[u8; 4]> {
     let QuoteVersion::PasswordRefund { melt, .. } = quote.version else { return None };
-    let PasswordSource::Seed(seed) = PasswordSource::of(&melt) else { return None };
-    let is_stolen = known.view.epochs.iter().any(|epoch| epoch.revoked && epoch.seed.0.starts_with(&seed));
-    is_stolen.then(|| deal::lookup(&stub_of(&quote.request(), coins_of(quote), known)))
+    if let PasswordSource::Seed(seed) = PasswordSource::of(&melt) { Some(seed) } else { None }
 }
 
 /// Whether it is a [`stub`]. That has the form of a voucher for the books, which no recoup needs.

@@ -233,6 +233,27 @@ fn after_a_revocation_the_stolen_seed_mints_no_refund_of_its_own_quotes() {
     assert_eq!(rig.try_refund(real), [true; 2]);
 }
 
+/// The thief's mint is verified by a signer that has yet to hear of the revocation. The leader sends back any claim that is
+/// dated before that, so the claim must be dated no later than the signer's view.
+#[test]
+fn a_mint_that_waits_across_a_revocation_needs_the_stub_too() {
+    let (mut rig, mut thief) = (Rig::new(), Rig::new());
+    let quote = rig.banks_quote();
+    let [_, forged] = [(&mut rig, "a"), (&mut thief, "b")]
+        .map(|(bank, coin)| bank.melt_quote(melt(&quote, bank.coin(coin, 8))).refund.unwrap());
+    rig.reseed();
+    rig.pay_refund(&quote);
+    let output = BlindedMessage { id: rig.keyset(rig.view.active_epoch().number), ..rig.output("refund", 8) };
+    let (mut task, read) =
+        rig.start(call(Call::Mint(api::MintRequest { quote: forged, outputs: vec![output], signature: None })));
+    let Progress::Read(reading) = rig.read(&read, &[]) else { unreachable!() };
+    let claim = rig.give(&mut task, Progress::Read(Reading { absent_at: NOW + 1, ..reading }));
+    rig.revoke();
+    let again = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(NOW)));
+    assert_eq!(rig.finish(&mut task, again), Outcome::Unknown(Doubt::NotPaid), "the thief minted the refund");
+    assert!(matches!(claim, Need::Claim(NOW, _)), "{claim:?}");
+}
+
 /// kb-3
 #[test]
 fn a_retry_after_a_loss_restores_the_stub_that_a_refund_needs() {
