@@ -15,6 +15,8 @@ pub struct Money {
     pub decimals: u32,
     /// The value of all coins that can still be spent.
     pub outstanding: u128,
+    /// How much of that is in frozen keysets, and so cannot be spent now.
+    pub frozen: u128,
     /// The value of all coins that expired unspent.
     pub expired: u128,
     /// Deposits that are paid and not yet minted.
@@ -58,6 +60,7 @@ impl Money {
             unit: ledger.view.charter.unit.clone(),
             decimals: decimals(&ledger.view.charter.unit),
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
+            frozen: EpochStatus::all(ledger).filter(|epoch| epoch.frozen).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
             deposits_owed: ledger.deposits_owed(),
             deposits_cancelled: deposits.cancelled,
@@ -106,6 +109,13 @@ impl fmt::Display for Money {
         }
         if self.mints_held {
             write!(f, "\n{}", loss::MINTS_HELD)?;
+        }
+        if self.frozen > 0 {
+            write!(
+                f,
+                "\nNobody can spend {} in frozen keysets, until `tallow unfreeze`.",
+                show(self.frozen, &self.unit)
+            )?;
         }
         self.paused.iter().try_for_each(|what| write!(f, "\nThe bank has paused {what}, until `tallow resume {what}`."))
     }

@@ -28,11 +28,13 @@ function verdict(report) {
   if (report.nodes.some((node) => ["down", "degraded"].includes(node.health))) {
     return ["degraded", "Some nodes need attention. The bank would still survive losing any one zone."];
   }
-  if (report.paused.length) return ["degraded", `The bank has paused ${report.paused.join(" and ")}. Payments still clear.`];
+  if (report.paused.length || report.mints_held || report.frozen) {
+    return ["degraded", "Some money cannot move, as listed below. Other payments clear."];
+  }
   if (!report.archive) {
     return ["up", "The bank would survive losing any one zone. There is no archive, so it would not survive the loss of all its machines."];
   }
-  return ["up", "All is well. The bank would survive losing any one zone."];
+  return ["up", `${report.books.length > 1 ? "" : "All is well. "}The bank would survive losing any one zone.`];
 }
 
 function drawNode(node) {
@@ -86,13 +88,10 @@ function drawPlot({ field, name, unit = "", isBad }, points) {
   return element("figure", field, element("figcaption", "", name), value, svg, element("small", "", ...scale));
 }
 
-const span = ({ first, last, is_exact }) => `${is_exact ? "" : "any of "}${first ?? "?"} to ${last}`;
-
 function draw(report) {
   const figures = {
     Outstanding: `${money(report.outstanding, report)} ${report.unit}`,
     ...(report.payouts_owed ? { "To be paid out": `${money(report.payouts_owed, report)} ${report.unit}` } : {}),
-    ...(report.has_unknown_loss ? { "Lost payouts, in no total": report.lost_payouts.map(span).join(", ") || "none saved" } : {}),
     Leader: report.leader ?? "none",
     "Log position": number(report.position),
     Ranges: report.ranges + (report.ranges_moving ? `, ${report.ranges_moving} moving` : ""),
@@ -102,6 +101,9 @@ function draw(report) {
   document.title = byId("name").textContent = report.name;
   const warnings = [report.restart_risk, ...report.alarms].filter(Boolean);
   byId("alarms").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
+  const [totals, ...notices] = report.books;
+  byId("notices").replaceChildren(...notices.map((notice) => element("li", "", notice)));
+  byId("totals").textContent = `The books: ${totals}.`;
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));
   const plots = PLOTS.filter((plot) => report.archive || !plot.needsArchive);
   byId("plots").replaceChildren(...plots.map((plot) => drawPlot(plot, report.traffic)));

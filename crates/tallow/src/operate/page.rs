@@ -23,6 +23,8 @@ const STALL: Duration = Duration::from_millis(500);
 struct Shown<'a> {
     #[serde(flatten)]
     report: StatusReport,
+    /// The lines in which `tallow status` gives the books: their totals, and then each loss, hold, freeze or pause.
+    books: Vec<String>,
     traffic: &'a VecDeque<Point>,
 }
 
@@ -83,6 +85,9 @@ fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<St
     let pages =
         gateways().zip(pages).filter_map(|(node, page)| Some((node.name.clone(), page.filter(|it| it.0 == 200)?.1)));
     traffic.add(seconds, pages, report.as_ref().ok().and_then(|report| report.archive.as_ref()?.seconds_behind));
-    let json = report.and_then(|report| Ok(serde_json::to_string(&Shown { report, traffic: &traffic.points })?));
+    let json = report.and_then(|report| {
+        let books = report.money.to_string().lines().map(String::from).collect();
+        Ok(serde_json::to_string(&Shown { report, books, traffic: &traffic.points })?)
+    });
     json.map_err(|error| format!("{error:#}"))
 }

@@ -1,5 +1,6 @@
 //! A real browser.
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use serde_json::{Value, json};
 use std::io::{BufRead, BufReader, Read, Write};
 use std::process::{Child, ChildStdout, Command, Stdio};
@@ -42,6 +43,15 @@ impl Browser {
     pub fn evaluate(&mut self, expression: &str) -> Value {
         self.call("Runtime.evaluate", json!({ "expression": expression, "returnByValue": true }))["result"]["value"]
             .take()
+    }
+
+    /// With `SCREENSHOTS=FOLDER`, saves a picture of the whole page there.
+    pub fn save_picture(&mut self, name: &str) {
+        if let Ok(folder) = std::env::var("SCREENSHOTS") {
+            let picture = self.call("Page.captureScreenshot", json!({ "captureBeyondViewport": true }));
+            let picture = BASE64_STANDARD.decode(picture["data"].as_str().unwrap()).unwrap();
+            std::fs::write(format!("{folder}/{name}.png"), picture).unwrap();
+        }
     }
 
     #[track_caller]

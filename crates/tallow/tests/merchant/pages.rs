@@ -4,7 +4,6 @@ use crate::browser::Browser;
 use crate::calls::with;
 use crate::money_out::read_token;
 use crate::rig::{Market, after, link, text, until};
-use base64::Engine;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
@@ -38,11 +37,7 @@ impl Screen {
         let has_pictures = "[...document.images].every(it => !it.checkVisibility() || it.naturalWidth > 0)";
         until("the pictures", || self.browser.evaluate(has_pictures) == true);
         assert!(self.browser.evaluate("document.documentElement.scrollWidth").as_u64().unwrap() <= self.width.into());
-        if let Ok(folder) = std::env::var("SCREENSHOTS") {
-            let picture = self.browser.call("Page.captureScreenshot", json!({ "captureBeyondViewport": true }));
-            let picture = base64::prelude::BASE64_STANDARD.decode(text(&picture["data"])).unwrap();
-            std::fs::write(format!("{folder}/{step}-{}.png", self.width), picture).unwrap();
-        }
+        self.browser.save_picture(&format!("{step}-{}", self.width));
     }
 
     fn click(&mut self, selector: &str) {

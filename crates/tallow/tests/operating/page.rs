@@ -9,7 +9,7 @@ use tallow::Process;
 use tallow_wallet::Client;
 use tempfile::TempDir;
 
-fn serve(bank: &Bank) -> (Process, String) {
+pub fn serve(bank: &Bank) -> (Process, String) {
     let [port] = crate::bank::free_ports();
     let mut command = Command::new(TALLOW);
     command.args(["status", &format!("--web=127.0.0.1:{port}")]).current_dir(bank.dir()).stdout(Stdio::null());
@@ -80,4 +80,27 @@ fn the_page_names_a_pause_and_a_missing_archive_and_does_not_blame_the_bank_for_
     server.signal(Signal::STOP).unwrap();
     browser.shows("Not known");
     server.signal(Signal::CONT).unwrap();
+}
+
+/// A fault of a node must not hide a pause (screen-16), and frozen money must not pass for a sound bank (screen-20).
+#[test]
+#[ignore = "needs Chromium"]
+fn the_page_names_frozen_money_and_a_pause_whatever_else_is_wrong() {
+    const FROZEN: &str = "Nobody can spend 700 sat in frozen keysets";
+    let bank = Bank::start(&["--no-restart"]);
+    bank.issue(700);
+    bank.run(&["freeze", "1"]);
+    bank.run(&["rotate", "seed"]);
+    bank.run(&["issue", "1", "--order=after"]);
+    let (_server, url) = serve(&bank);
+    let mut browser = Browser::open(&url);
+    browser.shows("Some money cannot move");
+    browser.shows(FROZEN);
+    assert!(bank.run(&["status", "--wait=60s"]).contains(FROZEN));
+
+    bank.run(&["pause", "deposits"]);
+    bank.end("c-signer", Signal::KILL);
+    until("the fault", || browser.evaluate("document.querySelectorAll('.node .down').length") == 1);
+    browser.shows("The bank has paused deposits");
+    browser.save_picture("status-restricted");
 }
