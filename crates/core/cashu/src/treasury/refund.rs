@@ -4,7 +4,7 @@
 //! takes a password, and the quote's nonce says where that comes from. No record is needed, so no loss can weaken it.
 
 use super::{DepositRequest, MeltQuote, MintQuote, QuoteVersion, digest};
-use crate::{Digest, Hex};
+use crate::{Digest, Hex, Point};
 
 /// The first bytes of a nonce. A random one has either with a chance of 2^-31.
 const OWNER_MARKER: [u8; 4] = [0x0b, 0xe7, 0x52, 0xa9];
@@ -39,6 +39,12 @@ impl MeltQuote {
         Self { amount, nonce: owners_nonce(amount, &hash(&destination), password), destination }
     }
 
+    /// A quote whose refund needs this key's signature as well as the password, so the refund's quote may be shown to anybody.
+    /// That quote is the [`refund`](Self::refund), with this `pubkey`.
+    pub fn with_key(amount: u64, destination: String, password: Hex<16>, pubkey: Point) -> Self {
+        Self { amount, nonce: locked_nonce(amount, &hash(&destination), password, pubkey), destination }
+    }
+
     /// A quote whose refund's password comes from the seed with this fingerprint.
     pub fn with_seed(amount: u64, destination: String, seed: Hex<16>, unique: Hex<16>) -> Self {
         Self { amount, nonce: nonce(&[&SEED_MARKER, &seed.0[..4], &unique.0]), destination }
@@ -57,11 +63,16 @@ impl MeltQuote {
 }
 
 impl MintQuote {
-    /// Whether it is a refund, with the password that the maker of the melt's quote chose.
+    /// Whether it is a refund, with the password that the maker of the melt's quote chose, and any key that it chose.
     pub fn has_owners_password(&self) -> bool {
         let QuoteVersion::PasswordRefund { melt, destination } = self.version else { return false };
         melt == owners_nonce(self.amount, &destination, self.nonce)
+            || self.pubkey.is_some_and(|key| melt == locked_nonce(self.amount, &destination, self.nonce, key))
     }
+}
+
+fn locked_nonce(amount: u64, destination: &Digest, password: Hex<16>, pubkey: Point) -> Hex<16> {
+    nonce(&[&OWNER_MARKER, &digest("Tallow_LockedMeltNonce_v1", &(amount, destination, password, pubkey)).0])
 }
 
 fn owners_nonce(amount: u64, destination: &Digest, password: Hex<16>) -> Hex<16> {

@@ -78,6 +78,23 @@ fn only_its_owner_mints_the_refund_of_a_quote_with_a_password_even_before_a_revo
     assert_eq!(rig.try_refund(quote.refund(password)), [true; 2]);
 }
 
+/// A wallet puts a refund's quote in a URL to ask whether the payout was rejected (quote-1).
+#[test]
+fn whoever_reads_the_refund_of_a_quote_with_a_key_cannot_mint_it() {
+    let [owner, reader] = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let (mut rig, password) = (Rig::new(), Hex([1; 16]));
+    let quote = MeltQuote::with_key(8, "DE01".into(), password, Hex(owner.public()));
+    assert_eq!(rig.melt_quote(melt(&quote, rig.coin("a", 8))).refund, None);
+    rig.pay_refund(&quote);
+    assert_eq!(rig.try_refund(quote.refund(password)), [false; 2]);
+    for (named, signer, is_minted) in [(&reader, &reader, false), (&owner, &reader, false), (&owner, &owner, true)] {
+        let quote = MintQuote { pubkey: Some(Hex(named.public())), ..quote.refund(password) };
+        let mut mint = api::MintRequest { quote, outputs: vec![rig.output("refund", 8)], signature: None };
+        mint.signature = Some(Hex(signer.sign(&mint.digests()[1].0)));
+        assert_eq!(matches!(rig.run(call(Call::Mint(mint))), Outcome::Swapped(_)), is_minted);
+    }
+}
+
 #[test]
 fn a_refund_is_the_same_after_a_revocation_and_in_a_history_that_melts_its_quote_later() {
     for quote in [Rig::new().banks_quote(), MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() }] {
