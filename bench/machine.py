@@ -59,7 +59,7 @@ def measure_commands(tallow: list[str], folder: Path) -> None:
     bank, wallet, restored = f"--dir={folder}", f"--wallet={folder}/wallet", f"--wallet={folder}/restored"
     words = run("wallet init", "wallet", wallet, "init", url)
     run("wallet receive", "wallet", wallet, "receive", run("issue", "issue", bank, "1000"))
-    run("wallet send", "wallet", wallet, "send", "100")
+    run("wallet send", "wallet", wallet, "send", "100", f"--order={time.time_ns()}")
     run("wallet balance", "wallet", wallet, "balance")
     run("wallet restore", "wallet", restored, "restore", url, "-", given=words)
     run("audit, new bank", "audit", bank)

@@ -41,5 +41,5 @@ def test_its_revoked_coins_are_recouped(bank: Bank, wallets: Wallets, kind: type
     ours("init", "--url", bank.url)
     assert ours("receive", token) == "cleared: 100 sat"
     renewed = wallets.empty(kind)
-    renewed.receive(ours("send", "100"))
+    renewed.receive(ours("send", "100", "--order=new"))
     assert renewed.balance() == 100

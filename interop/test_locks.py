@@ -62,7 +62,7 @@ def test_nutshell_loses_nothing_with_the_reply_to_a_locked_payment(wallets: Wall
         # A stock wallet goes to the URL in its token, so this one must name the proxy.
         shop("init", "--url", proxy.url)
         shop("receive", wallets.bank.issue(4096))
-        payer.receive(shop("send", "4096"))
+        payer.receive(shop("send", "4096", "--order=new"))
 
         proxy.losing.set()
         with suppress(WalletError):

@@ -29,7 +29,7 @@ def test_exchanges_tokens_with_a_stock_wallet(wallets: Wallets, kind: type[Walle
     locked = theirs.send(21, lock_to=ours("keys").split()[1])
     assert ours("receive", locked, "--locked-to-key=21") == "cleared: 21 sat"
 
-    token = ours("send", "300")
+    token = ours("send", "300", "--order=new")
     unsettled = ours("balance").split()[-1]
     theirs.receive(token)
     theirs.receive(ours("send", "54", "--order", "refund"))

@@ -19,4 +19,6 @@ Leaving the sync out would shorten that moment. But a power cut could then bring
 
 **Cost.** A file for each order, for ever. A copy that lacks the record, after the treasury key is replaced or the keyset archived, gives 3 and no token.
 
-**Tests.** `an_order_is_issued_once_though_its_run_is_killed_at_any_sync_or_as_it_exits`, `an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back`, `an_issue_whose_last_sync_fails_makes_its_money_once`.
+**Tests.** `an_order_is_issued_once_though_its_run_is_killed_at_any_sync_or_as_it_exits`, `an_order_keeps_its_token_and_its_amount_in_a_folder_that_has_gone_back`.
+
+**Since 0.7.0** every issue [has an id](trail-19-without-order-receive-says-do-not.md), and the path that failed is deleted with its test.

@@ -30,7 +30,8 @@ enum Command {
         /// Its value: a whole number of the smallest unit, such as 1250, or with a point, such as 12.50
         #[arg(required_unless_present = "uncollected", value_parser = issue::parse_amount)]
         amount: Option<tallow_cashu::amount::Typed>,
-        /// Your id for it. The same id and amount always print the same token, and another amount gives exit status 3
+        /// Your id for it. The same id and amount always print the same token, and another amount gives exit status 3.
+        /// `new` makes an id, and prints it on standard error before acting. Only a `dev` bank takes that by default
         #[arg(long, value_name = "ID", allow_hyphen_values = true, conflicts_with = "uncollected")]
         #[arg(value_parser = clap::builder::NonEmptyStringValueParser::new())]
         order: Option<String>,
@@ -167,10 +168,9 @@ impl Cli {
         match self.command {
             Command::Demo => demo::run()?,
             Command::Dev(options) => dev::run(options)?,
-            Command::Issue { bank, amount: Some(amount), order: Some(id), .. } => {
-                return issue::order::run(&bank.open()?, &id, amount);
+            Command::Issue { bank, amount: Some(amount), order, .. } => {
+                return issue::order::run(&bank.open()?, order.as_deref(), amount);
             }
-            Command::Issue { bank, amount: Some(amount), .. } => issue::run(&bank.open()?, amount)?,
             Command::Issue { bank, amount: None, .. } => issue::print_uncollected(&bank.open()?)?,
             Command::Treasury { bank, order } => {
                 let folder = bank.open()?;

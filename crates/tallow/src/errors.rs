@@ -3,6 +3,7 @@
 use crate::Cli;
 use clap::error::{ContextKind, ErrorKind};
 use clap::{CommandFactory, FromArgMatches};
+use std::io::Write;
 use std::path::Path;
 use std::process::ExitCode;
 use tallow_wallet::Failure;
@@ -37,7 +38,9 @@ pub fn main() -> ExitCode {
     let ended = cli.run();
     crate::logs::finish();
     ended.unwrap_or_else(|error| {
-        eprintln!("error: {}", hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] }));
+        let text = hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] });
+        // `eprintln!` panics if standard error is closed, which would change the status.
+        _ = writeln!(std::io::stderr(), "error: {text}");
         match error.downcast_ref() {
             Some(Failure::Unknown(_)) => EXIT_NOT_KNOWN_YET.into(),
             _ => ExitCode::FAILURE,

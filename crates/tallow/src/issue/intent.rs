@@ -110,7 +110,7 @@ impl Intent<'_> {
 /// Says what an error of [`Intent::finish`] means for the caller.
 pub fn explain(error: anyhow::Error) -> anyhow::Error {
     let is_refusal = matches!(error.downcast_ref(), Some(Failure::Refused(_)));
-    let doubt = "only a gateway says that this failed, and the same command finds any money that was made";
+    let doubt = "only a gateway says that this failed, and the same command and id find any money that was made";
     error.context(if is_refusal { doubt } else { super::AGAIN })
 }
 

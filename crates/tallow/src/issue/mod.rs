@@ -3,11 +3,12 @@
 
 mod intent;
 pub mod order;
+mod unnamed;
 
 use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
-use intent::{Attempt, Intent, explain};
+use intent::Attempt;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use std::fs::{self, File};
@@ -16,11 +17,11 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 use tallow_cashu::amount::{Typed, figure, show};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{Code, Hex, KeysetId, Sale, StatusRequest};
-use tallow_client::{Client, Failure, KeysetInfo, Outcome, Swap, random, serial};
+use tallow_cashu::{Code, KeysetId, StatusRequest};
+use tallow_client::{Client, Failure, KeysetInfo, Outcome, Swap, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
-const AGAIN: &str = "run the same command again to finish";
+const AGAIN: &str = "run the command again with the same id to finish";
 
 /// The folder in `treasury/` that has a file for each token, until it is known to be collected.
 const ISSUED: &str = "issued";
@@ -68,42 +69,6 @@ pub fn parse_amount(text: &str) -> Result<Typed> {
     Ok(amount)
 }
 
-/// Prints a token worth `amount`: the one that an earlier run for that amount left unfinished, or else a new one.
-pub fn run(folder: &BankFolder, amount: Typed) -> Result<()> {
-    let (amount, treasury) = (amount.in_unit(&folder.plan()?.unit)?, Treasury::open(folder)?);
-    let (turn, path) = (take_turn(folder)?, unfinished_path(folder, amount));
-    let mut begun = read::<Attempt>(&path)?;
-    if let Some((_, keyset)) = &begun {
-        if treasury.ask(|core| has_expired(core.client, keyset.info.id))? {
-            eprintln!("an earlier run for this amount was left until its keyset expired, so this one makes new money");
-            begun = None;
-        } else {
-            eprintln!("finishing an earlier run for this amount, saved in {}", path.display());
-        }
-    }
-    let name = begun.as_ref().and_then(|(swap, _)| Some(swap.sale.as_ref()?.first));
-    let name = name.unwrap_or_else(|| Sale::of_treasury(&Hex::<32>(random()).to_string())).name;
-    let intent = Intent { treasury: &treasury, key: folder.treasury_key()?, name, amount };
-    // Even after a refusal the swap stays saved, since a gateway may have made that up.
-    let made = intent.finish(begun, |attempt| Ok(write_atomically(&path, &serde_json::to_vec(attempt)?)?));
-    let made = made.map_err(explain)?.ok_or_else(|| {
-        Failure::Unknown(format!(
-            "a gateway says that the money is made, but gives none; {AGAIN}, or delete {}",
-            path.display()
-        ))
-    })?;
-    let issued = keep(made, folder).context(AGAIN)?;
-    crate::setup::withdraw_permits(folder);
-    print(issued.into_token(&treasury)).context(AGAIN)?;
-    // This comes last, since a run that is ended after it is taken for a finished one.
-    fs::remove_file(&path)?;
-    // The swap is forgotten, so after any other status the caller would run it again, and make new money.
-    if let Err(error) = turn.sync_all() {
-        eprintln!("warning: the token is good, but if {} is back after a crash, delete it: {error}", path.display());
-    }
-    Ok(())
-}
-
 /// Whether no coin of the keyset can be spent any more. The list is the fresher source, but a gateway that is cut off can leave
 /// a live keyset out of it.
 fn has_expired(client: &Client, id: KeysetId) -> Outcome<bool> {
@@ -136,6 +101,7 @@ fn keep(((swap, keyset), coins): (Attempt, Vec<Coin>), folder: &BankFolder) -> R
 /// Prints again what is unspent of each token that was issued, oldest first, and forgets the tokens that are spent.
 pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
     let treasury = Treasury::open(folder)?;
+    unnamed::finish_all(&treasury, folder)?;
     let (kept, mut tokens) = (folder.treasury_key_path().with_file_name(ISSUED), Vec::new());
     for entry in kept.exists().then(|| fs::read_dir(&kept)).transpose()?.into_iter().flatten() {
         let path = entry?.path();
@@ -150,11 +116,6 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
         let id = issued.coins.first().with_context(|| format!("{} has no coins", path.display()))?.id;
         issued.coins = issued.unspent(&treasury)?;
         let is_collected = issued.coins.is_empty();
-        // If its own run could not print it, the next run for that amount must not print it once more. No other token needs a
-        // turn, which a reader that has paused would keep from every run.
-        let (turn, unfinished) = (take_turn(folder)?, unfinished_path(folder, amount));
-        let saved = read::<Attempt>(&unfinished)?.map(|(swap, _)| issued_path(folder, &swap)).transpose()?;
-        let turn = (saved.as_ref() == Some(&path)).then_some(turn);
         if !is_collected {
             let (unspent, time) = (issued.amount(), tallow_protocol::format_time(issued.time));
             let what =
@@ -166,10 +127,6 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
                 print(issued.into_token(&treasury))?;
             }
         }
-        if let Some(turn) = turn {
-            fs::remove_file(unfinished)?;
-            turn.sync_all()?;
-        }
         // Another run of this command may have got there first.
         if is_collected && let Err(error) = fs::remove_file(path) {
             ensure!(error.kind() == ErrorKind::NotFound, error);
@@ -178,7 +135,7 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
     Ok(())
 }
 
-/// Runs take turns, or one would mistake another's file for unfinished work and print the same token.
+/// Runs take turns, so that two for one order do not overwrite each other's record.
 fn take_turn(folder: &BankFolder) -> Result<File> {
     let key_path = folder.treasury_key_path();
     let treasury = key_path.parent().context("the treasury's key is in no folder")?;
@@ -188,10 +145,6 @@ fn take_turn(folder: &BankFolder) -> Result<File> {
         turn.lock()?;
     }
     Ok(turn)
-}
-
-fn unfinished_path(folder: &BankFolder, amount: u64) -> PathBuf {
-    folder.treasury_key_path().with_file_name(format!("issuing-{amount}.json"))
 }
 
 /// The name follows from the swap, so a run that is finished twice keeps one file.

@@ -4,7 +4,7 @@
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
 use super::intent::{Attempt, Intent, explain};
-use super::{AGAIN, Issued, has_expired, keep, read, take_turn};
+use super::{AGAIN, Issued, has_expired, keep, read, take_turn, unnamed};
 use crate::terminal::print;
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
@@ -15,7 +15,7 @@ use tallow_cashu::Sale;
 use tallow_cashu::amount::{Typed, show};
 use tallow_client::{Keyset, Swap};
 use tallow_setup::{BankFolder, write_atomically};
-use tallow_wallet::cli::EXIT_REFUSED;
+use tallow_wallet::cli::{EXIT_REFUSED, order_id};
 
 /// What `treasury/orders/` keeps of an order, for ever.
 #[derive(Serialize, Deserialize)]
@@ -32,8 +32,11 @@ enum Progress {
 }
 
 /// Prints the order's token, which it makes if no run has.
-pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
-    let unit = folder.plan()?.unit;
+pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitCode> {
+    let plan = folder.plan()?;
+    // A trial's money is worth nothing, so a second token does no harm there.
+    let id = id.or(plan.dev.then_some(order_id::NEW)).unwrap_or_else(|| order_id::demand("issue"));
+    let (id, unit) = (&order_id::choose(id)?, plan.unit);
     let (amount, treasury, key) = (amount.in_unit(&unit)?, Treasury::open(folder)?, folder.treasury_key()?);
     let turn = take_turn(folder)?;
     let intent = Intent { treasury: &treasury, key, name: Sale::of_treasury(id).name, amount };
@@ -44,6 +47,10 @@ pub fn run(folder: &BankFolder, id: &str, amount: Typed) -> Result<ExitCode> {
             return Ok(EXIT_REFUSED.into());
         }
         Some(Record { progress: Progress::Done(issued), .. }) => Some(issued),
+        None => {
+            unnamed::refuse_retry(folder, amount)?;
+            finish(&intent, None, &path, folder).map_err(explain)?
+        }
         begun => finish(&intent, begun, &path, folder).map_err(explain)?,
     };
     drop(turn);

@@ -137,7 +137,11 @@ impl Bank {
     }
 
     pub fn issue(&self, amount: u64) -> Vec<Coin> {
-        read_token(&self.client(), &self.run(&["issue", &amount.to_string()])).coins
+        self.issue_for("new", amount)
+    }
+
+    pub fn issue_for(&self, order: &str, amount: u64) -> Vec<Coin> {
+        read_token(&self.client(), &self.run(&["issue", &amount.to_string(), "--order", order])).coins
     }
 
     /// Checks that the treasury key in this folder gets no mark, and that its notes are refused for good.

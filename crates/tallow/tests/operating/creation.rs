@@ -88,7 +88,10 @@ impl Site {
     }
 
     fn pay(&self) -> Paid {
-        Paid::new(&self.client(), read_token(&self.client(), &succeed(&self.operator(), &["issue", "7"])).coins)
+        Paid::new(
+            &self.client(),
+            read_token(&self.client(), &succeed(&self.operator(), &["issue", "7", "--order=new"])).coins,
+        )
     }
 
     /// Stops the machines, and takes away what a reboot would.

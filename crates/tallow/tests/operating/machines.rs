@@ -46,7 +46,7 @@ fn a_bank_comes_up_from_its_plan_and_serves_tls() {
         Process::spawn(Command::new(TALLOW).args(["start", "--new-bank"]).arg(machine).stderr(Stdio::null())).unwrap()
     });
     succeed(dir, &["status", "--wait=2min"]);
-    let printed = succeed(dir, &["issue", "21"]);
+    let printed = succeed(dir, &["issue", "21", "--order=new"]);
 
     renew_public_certificate(dir);
     let client = Client::new(&Plan::read(&dir.join("bank.toml")).unwrap().urls, Some(&certificate)).unwrap();

@@ -198,10 +198,10 @@ fn an_issue_that_has_cleared_makes_no_more_money_whatever_a_proxy_says_of_it() {
             ((path, reply.0) == ("/v1/swap", 200)).then(|| [12002, 12002, 10001].get(replies.fetch_add(1, Relaxed)));
         code.flatten().map_or(reply, |code| (400, json!({ "code": code, "detail": "" }).to_string().into()))
     });
-    let refused = tallow(bank.dir(), &["issue", "8"]);
+    let refused = tallow(bank.dir(), &["issue", "8", "--order=1"]);
     let remarks = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && remarks.contains("the same command"), "{remarks}");
-    let token = bank.run(&["issue", "8"]);
+    let token = bank.run(&["issue", "8", "--order=1"]);
     assert_eq!((bank.run(&["issue", "--uncollected"]), &money(&bank)["outstanding"]), (token, &json!(8)));
 }
 

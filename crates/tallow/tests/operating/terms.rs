@@ -55,7 +55,7 @@ fn what_a_limit_holds_up_goes_through_once_it_is_raised() {
     run(&bank, "issue 400");
     let held = [
         ("issue 401 --order large".to_owned(), "limit of 400 for an issue"),
-        ("issue 61".into(), "limit of 900 outstanding"),
+        ("issue 61 --order more".into(), "limit of 900 outstanding"),
         (format!("treasury deposit {request} p1"), "limit of 100 for a deposit"),
         ("wallet -w alice deposit 102".into(), "pay nothing yet"),
         ("wallet -w alice withdraw 51 DE01 --order late".into(), "limit of 50 for a payout"),
@@ -83,11 +83,11 @@ fn a_pause_outlasts_a_restart_and_stops_no_payment_and_no_retry() {
     run(&bank, &format!("treasury deposit {first} p1"));
     run(&bank, "pause deposits payouts");
     await_info(&bank, "/nuts/5/disabled", json!(true));
-    is_held_up(&bank, "wallet -w alice withdraw 1 DE01", "paused payouts");
-    run(&bank, "wallet -w alice send 3");
+    is_held_up(&bank, "wallet -w alice withdraw 1 DE01 --order new", "paused payouts");
+    run(&bank, "wallet -w alice send 3 --order new");
     run(&bank, "resume payouts");
     await_info(&bank, "/nuts/5/disabled", json!(false));
-    run(&bank, "wallet -w alice withdraw 1 DE01");
+    run(&bank, "wallet -w alice withdraw 1 DE01 --order new");
 
     bank.restart(&[]);
     bank.await_health();

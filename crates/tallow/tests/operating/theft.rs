@@ -57,8 +57,11 @@ fn after_a_revocation_no_forgery_clears_and_every_honest_coin_comes_back_once() 
         run(&bank, &format!("wallet -w {name} --patience {}s {command}", PATIENCE.as_secs()))
     };
     ["alice", "shop", "asleep", "payer"].into_iter().for_each(|name| open_wallet(&bank, name, 1000));
-    let (earlier, sent, unsettled) =
-        (Paid::new(&client, bank.issue(8)), wallet("payer", "send 5"), wallet("payer", "send 6 --json"));
+    let (earlier, sent, unsettled) = (
+        Paid::new(&client, bank.issue(8)),
+        wallet("payer", "send 5 --order new"),
+        wallet("payer", "send 6 --json --order new"),
+    );
     let locked = wallet("payer", &format!("pay {}", wallet("shop", "invoice 7 --lock 1h")));
     let old_treasury = copy_of(&bank, &["treasury"]);
     fail(bank.dir(), &["revoke"], "rotate seed");
@@ -132,7 +135,7 @@ fn after_a_revocation_no_forgery_clears_and_every_honest_coin_comes_back_once() 
     assert!(run(&bank, "revoke").contains(&days[0].bank.to_string()));
     assert_ne!(days[0].bank, client.receipt_key().into_result().unwrap());
     assert_eq!(crate::bank::tallow(old_treasury.path(), &["issue", "1"]).status.code(), Some(4));
-    wallet("asleep", "withdraw 9 DE01");
+    wallet("asleep", "withdraw 9 DE01 --order new");
     assert!(run(&bank, "treasury payouts --after 0").contains("DE01"));
 }
 
@@ -154,6 +157,6 @@ fn a_coin_whose_output_was_lost_holds_up_no_other() {
     bank.restart(&[]);
     follow(&bank);
     ["rotate seed", "revoke"].iter().for_each(|command| _ = run(&bank, command));
-    run(&bank, "wallet -w alice withdraw 3 DE01");
+    run(&bank, "wallet -w alice withdraw 3 DE01 --order new");
     assert_eq!(balance(&bank, "alice"), 997);
 }

@@ -277,12 +277,15 @@ fn a_gateway_cannot_hide_a_deposit_behind_an_old_page() {
 }
 
 #[test]
-fn an_issue_whose_token_was_never_seen_is_finished_by_the_next() {
+fn an_issue_whose_token_was_never_seen_is_finished_by_its_retry() {
     let bank = Bank::start(&[]);
     let mut unseen = std::process::Command::new(env!("CARGO_BIN_EXE_tallow"));
-    unseen.args(["issue", "8", "--dir"]).arg(bank.dir()).stdout(std::fs::File::create("/dev/full").unwrap());
+    unseen
+        .args(["issue", "8", "--order=1", "--dir"])
+        .arg(bank.dir())
+        .stdout(std::fs::File::create("/dev/full").unwrap());
     assert!(!unseen.output().unwrap().status.success());
-    let (finished, next) = (bank.issue(8), bank.issue(8));
+    let (finished, next) = (bank.issue_for("1", 8), bank.issue(8));
     assert!(exchange(&bank.client(), &[finished, next].concat()).into_result().is_ok());
     let audit: Value = serde_json::from_str(&bank.run(&["audit", "--json"])).unwrap();
     assert_eq!(audit["money"]["outstanding"].to_string().trim_matches('"'), "16", "{audit}");

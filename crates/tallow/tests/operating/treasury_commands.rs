@@ -82,39 +82,13 @@ fn an_issue_that_is_ended_while_it_waits_for_its_mark_makes_its_money_once() {
         reply
     });
     let mut command = Command::new(TALLOW);
-    let mut first = command.current_dir(bank.dir()).args(["issue", "100"]).stdout(Stdio::null()).spawn().unwrap();
+    let mut first =
+        command.current_dir(bank.dir()).args(["issue", "100", "--order=1"]).stdout(Stdio::null()).spawn().unwrap();
     until("the call for a mark", || *stage.lock().unwrap() == "waiting");
     first.kill().and_then(|()| first.wait()).unwrap();
     *stage.lock().unwrap() = "over";
-    exchange(&bank.client(), &bank.issue(100)).into_result().unwrap();
+    exchange(&bank.client(), &bank.issue_for("1", 100)).into_result().unwrap();
     assert_eq!(money(&bank)["outstanding"], 100);
-}
-
-/// What `tallow issue 7` makes if its last sync does this, in C, and it is run again unless it exits with 0.
-fn issued_when_the_last_sync_runs(fault: &str) -> Value {
-    let bank = Bank::start(&[]);
-    let (source, library) = (bank.dir().join("fault.c"), bank.dir().join("fault.so"));
-    let text = format!(
-        "#include <errno.h>\n#include <fcntl.h>\n#include <signal.h>\n#include <string.h>\n#include <unistd.h>\n\
-         static int is_last;\n\
-         int unlink(const char *path) {{ is_last |= !!strstr(path, \"issuing-7.json\"); return unlinkat(AT_FDCWD, path, 0); }}\n\
-         int fsync(int file) {{ if (is_last) {{ {fault}; return -1; }} return fdatasync(file); }}"
-    );
-    std::fs::write(&source, text).unwrap();
-    assert!(Command::new("cc").args(["-shared", "-fPIC", "-o"]).args([&library, &source]).status().unwrap().success());
-    let mut command = Command::new(TALLOW);
-    let first = command.current_dir(bank.dir()).args(["issue", "7"]).env("LD_PRELOAD", library).output().unwrap();
-    assert!(first.stdout.starts_with(b"cashuB") && !(first.status.success() && first.stderr.is_empty()), "{first:?}");
-    if !first.status.success() {
-        bank.issue(7);
-    }
-    money(&bank)["outstanding"].take()
-}
-
-/// shop-11
-#[test]
-fn an_issue_whose_last_sync_fails_makes_its_money_once() {
-    assert_eq!(issued_when_the_last_sync_runs("errno = EIO"), 7);
 }
 
 /// treasury-7
@@ -178,20 +152,63 @@ fn a_slow_command_shows_the_mark_that_a_quicker_one_has_kept_meanwhile() {
     assert_eq!(std::fs::read_to_string(bank.dir().join("treasury/seen.json")).unwrap(), "newer");
 }
 
+/// Leaves what release 0.6.0 left of an `issue` without an id that was killed, before or after its swap was sent.
+fn leave_unfinished_issue(bank: &Bank, amount: u64, is_sent: bool) {
+    let key = tallow_setup::BankFolder::new(bank.dir()).unwrap().treasury_key().unwrap();
+    let keyset = bank.client().active_keyset().into_result().unwrap();
+    let name = tallow_cashu::Sale::of_treasury(&amount.to_string()).name;
+    let swap = tallow_wallet::Swap::issue(&key, keyset.info.id, amount, tallow_wallet::random).bound_to(name, &key);
+    if is_sent {
+        bank.client().swap(&swap, &keyset).into_result().unwrap();
+    }
+    let path = bank.dir().join(format!("treasury/issuing-{amount}.json"));
+    std::fs::write(path, serde_json::to_vec(&(swap, keyset)).unwrap()).unwrap();
+}
+
+/// trail-20, kc-6
+#[test]
+fn an_issue_that_an_earlier_release_left_unfinished_makes_its_money_once() {
+    let bank = Bank::start(&[]);
+    for (amount, is_sent) in [(100, true), (200, false)] {
+        leave_unfinished_issue(&bank, amount, is_sent);
+        fail(bank.dir(), &["issue", &amount.to_string(), "--order=new"], "--uncollected");
+        exchange(&bank.client(), &read_token(&bank.client(), &bank.run(&["issue", "--uncollected"])).coins)
+            .into_result()
+            .unwrap();
+    }
+    assert_eq!(money(&bank)["outstanding"], 300);
+    bank.issue(100);
+}
+
+/// trail-20, kc-6
+#[test]
+fn a_real_bank_issues_only_under_an_id() {
+    let bank = Bank::start(&[]);
+    bank.edit_plan(|plan| plan.replace("dev = true", "archive = \"none\""));
+    let refused = tallow(bank.dir(), &["issue", "7"]);
+    let remarks = String::from_utf8_lossy(&refused.stderr);
+    assert!(refused.status.code() == Some(2) && remarks.contains("`--order new`"), "{refused:?}");
+    let first = tallow(bank.dir(), &["issue", "7", "--order=new"]);
+    let remarks = String::from_utf8(first.stderr).unwrap();
+    let id = remarks.lines().next().unwrap().rsplit(' ').next().unwrap();
+    assert_eq!(bank.run(&["issue", "7", "--order", id]).as_bytes(), first.stdout);
+    assert_eq!(money(&bank)["outstanding"], 7);
+}
+
 /// treasury-9
 #[test]
 fn an_unfinished_issue_whose_keyset_has_expired_gives_way_to_good_money() {
     let bank = Bank::start(&["--epoch=3s", "--spendable=10s", "--retry-window=4s"]);
-    for amount in ["100", "200"] {
-        let mut unseen = Command::new(TALLOW);
-        unseen.args(["issue", amount]).current_dir(bank.dir()).stdout(std::fs::File::create("/dev/full").unwrap());
-        assert!(!unseen.output().unwrap().status.success());
-    }
+    [100, 200].into_iter().for_each(|amount| leave_unfinished_issue(&bank, amount, true));
+    let saved = std::fs::read(bank.dir().join("treasury/issuing-100.json")).unwrap();
     let (client, keyset) = (bank.client(), bank.client().active_keyset().into_result().unwrap().info.id);
     let listing = || client.keysets().into_result().unwrap().into_iter().find(|info| info.id == keyset);
     until("the keyset to expire", || listing().is_none_or(|info| info.expired));
+    assert_eq!(bank.run(&["issue", "--uncollected"]), "");
     exchange(&client, &bank.issue(200)).into_result().unwrap();
     until("the keyset to be archived", || listing().is_none());
+    std::fs::write(bank.dir().join("treasury/issuing-100.json"), saved).unwrap();
+    assert_eq!(bank.run(&["issue", "--uncollected"]), "");
     exchange(&client, &bank.issue(100)).into_result().unwrap();
     assert_eq!(bank.run(&["issue", "--uncollected"]), "");
 }
@@ -235,9 +252,9 @@ fn a_payment_id_may_look_like_a_token_or_like_seed_words() {
 fn an_issue_that_is_in_doubt_has_the_status_that_says_to_run_it_again() {
     let bank = Bank::start(&[]);
     let is_withheld = withhold_marks_after(&bank, "/v1/swap");
-    assert_eq!(tallow(bank.dir(), &["issue", "5"]).status.code(), Some(4));
+    assert_eq!(tallow(bank.dir(), &["issue", "5", "--order=1"]).status.code(), Some(4));
     is_withheld.store(false, SeqCst);
-    bank.issue(5);
+    bank.issue_for("1", 5);
     assert_eq!(money(&bank)["outstanding"], 5);
 }
 

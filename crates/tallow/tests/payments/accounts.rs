@@ -34,8 +34,8 @@ fn a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected() {
     let withdraw = ["withdraw", "21", "DE89 3704 0044 0532 0130 00", "--order=rent"];
     assert!([&ann, &ann, &snapshot].iter().all(|user| user.ok(&withdraw).starts_with("withdrawn: 21 sat")));
     assert_eq!(ann.once(&["withdraw", "21", "elsewhere", "--order=rent"]).status, 3);
-    assert_eq!(ann.once(&["withdraw", "80", "elsewhere"]).status, 1);
-    ann.ok(&["withdraw", "9", "not an iban"]);
+    assert_eq!(ann.once(&["withdraw", "80", "elsewhere", "--order=new"]).status, 1);
+    ann.ok(&["withdraw", "9", "not an iban", "--order=new"]);
     assert_eq!(ann.ok(&["balance"]), "70 sat");
     let feed = town.operate(&["treasury", "payouts", "--after=0"]);
     let payouts: Vec<Value> = feed.lines().map(|line| line.parse().unwrap()).collect();
@@ -154,8 +154,14 @@ fn amounts_in_dollars_are_shown_at_their_value() {
     assert!(paid.remarks.contains("for 12.50"), "{paid:?}");
     bob.ok(&["receive", &paid.out]);
     assert_eq!(ann.ok(&["settle", &invoice]), "taken: 12.50 went to the payee, by the invoice's own spend");
-    assert!(ann.once(&["send", "2.00"]).remarks.contains("2.00 usd, fees included, and the wallet has 1.50 usd"));
-    assert!(ann.ok(&["history", "--csv"]).contains(",12.50,") && ann.once(&["send", "1.005"]).status == 1);
+    assert!(
+        ann.once(&["send", "2.00", "--order=new"])
+            .remarks
+            .contains("2.00 usd, fees included, and the wallet has 1.50 usd")
+    );
+    assert!(
+        ann.ok(&["history", "--csv"]).contains(",12.50,") && ann.once(&["send", "1.005", "--order=new"]).status == 1
+    );
 }
 
 #[test]

@@ -39,22 +39,19 @@ fn a_backup_hands_over_no_token_that_its_original_took_back() {
 #[test]
 fn a_backup_does_not_repeat_a_withdrawal_that_may_be_unreported() {
     let town = Town::start(&[]);
-    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account"]);
+    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account", "--order=rent"]);
     assert_eq!(Reply::from(ann.command(&withdraw).stdout(closed_pipe()).output().unwrap()).status, 4);
     let backup = back_up(&town, &ann, "backup");
-    (0..2).for_each(|_| assert_untraced(&backup.once(&withdraw)));
+    (0..2).for_each(|_| assert!(backup.ok(&withdraw).starts_with("withdrawn: 10 sat")));
     assert_eq!(backup.ok(&["balance"]), "90 sat");
-    backup.ok(&withdraw);
-    assert_eq!(backup.ok(&["balance"]), "80 sat");
 }
 
 /// fob-4
 #[test]
 fn a_backup_does_not_call_a_quote_new_money_if_it_cannot_know() {
     let town = Town::start(&[]);
-    let (withdrawal, shop) = (town.user("ann").json(&["withdraw", "80", "account"]), Customer::new(&town, "shop"));
-    town.operate(&["treasury", "reject", "1"]);
-    let claim = ["deposit", "--quote", withdrawal["refund"].as_str().unwrap()];
+    let (quote, shop) = (town.refund_quote("ann"), Customer::new(&town, "shop"));
+    let claim = ["deposit", "--quote", &quote];
     interrupt(&shop, "/v1/mint/treasury", &claim);
     let backup = back_up(&town, &shop.user, "backup");
     shop.user.ok(&claim);

@@ -89,7 +89,7 @@ fn evidence_and_results_are_synced_before_the_command_ends() {
 fn an_uncollected_token_is_taken_back_and_expired_coins_are_not_money() {
     let town = Town::start(&["--epoch=5s", "--spendable=50s", "--retry-window=1h"]);
     let (sleeper, sender) = (town.user("sleeper"), town.user("sender"));
-    let sent = sender.once(&["send", "21"]);
+    let sent = sender.once(&["send", "21", "--order=new"]);
     let date = sent.remarks.split_once("The last day to collect it is ").unwrap().1.split_once(". ").unwrap().0;
     let (deadline, began) =
         (std::time::UNIX_EPOCH + Duration::from_secs(tallow_time::parse(date).unwrap()), Instant::now());
@@ -193,7 +193,7 @@ fn a_wallet_moves_to_new_gateways_of_its_own_bank_only() {
     user.ok(&["gateways", "--url", &town.url]);
     let received = user.once(&["receive", &token]);
     assert_eq!((received.status, received.remarks.as_str()), (0, ""));
-    assert_eq!(tallow_wallet::find_token(&user.ok(&["send", "1"])).unwrap().mint, town.url);
+    assert_eq!(tallow_wallet::find_token(&user.ok(&["send", "1", "--order=new"])).unwrap().mint, town.url);
 }
 
 #[test]

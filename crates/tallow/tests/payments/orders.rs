@@ -22,7 +22,7 @@ fn a_sale_is_reported_though_its_command_is_killed_as_it_exits() {
 fn a_snapshot_gives_each_order_the_outcome_that_it_had() {
     let town = Town::start(&[]);
     let (payer, shop) = (town.user("payer"), town.user("shop"));
-    let [first, second] = [(); 2].map(|()| payer.ok(&["send", "21"]));
+    let [first, second] = [(); 2].map(|()| payer.ok(&["send", "21", "--order=new"]));
     let [snapshot, unaware] = ["snapshot", "unaware"].map(|name| town.snapshot(&shop, name));
     let invoice = shop.ok(&["invoice", "21", "--order=sold"]);
     shop.ok(&["receive", &first, "--order=sold"]);
@@ -99,7 +99,7 @@ fn an_order_keeps_its_terms() {
 fn an_old_token_pays_no_invoice_that_was_written_after_a_rollback() {
     let town = Town::start(&[]);
     let (payer, shop) = (town.user("payer"), town.user("shop"));
-    let (snapshot, token) = (town.snapshot(&shop, "snapshot"), payer.ok(&["send", "21"]));
+    let (snapshot, token) = (town.snapshot(&shop, "snapshot"), payer.ok(&["send", "21", "--order=new"]));
     shop.ok(&["receive", &token, "--invoice", &shop.ok(&["invoice", "21"])]);
 
     let (unpaid, moved) = (snapshot.ok(&["invoice", "21"]), User::new(town.path("moved")));

@@ -33,35 +33,60 @@ fn a_token_that_is_saved_for_an_order_is_new_money_only_for_that_order() {
     assert_eq!(shop.user.json(&sale)["repeat"], false);
 }
 
-/// pocket-16
+/// trail-20, kc-6
 #[test]
-fn a_payment_without_an_id_is_resumed_until_it_is_reported() {
+fn money_leaves_only_under_an_id() {
     let town = Town::start(&[]);
-    let ann = Customer::new(&town, "ann");
-    ann.user.ok(&["receive", &town.issue(100)]);
-    let (withdraw, send) = (&["withdraw", "10", "account"][..], &["send", "10"][..]);
-    for (lost, command, left) in
-        [("/v1/swap", withdraw, 90), ("/v1/melt/treasury", withdraw, 80), ("/v1/swap", send, 70)]
-    {
-        interrupt(&ann, lost, command);
-        ann.user.ok(command);
-        assert_eq!(ann.user.json(&["balance"])["available"], left, "{command:?} without {lost}");
+    let ann = town.user("ann");
+    for command in [&["send", "10"][..], &["withdraw", "10", "account"]] {
+        let refused = ann.once(command);
+        assert!(refused.status == 2 && refused.remarks.contains("`--order new`"), "{refused:?}");
+        let with_new_id = [command, &["--order=new"]].concat();
+        assert_eq!(Reply::from(ann.command(&with_new_id).stderr(closed_pipe()).output().unwrap()).status, 1);
     }
-    assert_ne!(ann.user.ok(send), ann.user.ok(send));
+    assert_eq!(ann.ok(&["balance"]), "100 sat");
+    assert_ne!(ann.ok(&["send", "10", "--order=new"]), ann.ok(&["send", "10", "--order=new"]));
+}
 
-    // Neither other terms nor a run after `balance` are the same payment.
-    interrupt(&ann, "/v1/swap", withdraw);
-    for command in [&["withdraw", "10", "other account"][..], &["balance"], withdraw] {
-        ann.user.ok(command);
+/// trail-20, kc-6
+#[test]
+fn a_payment_is_made_once_though_its_first_run_is_killed_as_it_exits() {
+    let town = Town::start(&[]);
+    let (ann, remarks) = (town.user("ann"), town.path("remarks"));
+    for (command, left) in [(&["send", "30"][..], 70), (&["withdraw", "30", "account"], 40)] {
+        let mut first = ann.command(&[command, &["--order=new"]].concat());
+        let result = town.kill_at_exit(first.stderr(std::fs::File::create(&remarks).unwrap()));
+        let said = std::fs::read_to_string(&remarks).unwrap();
+        let id = said.lines().next().unwrap().rsplit(' ').next().unwrap();
+        assert_eq!(ann.ok(&[command, &["--order", id]].concat()), result.trim_end());
+        assert_eq!(ann.json(&["balance"])["available"], left);
     }
-    assert_eq!(ann.user.json(&["balance"])["available"], 20);
+}
+
+/// Release 0.6.0 resumed such a payment when its command was run again (pocket-16, fob-3).
+#[test]
+fn a_payment_that_an_earlier_release_left_unreported_is_not_made_again_under_a_new_id() {
+    let town = Town::start(&[]);
+    let (ann, backup) = (town.user("ann"), User::new(town.path("backup")));
+    let (id, again) = (town.withdraw_unreported(&ann, 30), ["withdraw", "30", "account", "--order=new"]);
+    let is_refused = |user: &User| {
+        let reply = user.once(&again);
+        reply.status == 1 && reply.remarks.contains(&format!("settle {id}"))
+    };
+    assert!(is_refused(&ann));
+    assert_eq!(ann.ok(&["balance"]), "70 sat");
+    ann.ok(&["backup", backup.folder.to_str().unwrap()]);
+    assert!(is_refused(&ann) && is_refused(&backup));
+    assert_eq!(ann.json(&["settle", &id])["state"], "withdrawn");
+    ann.ok(&again);
+    assert_eq!(ann.ok(&["balance"]), "40 sat");
 }
 
 /// pocket-18
 #[test]
 fn a_withdrawal_whose_result_cannot_be_printed_gives_4_and_is_made_once() {
     let town = Town::start(&[]);
-    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account", "--json"]);
+    let (ann, withdraw) = (town.user("ann"), ["withdraw", "10", "account", "--json", "--order=rent"]);
     assert_eq!(Reply::from(ann.command(&withdraw).stdout(closed_pipe()).output().unwrap()).status, 4);
     let unlogged = Reply::from(ann.command(&withdraw).stderr(closed_pipe()).output().unwrap());
     assert!(unlogged.status == 0 && unlogged.out.contains("withdrawn"), "{unlogged:?}");
@@ -72,12 +97,7 @@ fn a_withdrawal_whose_result_cannot_be_printed_gives_4_and_is_made_once() {
 #[test]
 fn the_command_that_finishes_a_withdrawal_shows_its_refund_quote() {
     let town = Town::start(&[]);
-    let ann = Customer::new(&town, "ann");
-    ann.user.ok(&["receive", &town.issue(100)]);
-    interrupt(&ann, "/v1/melt/treasury", &["withdraw", "80", "account"]);
-    let remarks = ann.user.once(&["balance"]).remarks;
-    let quote = remarks.split([' ', '`']).find(|word| word.starts_with("refund")).expect("no quote was shown");
-    town.operate(&["treasury", "reject", "1"]);
+    let quote = &town.refund_quote("ann");
     assert_eq!(town.restored("ann").ok(&["deposit", "--quote", quote]), "cleared: 80 sat");
 }
 
@@ -85,9 +105,8 @@ fn the_command_that_finishes_a_withdrawal_shows_its_refund_quote() {
 #[test]
 fn a_quote_is_new_money_once() {
     let town = Town::start(&[]);
-    let (withdrawal, shop) = (town.user("ann").json(&["withdraw", "80", "account"]), town.user("shop"));
-    town.operate(&["treasury", "reject", "1"]);
-    let claim = || shop.once(&["deposit", "--quote", withdrawal["refund"].as_str().unwrap()]).status;
+    let (quote, shop) = (town.refund_quote("ann"), town.user("shop"));
+    let claim = || shop.once(&["deposit", "--quote", &quote]).status;
     assert_eq!([claim(), claim()], [0, 5]);
 }
 
@@ -141,17 +160,6 @@ fn a_token_without_an_id_gives_0_though_its_first_run_is_killed_as_it_exits() {
     let (shop, token) = (town.user("shop"), town.issue(21));
     town.kill_at_exit(&mut shop.command(&["receive", &token]));
     assert_ne!(shop.once(&["receive", &token]).status, 5, "a sale never gave 0");
-}
-
-#[test]
-#[ignore = "known bug: trail-20, kc-6"]
-#[should_panic(expected = "the money was sent twice")]
-fn a_payment_without_an_id_is_made_once_though_its_first_run_is_killed_as_it_exits() {
-    let town = Town::start(&[]);
-    let ann = town.user("ann");
-    town.kill_at_exit(&mut ann.command(&["send", "30"]));
-    ann.once(&["send", "30"]);
-    assert_ne!(ann.json(&["balance"])["available"], 40, "the money was sent twice");
 }
 
 /// basket-5

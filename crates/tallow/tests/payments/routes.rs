@@ -68,7 +68,10 @@ fn a_password_in_the_url_goes_to_the_bank_and_nowhere_else() {
     user.init(&url);
     user.ok(&["receive", &town.issue(100)]);
     for _ in 0..2 {
-        assert_eq!(tallow_wallet::find_token(&user.ok(&["send", "1"])).unwrap().mint, format!("http://{address}"));
+        assert_eq!(
+            tallow_wallet::find_token(&user.ok(&["send", "1", "--order=new"])).unwrap().mint,
+            format!("http://{address}")
+        );
         assert!(!tallow_wallet::find_invoice(&user.ok(&["invoice", "1"])).unwrap().mint.contains("hunter2"));
         user.ok(&["gateways", "--url", &url]);
     }

@@ -116,7 +116,7 @@ fn answers_that_go_round_in_a_circle_are_no_progress() {
     ann.set(move |path| {
         (path == "/v1/swap" && count.next()? < 100).then(|| (400, br#"{"code":11001,"detail":""}"#.into()))
     });
-    assert_eq!(ann.status(&["send", "21"]), 4);
+    assert_eq!(ann.status(&["send", "21", "--order=new"]), 4);
 }
 
 /// wallet-7

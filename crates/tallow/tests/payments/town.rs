@@ -61,6 +61,27 @@ impl Town {
         user
     }
 
+    /// Makes a withdrawal without an id, as release 0.6.0 did if it was killed before its report. Returns the wallet's id for it.
+    pub fn withdraw_unreported(&self, user: &User, amount: u64) -> String {
+        use tallow_wallet::orders::{Online, Wallet};
+        let wallet = Wallet::open(&tallow_disk::OsDisk::new(&user.folder).unwrap(), tallow_wallet::random()).unwrap();
+        let client = tallow_wallet::Client::new(std::slice::from_ref(&self.url), None).unwrap();
+        let mut online = Online::new(wallet, client, Duration::from_secs(120));
+        let key = online.order(|shop| shop.withdraw(None, amount, "account")).unwrap();
+        online.shop(|shop| shop.set_remark("unreported", &[key])).unwrap();
+        online.finish(key).unwrap();
+        key.id().to_string()
+    }
+
+    /// The quote that refunds a rejected payout of 80 to whoever has it. A withdrawal with an id shows none.
+    pub fn refund_quote(&self, name: &str) -> String {
+        let user = self.user(name);
+        self.withdraw_unreported(&user, 80);
+        let remarks = user.once(&["balance"]).remarks;
+        self.operate(&["treasury", "reject", "1"]);
+        remarks.split([' ', '`']).find(|word| word.starts_with("refund")).expect("no quote was shown").into()
+    }
+
     /// Returns once the bank issues from a new seed.
     pub fn rotate_seed(&self) {
         let client = tallow_wallet::Client::new(std::slice::from_ref(&self.url), None).unwrap();

@@ -340,7 +340,7 @@ fn an_old_backup_that_is_copied_over_the_folder_undoes_nothing() {
         copy_folder(&user, &backup);
         let receive = ["receive", "--file", &fixture.path("ordinary.token")];
         user.ok(&receive);
-        fixture.user("bob").ok(&["receive", &user.ok(&["send", "90"])]);
+        fixture.user("bob").ok(&["receive", &user.ok(&["send", "90", "--order=new"])]);
         copy_folder(&User::new(backup.folder.join(".")), &user);
         assert_eq!(user.once(&receive).status, 5);
         assert_eq!(user.ok(&["balance"]).lines().next(), Some("5 sat"));
@@ -355,7 +355,7 @@ fn a_damaged_file_costs_only_its_own_deal_and_an_old_password_is_not_published()
     let mut settings = read_json(&user.folder.join("settings.json"));
     settings["content"]["mint"] = json!("https://till:hunter2@bank.example");
     fs::write(user.folder.join("settings.json"), settings.to_string()).unwrap();
-    let sent = user.once(&["send", "90"]);
+    let sent = user.once(&["send", "90", "--order=new"]);
     assert!(sent.remarks.contains("deal-0000"), "{sent:?}");
     assert_eq!(sent.out.parse::<Token>().unwrap().mint, "https://bank.example");
 }

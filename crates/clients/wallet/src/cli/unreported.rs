@@ -1,5 +1,7 @@
-//! The orders that a command has begun, and whose result none has reported. Without `--order`, only such a token is new
-//! money, and only such a payment is resumed.
+//! The tokens and quotes whose result no command has reported. Without `--order`, only those count as new money, so that a
+//! token which a customer shows twice gives status 0 once.
+//!
+//! Release 0.6.0 also listed its payments that had no id. Those stay listed until `settle` has said what became of them.
 
 use crate::orders::{Error, Key, Shop, Standing, Task};
 use std::collections::BTreeSet;
@@ -31,35 +33,17 @@ pub fn remove(shop: &mut Shop, key: Key) -> Result<(), Error> {
     if all.remove(&key) { shop.set_remark(REMARK, &all) } else { Ok(()) }
 }
 
-/// The payment on these terms, if there is one. It is a withdrawal if it has a destination.
-pub fn payment(shop: &mut Shop, amount: u64, destination: Option<&str>) -> Result<Option<Key>, Error> {
-    for key in payments(shop)? {
-        match shop.order(key)?.map(|order| order.task) {
-            Some(Task::Pay(it))
-                if it.amount == amount && it.payout.as_ref().map(|it| &*it.quote.destination) == destination =>
-            {
-                return Ok(Some(key));
-            }
-            Some(_) => {}
-            // It was never started.
-            None => remove(shop, key)?,
+/// A payment on these terms that release 0.6.0 began without an id, and never reported. A withdrawal has a destination.
+pub fn old_payment(shop: &mut Shop, amount: u64, destination: Option<&str>) -> Result<Option<Key>, Error> {
+    for key in all(shop)? {
+        if let Some(Task::Pay(it)) = shop.order(key)?.map(|order| order.task)
+            && it.amount == amount
+            && it.payout.as_ref().map(|it| &*it.quote.destination) == destination
+        {
+            return Ok(Some(key));
         }
     }
     Ok(None)
-}
-
-/// For `balance`, which has shown what became of these. A later payment on the same terms is then meant as another.
-pub fn drop_finished_payments(shop: &mut Shop) -> Result<(), Error> {
-    for key in payments(shop)? {
-        if shop.standing(key)? != Some(Standing::Working) {
-            remove(shop, key)?;
-        }
-    }
-    Ok(())
-}
-
-fn payments(shop: &mut Shop) -> Result<Vec<Key>, Error> {
-    Ok(all(shop)?.into_iter().filter(|key| matches!(key, Key::Out(_))).collect())
 }
 
 /// For a copy of a folder, whose original may have gone on to report any of them.
@@ -70,8 +54,7 @@ pub fn note_copy(shop: &mut Shop) -> Result<(), Error> {
             // The bank tells a copy that has saved no mint whether another has minted the quote.
             (Key::In(_), Some(Standing::Requested(_))) => (true, false),
             (Key::In(_), standing) => (standing == Some(Standing::Working), true),
-            (Key::Out(_), None) => (false, false),
-            (Key::Out(_), Some(standing)) => (true, standing != Standing::Working),
+            (Key::Out(_), _) => (true, false),
         };
         is_in_doubt.then(|| shop.set_remark(&doubt_row(key), &())).transpose()?;
         kept.extend(is_kept.then_some(key));

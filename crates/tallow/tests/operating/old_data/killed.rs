@@ -161,7 +161,7 @@ fn it_opens_with_its_wallets_and_its_vault() {
         }
         assert!(wallet("bob", &["receive", "--file", "token.txt"]).starts_with("cleared: 21 sat"));
         assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
-        let rest = wallet("alice", &["send", "979"]);
+        let rest = wallet("alice", &["send", "979", "--order=new"]);
         wallet("bob", &["receive", rest.trim()]);
         assert!(wallet("bob", &["balance"]).contains("1000 sat"));
 

@@ -1,11 +1,11 @@
 //! `pay`, `send` and `settle`.
 
 use super::selling::Given;
-use super::{Session, check_memo};
+use super::{Session, check_memo, in_doubt};
 use crate::Invoice;
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
-use crate::cli::{EXIT_NOT_KNOWN_YET, EXIT_REFUSED, describe, unreported};
+use crate::cli::{EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, Key, OrderId, Shop, Standing, Task};
 use anyhow::{Result, bail, ensure};
 use std::path::Path;
@@ -30,44 +30,24 @@ impl Session {
         Ok(())
     }
 
-    pub fn send(&mut self, order: Option<&OrderId>, amount: u64) -> Result<ExitCode> {
-        self.pay_out(order, amount, None, Self::hand_over)
+    pub fn send(&mut self, order: &OrderId, amount: u64) -> Result<ExitCode> {
+        self.refuse_old_retry(order, amount, None)?;
+        self.order(|shop| shop.send(Some(order), amount), Self::hand_over)
     }
 
-    /// Sends, or withdraws to a destination. A run without an id may be a retry, so it resumes an unreported payment on its terms.
-    pub(super) fn pay_out(
-        &mut self,
-        order: Option<&OrderId>,
-        amount: u64,
-        destination: Option<&str>,
-        report: impl FnOnce(&mut Self, Key) -> Result<ExitCode>,
-    ) -> Result<ExitCode> {
-        let start = |shop: &mut Shop| match destination {
-            Some(destination) => shop.withdraw(order, amount, destination),
-            None => shop.send(order, amount),
+    /// A retry of a payment that release 0.6.0 left unreported comes under a new id, since that payment has none. It would pay twice.
+    pub(super) fn refuse_old_retry(&mut self, order: &OrderId, amount: u64, destination: Option<&str>) -> Result<()> {
+        let find = |shop: &mut Shop| match unreported::old_payment(shop, amount, destination)? {
+            Some(old) if shop.order(Key::Out(shop.id_of(order)))?.is_none() => Ok(Some(old.id())),
+            _ => Ok(None),
         };
-        if order.is_some() {
-            return self.order(start, report);
+        if let Some(id) = self.online.shop(find).map_err(|error| in_doubt(error.into()))? {
+            bail!(
+                "nothing was started, since an earlier release began a payment on these terms and never reported it. Run \
+                 `tallow wallet settle {id}`, and pay again only if that says `back` or `not paid`"
+            );
         }
-        let resume_or_start = |shop: &mut Shop| match unreported::payment(shop, amount, destination)? {
-            Some(key) if unreported::is_in_doubt(shop, key)? => Ok(key),
-            Some(key) => {
-                note!("This resumes payment {}, which an earlier run began. For another, give an --order.", key.id());
-                Ok(key)
-            }
-            None => start(shop).and_then(|key| unreported::add(shop, [key]).map(|()| key)),
-        };
-        self.order(resume_or_start, |session, key| {
-            if session.online.shop(|shop| unreported::is_in_doubt(shop, key))? {
-                note!("`tallow wallet settle {}` tells what became of it. For another, give an --order.", key.id());
-                return session.report_doubt(key, "a payment on these terms was made from this wallet");
-            }
-            let status = report(session, key)?;
-            if status != EXIT_NOT_KNOWN_YET.into() {
-                session.mark_reported(key)?;
-            }
-            Ok(status)
-        })
+        Ok(())
     }
 
     pub(super) fn hand_over(&mut self, key: Key) -> Result<ExitCode> {
