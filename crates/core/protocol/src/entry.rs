@@ -2,7 +2,7 @@
 
 use crate::{
     Authorities, Claim, Correction, Enrolment, EpochNumber, Fingerprint, HoldId, Member, NamedOperator, Placement,
-    Raise, Service, Switch, Terms, Timekeeping, Timestamp,
+    Recount, Service, Switch, Terms, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::Point;
@@ -59,8 +59,8 @@ pub enum Command {
         /// It replaces any earlier hold.
         hold: HoldId,
     },
-    /// Lifts the totals to pooled records, if that raise is due. The view stays as it is.
-    RaiseBooks(Box<Raise>),
+    /// Like [`Command::Recount`], but counts pooled records as if claims had written them. Old logs have it.
+    RaiseBooks(Box<crate::old::v6::Raise>),
     /// Names the archive to which the bank must ship its log, or none.
     SetArchive(Option<Fingerprint>),
     /// Replaces the correction of the totals of deposits. The view stays as it is.
@@ -121,6 +121,11 @@ pub enum Command {
     /// Notes that log time has passed all that a [lost history may have reached](crate::Ledger::may_lack_time). The view
     /// stays as it is.
     TimeRegained,
+    /// Brings the ledger's drift to what an audit found, if a recount is due. The view stays as it is.
+    Recount(Box<Recount>),
+    /// Notes that the entry before has removed a member. A list of members does not show that by itself, and a removal is
+    /// a [remedy](Self::is_remedy). The view stays as it is.
+    Removed,
 }
 
 impl Command {
@@ -141,6 +146,7 @@ impl Command {
                 | Self::SetTerms(_)
                 | Self::Operators(_)
                 | Self::RetireArchiveKeys(_)
+                | Self::Removed
         )
     }
 }

@@ -25,6 +25,9 @@ pub struct Recovery {
     pub mint_hold: Option<HoldId>,
     /// What the list of changes says of it. A recovery of format version 4 is not listed.
     pub attribution: Option<crate::Attribution>,
+    /// The part of the [adopted claims](crate::message::sequencer_admin::Install::adopted) that the ledger before this entry
+    /// has applied already, as the tail of the log that goes on. No store has those records until they are written again.
+    pub rewritten: BTreeMap<EpochNumber, Totals>,
 }
 
 /// The parts of the view that an operator changes, as a recovery leaves them.
@@ -46,12 +49,15 @@ pub struct Amendment {
     pub later_receipt_keys: Vec<Point>,
     /// The keys of the feeds, the named operators and the latest upgrade.
     pub controls: crate::Controls,
+    /// If present, the ledger's [`at_risk`](crate::Ledger::at_risk) is at most this from here on.
+    pub at_risk: Option<u64>,
 }
 
 impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
-        Self { term, voters, sources: None, loss: None, amendment: None, mint_hold: None, attribution: None }
+        let (sources, loss, amendment, mint_hold, attribution, rewritten) = Default::default();
+        Self { term, voters, sources, loss, amendment, mint_hold, attribution, rewritten }
     }
 }
 
@@ -89,6 +95,7 @@ impl View {
             later_receipt_keys,
             paused,
             controls,
+            at_risk: _,
         }) = amendment.cloned()
         else {
             return self.clone();
@@ -162,7 +169,7 @@ pub struct Loss {
     pub seconded: Option<Position>,
     /// The [folders](crate::message::recover::Donor::fingerprint) that its recovery read. A node is sealed instead.
     pub folders: Vec<crate::Fingerprint>,
-    /// The most by which the records can fall short of the books.
+    /// The most by which the records can fall short of the books. A [recount](crate::Recount) replaces this estimate.
     pub unrecorded: BTreeMap<EpochNumber, Totals>,
     /// Present if the books were taken from another position than the records: the last epoch whose records can
     /// therefore exceed them.

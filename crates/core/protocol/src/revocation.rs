@@ -18,6 +18,9 @@ impl Epoch {
     /// Whether its stage or a revocation refuses this write of a claim for good.
     #[inline]
     pub fn refuses(&self, write: &Write, claim: &Claim) -> bool {
+        if claim.provisos.is_retry {
+            return self.state == EpochState::Archived;
+        }
         let issues = write.kind == Kind::Output && !write.is_filler();
         let latest = if issues { EpochState::Issuing } else { EpochState::Retired };
         self.state > latest || self.bars(write, claim)

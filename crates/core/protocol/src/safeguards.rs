@@ -2,7 +2,7 @@
 //!
 //! Positions cannot say which of two forks is the later, so nothing here depends on their order.
 
-use crate::{Limits, NamedOperator, NodeId, Service, View};
+use crate::{Fingerprint, Ledger, Limits, NamedOperator, NodeId, Service, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 use tallow_cashu::Point;
@@ -10,19 +10,21 @@ use tallow_cashu::Point;
 /// Those of one [`View`], apart from its epochs and members.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Safeguards {
-    treasury: Keys,
-    feeds: Keys,
-    removed_operators: BTreeSet<NodeId>,
-    archive_key_min: u32,
-    revoked_seeds: u32,
-    later_receipt_keys: Vec<Point>,
-    paused: BTreeSet<Service>,
-    limits: Limits,
+    pub(crate) treasury: Keys,
+    pub(crate) feeds: Keys,
+    pub(crate) removed_operators: BTreeSet<NodeId>,
+    pub(crate) archive_key_min: u32,
+    pub(crate) revoked_seeds: u32,
+    pub(crate) later_receipt_keys: Vec<Point>,
+    pub(crate) paused: BTreeSet<Service>,
+    pub(crate) limits: Limits,
+    /// The archive, and how much the bank may clear ahead of it. Only a [ledger](Ledger::safeguards) shows that.
+    pub at_risk: Option<(Fingerprint, u64)>,
 }
 
 /// The keys of one purpose.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-struct Keys {
+pub(crate) struct Keys {
     live: Vec<Point>,
     replaced: BTreeSet<Point>,
 }
@@ -47,6 +49,13 @@ impl Keys {
     }
 }
 
+impl Ledger {
+    /// What a recovery must keep of this ledger, whichever history goes on.
+    pub fn safeguards(&self) -> Safeguards {
+        Safeguards { at_risk: self.archive.zip(self.at_risk), ..self.view.safeguards() }
+    }
+}
+
 impl View {
     /// What a recovery must keep of this view, whichever history goes on.
     pub fn safeguards(&self) -> Safeguards {
@@ -61,6 +70,7 @@ impl View {
             later_receipt_keys: self.later_receipt_keys.clone(),
             paused: self.paused.clone(),
             limits: self.terms.limits,
+            at_risk: None,
         }
     }
 

@@ -200,6 +200,8 @@ impl View {
             | Command::FurthestTime(_)
             | Command::RaiseLoss(_)
             | Command::Overdrawn(_)
+            | Command::Recount(_)
+            | Command::Removed
             | Command::Unpooled(_)
             | Command::AcceptLoss { .. }
             | Command::RaiseBooks(_)

@@ -31,8 +31,12 @@ pub struct Money {
     pub paid_out: u128,
     /// Fees taken.
     pub fees: u128,
-    /// What rival histories honoured twice, as their pooled records show.
+    /// What outputs and fees are worth beyond all inputs, as when rival histories paid out for the same coins.
     pub deficit: u128,
+    /// What inputs are worth beyond all outputs and fees. Their outputs are lost, or they paid fees in another history.
+    pub unmatched: u128,
+    /// The coins that rival histories gave to different spends, as their pooled records show.
+    pub honoured_twice: u128,
     /// How far operators have allowed the keysets to be overdrawn after losses.
     pub loss_accepted: u128,
     /// How much of that has shown, as keysets that took back more than they issued.
@@ -68,7 +72,9 @@ impl Money {
             payouts_rejected: deposits.rejected,
             paid_out: payouts.total_value().saturating_sub(payouts.owed_value() + deposits.rejected),
             fees: ledger.fees,
-            deficit: ledger.deficit,
+            deficit: ledger.deficit(),
+            unmatched: ledger.unmatched(),
+            honoured_twice: ledger.honoured_twice(),
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             forged: ledger.forged(),
@@ -93,7 +99,9 @@ impl fmt::Display for Money {
             (self.paid_out, "paid out"),
             (self.payouts_rejected, "in rejected payouts"),
             (self.fees, "in fees"),
-            (self.deficit, "honoured twice"),
+            (self.honoured_twice, "honoured twice"),
+            (self.deficit, "in deficit"),
+            (self.unmatched, "in unmatched inputs"),
             (self.loss_accepted, "accepted as lost"),
             (self.overdrawn, "overdrawn"),
             (self.forged, "lost to forgeries"),
@@ -175,8 +183,7 @@ impl EpochStatus {
 
     /// Every epoch, according to the books.
     pub(crate) fn all(ledger: &Ledger) -> impl Iterator<Item = Self> {
-        let totals = |number| ledger.totals.get(&number).copied().unwrap_or_default();
-        ledger.view.epochs.iter().map(move |epoch| Self::new(epoch, totals(epoch.number)))
+        ledger.view.epochs.iter().map(move |epoch| Self::new(epoch, ledger.books(epoch.number)))
     }
 
     pub(crate) fn cells(&self, unit: &str) -> [String; 6] {

@@ -33,7 +33,7 @@ pub(crate) fn describe(command: &Command, view: &View) -> Option<String> {
         }
         Command::AcceptLoss { sum, .. } => format!("raised the accepted losses to {sum}"),
         Command::ResumeMints(_) => "resumed mints after a loss".into(),
-        Command::RaiseBooks(_) => "raised the books to the records that a recovery pooled".into(),
+        Command::Recount(_) => "raised the books to the records that a recovery pooled".into(),
         Command::CorrectDeposits(_) => "corrected the totals of deposits".into(),
         Command::SetArchive(Some(archive)) => format!("moved to the archive {archive}"),
         Command::MoveArchive(_) => "began a change of archive".into(),

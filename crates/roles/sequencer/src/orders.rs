@@ -69,7 +69,13 @@ fn append(change: Option<String>, command: Command, order: (Peer, u64), leader: 
     if let Some(change) = change {
         leader.command(Command::Attribute(Attribution { operator, change }.into()), None, group);
     }
-    leader.command(command, Some(order), group);
+    let is_left_out = |members: &[Member], old: &Member| members.iter().all(|member| member.id != old.id);
+    let removes =
+        matches!(&command, Command::Members(new) if leader.view().members.iter().any(|old| is_left_out(new, old)));
+    leader.command(command, (!removes).then_some(order), group);
+    if removes {
+        leader.command(Command::Removed, Some(order), group);
+    }
 }
 
 /// Lists the operators who called the disks current. The bank had no leader then, and elects one only once that is known.
@@ -139,6 +145,8 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         Command::SetTerms(terms) if !terms.schedule.is_sound() => {
             Err("each stage of an epoch must last from 1 s to 100 years".into())
         }
+        Command::RaiseBooks(_) => Err("only a recount brings the books to the records".into()),
+        Command::Removed => Err("only the leader notes a removal".into()),
         Command::Unpooled(_) => Err("only the leader notes spends that the bank lacks".into()),
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),
         Command::Freeze { epoch, .. } if view.epoch(*epoch).is_none() => Err(format!("there is no epoch {epoch}")),
@@ -164,7 +172,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::SetTerms(_)
         | Command::Pause { .. }
         | Command::AcceptLoss { .. }
-        | Command::RaiseBooks(_)
+        | Command::Recount(_)
         | Command::CorrectDeposits(_)
         | Command::SetArchive(_)
         | Command::MoveArchive(_)

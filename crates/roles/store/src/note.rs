@@ -6,12 +6,12 @@ use crate::summaries::Summaries;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_protocol::message::feed::Progress;
-use tallow_protocol::old::{v1, v4, v5};
+use tallow_protocol::old::{v1, v4, v5, v6};
 use tallow_protocol::{
     Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, Positions, SlotSet, Slots,
 };
 
-const VERSION: u16 = 6;
+const VERSION: u16 = 7;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -93,15 +93,20 @@ impl Note {
         Self { sealed, ..Self::from_v3(head) }
     }
 
-    fn read_v5(reader: &mut impl io::Read) -> io::Result<Self> {
+    /// Reads version 5 or 6, which differ in the encodings of these two fields.
+    fn read_with<R: io::Read>(
+        reader: &mut R,
+        ledger: fn(&mut R) -> io::Result<Ledger>,
+        pooled: fn(&mut R) -> io::Result<Pooled>,
+    ) -> io::Result<Self> {
         Ok(Self {
             store: v5::read(reader)?,
             history: v5::read(reader)?,
-            ledger: v5::ledger(reader)?,
+            ledger: ledger(reader)?,
             has_books: v5::read(reader)?,
             held: v5::read(reader)?,
             has_foreign_withdrawn: v5::read(reader)?,
-            pooled: v5::option(reader, v5::pooled)?,
+            pooled: v5::option(reader, pooled)?,
             written: v5::read(reader)?,
             sealed: v5::read(reader)?,
             has_outgrown_seal: v5::read(reader)?,
@@ -153,7 +158,8 @@ impl Note {
             2 => borsh::from_slice(body).map(Self::from_v2).ok(),
             3 => borsh::from_slice(body).map(Self::from_v3).ok(),
             4 => borsh::from_slice(body).map(Self::from_v4).ok(),
-            5 => v5::whole(body, Self::read_v5).ok(),
+            5 => v5::whole(body, |reader| Self::read_with(reader, v5::ledger, v5::pooled)).ok(),
+            6 => v5::whole(body, |reader| Self::read_with(reader, v6::ledger, v6::pooled)).ok(),
             VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::io;
 use tallow_protocol::message::peer::{LogEntry, Payload};
-use tallow_protocol::old::v5;
+use tallow_protocol::old::{v5, v6};
 use tallow_protocol::{Edition, Entry, Generation, Lineage, Mark, Summary, Timestamp};
 
 pub(crate) const LOG: &str = "log";
@@ -100,6 +100,13 @@ impl seal::Body for LogObject {
                 entries: v5::read(reader)?,
                 summary: v5::option(reader, v5::summary)?,
             })
+        })
+    }
+
+    fn from_v2(bytes: &[u8]) -> io::Result<Self> {
+        v5::whole(bytes, |reader| {
+            let (state, previous, after, entries) = v5::read(reader)?;
+            Ok(Self { state, previous, after, entries, summary: v5::option(reader, v6::summary)? })
         })
     }
 }

@@ -15,13 +15,18 @@ use tallow_cashu::Hex;
 use tallow_protocol::Fingerprint;
 
 const MAGIC: &[u8; 8] = b"TALLOWAR";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + NONCE_LEN;
 
 /// What an object holds.
 pub(crate) trait Body: BorshDeserialize {
     /// Reads it as release 0.5.0 wrote it.
     fn from_v1(bytes: &[u8]) -> io::Result<Self> {
+        borsh::from_slice(bytes)
+    }
+
+    /// Reads it as release 0.6.0 wrote it.
+    fn from_v2(bytes: &[u8]) -> io::Result<Self> {
         borsh::from_slice(bytes)
     }
 }
@@ -88,6 +93,7 @@ impl Key {
         // The version is believed only once it is authentic, so damage to it is never taken for a later release.
         match body.map_err(|_| damaged())? {
             body if version == VERSION => borsh::from_slice(body).map_err(|_| damaged()),
+            body if version == 2 => T::from_v2(body).map_err(|_| damaged()),
             body if version == 1 => T::from_v1(body).map_err(|_| damaged()),
             _ => Err(Error::Version(name.into(), version)),
         }
@@ -132,6 +138,6 @@ mod tests {
     #[test]
     fn an_object_of_a_later_release_is_not_taken_for_damage() {
         let key = Key::new(&[1; 32]);
-        assert!(matches!(key.open::<u64>("a", &key.seal_as(3, "a", &())), Err(Error::Version(_, 3))));
+        assert!(matches!(key.open::<u64>("a", &key.seal_as(4, "a", &())), Err(Error::Version(_, 4))));
     }
 }

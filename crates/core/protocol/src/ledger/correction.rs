@@ -12,7 +12,7 @@ impl Ledger {
 
     /// The same by the totals alone.
     pub(crate) fn counted_deposits(&self) -> DepositSums {
-        let issued = |epoch| self.totals.get(&epoch).map_or(0, |totals| totals.issued);
+        let issued = |epoch| self.books(epoch).issued;
         DepositSums {
             deposited: issued(BOOKS).saturating_sub(self.payouts.total_value()),
             cancelled: issued(CANCELLED),
@@ -25,7 +25,7 @@ impl Ledger {
     /// Release 0.4.0 recorded no floor. But only what a loss left in the books and on no store can be counted twice.
     pub fn deposits_at_least(&self) -> Option<DepositSums> {
         self.deposit_floor.or_else(|| {
-            let lost = |epoch| self.losses.iter().filter_map(|it| it.unrecorded.get(&epoch)).map(|it| it.issued).sum();
+            let lost = |epoch| self.unrecorded(epoch).issued;
             let twice = DepositSums { deposited: lost(BOOKS), cancelled: lost(CANCELLED), rejected: lost(BOOKS) };
             (twice != DepositSums::default()).then(|| self.counted_deposits().zip(twice, u128::saturating_sub))
         })

@@ -184,7 +184,7 @@ mod tests {
     use super::*;
     use crate::Kind::*;
     use crate::fixture::{self, START, claim, write};
-    use crate::{BOOKS, CANCELLED, Claim, Command, PayoutStep, Raise, Schedule, Totals, View};
+    use crate::{BOOKS, CANCELLED, Claim, Command, PayoutStep, Recount, Schedule, Totals, View};
     use proptest::prelude::*;
     use tallow_cashu::treasury::DepositSums;
 
@@ -303,8 +303,8 @@ mod tests {
                 let by = [(1, totals(0)), (BOOKS, totals(3)), (CANCELLED, Totals { issued: n[6], ..Totals::default() }), (77, totals(7))];
                 ledger.apply_command(1, &Command::AcceptLoss { sum: round.into(), hold: Hex([1; 8]) });
                 ledger.losses[0].uncounted_through = Some(1);
-                let raise = Raise { generation: Default::default(), by: by.into(), unrecorded: Default::default() };
-                ledger.apply_command(1, &Command::RaiseBooks(raise.into()));
+                let recount = Recount { generation: Default::default(), gained: by.into(), lost: [(1, totals(9)), (BOOKS, totals(8))].into() };
+                ledger.apply_command(1, &Command::Recount(recount.into()));
                 go_to(&mut ledger, 10 * round - 5);
                 let listed = DepositSums { deposited: n[9], cancelled: n[10], rejected: n[11] };
                 ledger.apply_command(1, &Command::CorrectDeposits(ledger.correction_to(listed).unwrap().into()));

@@ -7,21 +7,22 @@ use tallow_cashu::treasury::Gap;
 impl Ledger {
     /// The last number of the deposit feed.
     pub fn last_deposit(&self) -> u64 {
-        let count = self.totals.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent);
+        let count = self.counted(DEPOSIT_FEED).spent;
         let skipped: u64 = self.deposit_gaps.iter().map(|gap| gap.last - gap.first + 1).sum();
         u64::try_from(count).expect("each deposit counts one") + skipped
     }
 
     /// The last number that was given out in format version 2. Those deposits come first, and have no note in the feed.
     pub fn last_v2_deposit(&self) -> u64 {
-        let count = self.totals.get(&DEPOSIT_FEED).map_or(0, |totals| totals.spent - totals.notes);
+        let listed = self.counted(DEPOSIT_FEED);
+        let count = listed.spent - listed.notes;
         let pass = |number, gap: &Gap| if gap.first <= number { number + (gap.last - gap.first + 1) } else { number };
         self.deposit_gaps.iter().fold(u64::try_from(count).expect("each deposit counts one"), pass)
     }
 
     /// The value of every cancellation that the totals count, without the [correction](crate::Correction).
     pub fn deposits_cancelled(&self) -> u128 {
-        self.totals.get(&CANCELLED).map_or(0, |totals| totals.issued)
+        self.books(CANCELLED).issued
     }
 
     /// Leaves out the next numbers, which deposits that were lost with the end of a log may have had.

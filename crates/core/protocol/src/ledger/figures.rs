@@ -73,13 +73,13 @@ impl Ledger {
 
     /// The figures as they stand.
     pub fn figures(&self) -> Figures {
-        let keysets = || self.totals.iter().filter(|(epoch, _)| !is_keyless(**epoch));
+        let keysets = || self.all_books().filter(|(epoch, _)| !is_keyless(*epoch));
         let is_over = |number| self.view.epoch(number).is_none_or(|epoch| epoch.state >= EpochState::Expired);
-        let expired = keysets().filter(|(epoch, _)| is_over(**epoch)).map(|(_, it)| it.issued.saturating_sub(it.spent));
-        let (books, deposits) = (self.totals.get(&BOOKS).copied().unwrap_or_default(), self.deposit_sums());
+        let expired = keysets().filter(|(epoch, _)| is_over(*epoch)).map(|(_, it)| it.issued.saturating_sub(it.spent));
+        let (books, deposits) = (self.books(BOOKS), self.deposit_sums());
         let overdrawn = keysets().map(|(_, it)| it.spent.saturating_sub(it.issued)).sum::<u128>()
             + (books.spent + deposits.cancelled).saturating_sub(deposits.deposited + self.deposits_cancelled());
-        // Pooling can keep a deposit's note and lose its output. The books then take its value for a fee that nobody paid.
+        // Pooling can keep a deposit's note and lose its output. Its value is then unmatched, though no coin was spent.
         let torn = books.notes.cast_signed() - self.counted_deposits().deposited.cast_signed();
         Figures(Figure::ALL.map(|(figure, _)| match figure {
             Figure::Liabilities => self.liabilities().cast_signed(),
@@ -88,7 +88,7 @@ impl Ledger {
             Figure::Issues => keysets().map(|(_, totals)| totals.notes.cast_signed()).sum(),
             Figure::Deposits => deposits.deposited.cast_signed() - deposits.rejected.cast_signed(),
             Figure::Refunds => deposits.rejected.cast_signed(),
-            Figure::Losses => (self.deficit + overdrawn).cast_signed() + torn,
+            Figure::Losses => self.imbalance() + overdrawn.cast_signed() + torn,
             Figure::Cancellations => deposits.cancelled.cast_signed(),
             Figure::Payouts => self.payouts.total_value().cast_signed(),
             Figure::Fees => self.fees.cast_signed(),

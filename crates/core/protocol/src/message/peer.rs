@@ -263,7 +263,7 @@ pub enum Payload {
     Recovery(Box<LoggedRecovery>),
 }
 
-/// As Borsh would derive it, but that a recovery has three tags: 4 and 5 for its older encodings, and 6.
+/// As Borsh would derive it, but that a recovery has four tags: 4 to 6 for its older encodings, and 7.
 impl BorshSerialize for Payload {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
@@ -273,7 +273,7 @@ impl BorshSerialize for Payload {
             Self::Opening(term) => (3u8, term).serialize(writer),
             Self::Recovery(logged) => match &logged.original {
                 Some(bytes) => writer.write_all(bytes),
-                None => (6u8, &logged.recovery).serialize(writer),
+                None => (7u8, &logged.recovery).serialize(writer),
             },
         }
     }
@@ -286,8 +286,8 @@ impl BorshDeserialize for Payload {
             1 => Self::Entry(BorshDeserialize::deserialize_reader(reader)?),
             2 => Self::Membership(BorshDeserialize::deserialize_reader(reader)?),
             3 => Self::Opening(BorshDeserialize::deserialize_reader(reader)?),
-            tag @ (4 | 5) => Self::Recovery(Box::new(old::recovery::read(tag, reader)?)),
-            6 => Self::Recovery(Recovery::deserialize_reader(reader)?.into()),
+            tag @ 4..=6 => Self::Recovery(Box::new(old::recovery::read(tag, reader)?)),
+            7 => Self::Recovery(Recovery::deserialize_reader(reader)?.into()),
             _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "a log entry is of an unknown kind")),
         })
     }

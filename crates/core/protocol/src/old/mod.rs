@@ -9,4 +9,5 @@ pub(crate) mod recovery;
 pub mod v1;
 pub mod v4;
 pub mod v5;
+pub mod v6;
 mod view;

@@ -1,13 +1,17 @@
 //! Recoveries that an earlier release logged. They are passed on byte for byte, because the log's hashes cover them.
 
-use super::{v4, v5};
+use super::{v4, v5, v6};
 use crate::LoggedRecovery;
 use std::io;
 
 /// Reads the recovery that follows this tag of a payload.
 pub(crate) fn read(tag: u8, reader: &mut impl io::Read) -> io::Result<LoggedRecovery> {
     let mut reader = Recording { reader, bytes: vec![tag] };
-    let recovery = if tag == 4 { v4::recovery(&mut reader) } else { v5::recovery(&mut reader) }?;
+    let recovery = match tag {
+        4 => v4::recovery(&mut reader),
+        5 => v5::recovery(&mut reader),
+        _ => v6::recovery(&mut reader),
+    }?;
     Ok(LoggedRecovery { recovery, original: Some(reader.bytes) })
 }
 

@@ -148,6 +148,7 @@ pub(super) fn recovery(reader: &mut impl io::Read) -> io::Result<crate::Recovery
             later_receipt_keys: Vec::new(),
             paused: Default::default(),
             controls: Default::default(),
+            at_risk: None,
         }),
         mint_hold: (follows & HOLDS_MINTS != 0).then(|| hold_of(term.generation)),
         ..crate::Recovery::new(term, voters)

@@ -39,8 +39,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
     Ok(Ledger {
         view: view(reader)?,
         totals: read(reader)?,
-        fees: read(reader)?,
-        deficit: read(reader)?,
+        fees: super::v6::fees(reader)?,
         payouts: payouts(reader)?,
         deposit_gaps: read(reader)?,
         timekeeping: read(reader)?,
@@ -58,6 +57,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         changes: read(reader)?,
         daybook: read(reader)?,
         time_regained_in: Default::default(),
+        drift: Default::default(),
     })
 }
 
@@ -166,6 +166,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         amendment: option(reader, amendment)?,
         mint_hold: read(reader)?,
         attribution: None,
+        rewritten: Default::default(),
     })
 }
 
@@ -179,6 +180,7 @@ fn amendment(reader: &mut impl Read) -> io::Result<Amendment> {
         paused: read(reader)?,
         later_receipt_keys: read(reader)?,
         controls: controls(reader)?,
+        at_risk: None,
     })
 }
 

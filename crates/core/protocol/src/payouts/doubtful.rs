@@ -33,9 +33,9 @@ pub struct Doubtful {
     /// Those of the latter that come from a ledger's list, and that the leader has yet to file.
     pub(crate) unfiled: Vec<(u64, MeltQuote)>,
     pub(crate) count: u64,
-    /// The most that another history's books owed, until the recount shows how much of it these books lacked.
+    /// The most that another history's books owed, less what recounts and repair claims have shown that these books lacked.
     pub(crate) owed_at_most: u128,
-    /// That much. Like this history's own, it is owed until an acknowledgement passes its numbers.
+    /// What they have shown. Like this history's own, it is owed until an acknowledgement passes its numbers.
     pub(crate) owed: u128,
 }
 

@@ -138,10 +138,14 @@ impl Payouts {
         }
     }
 
-    /// Counts payouts that a recovery has pooled. Those are their history's latest, so they are the first to be owed.
-    pub(crate) fn add_pooled(&mut self, value: u128) {
-        self.total += value;
-        self.doubtful.owed += value.min(std::mem::take(&mut self.doubtful.owed_at_most));
+    /// Follows a change in the value of the payouts that are on record and that no claim of this history added.
+    ///
+    /// Those are another history's latest, so they are the first to be owed.
+    pub(crate) fn set_uncounted(&mut self, before: u128, now: u128) {
+        self.total = self.total + now - before;
+        let Doubtful { owed, owed_at_most, .. } = &mut self.doubtful;
+        let (more, less) = (now.saturating_sub(before).min(*owed_at_most), before.saturating_sub(now).min(*owed));
+        (*owed, *owed_at_most) = (*owed + more - less, *owed_at_most + less - more);
     }
 
     fn note_rejected(&mut self, number: u64, amount: u64) {

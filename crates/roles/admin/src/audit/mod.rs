@@ -192,7 +192,7 @@ impl Procedure for Audit {
             }
             if cx.now >= self.propose_at {
                 self.propose_at = cx.now + COMMIT_WAIT;
-                bank.propose(Command::RaiseBooks(Box::new(raise.clone())), cx);
+                bank.propose(Command::Recount(Box::new(raise.clone())), cx);
             }
             self.raising = Some(report);
             return Ok(Step::waiting("raising the books to the records that a recovery pooled"));
@@ -267,7 +267,7 @@ impl Procedure for RaiseBooks {
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Option<u128>>, Error> {
         if let Some((_, leader)) = bank.leader().filter(|(_, leader)| !leader.ledger.awaits_recount()) {
-            return Ok(Step::Done(Some(leader.ledger.deficit)));
+            return Ok(Step::Done(Some(leader.ledger.deficit())));
         }
         let is_late = cx.now >= *self.ends_at.get_or_insert(cx.now + RAISE_WAIT);
         Ok(match self.audit.step(bank, cx)? {

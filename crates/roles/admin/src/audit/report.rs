@@ -6,7 +6,7 @@ use serde::Serialize;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::message::store_admin::{RangeCount, RecountState};
-use tallow_protocol::{Command, DISPLACED, NUMBERED, Raise};
+use tallow_protocol::{Command, DISPLACED, NUMBERED, Recount};
 use tallow_protocol::{EpochNumber, Ledger, Position, Range, Timestamp, Totals};
 use tallow_protocol::{is_keyless, is_money};
 
@@ -45,7 +45,7 @@ pub struct AuditReport {
     pub doubts: Vec<String>,
     /// What lifts the books to the records that a recovery pooled, if that was due. The figures above include it.
     #[serde(skip)]
-    pub raise: Option<Raise>,
+    pub raise: Option<Recount>,
 }
 
 /// One keyset in an audit.
@@ -97,9 +97,9 @@ impl AuditReport {
             }
         }
         let (mut ledger, is_due) = (ledger.clone(), ledger.awaits_recount() && report.failures.is_empty());
-        report.raise = recounted.as_ref().filter(|_| is_due).map(|recounted| raise(&ledger, recounted));
+        report.raise = recounted.as_ref().filter(|_| is_due).map(|recounted| ledger.recount(recounted));
         if let Some(raise) = &report.raise {
-            ledger.apply_command(attempt.position, &Command::RaiseBooks(Box::new(raise.clone())));
+            ledger.apply_command(attempt.position, &Command::Recount(Box::new(raise.clone())));
         }
         report.compare_books(&ledger, recounted);
 
@@ -163,7 +163,7 @@ impl AuditReport {
         let used = ledger.totals.keys().chain(recounted.iter().flat_map(BTreeMap::keys));
         let keyless: BTreeSet<_> = used.copied().filter(|&epoch| is_keyless(epoch) || is_foreign(epoch)).collect();
         for number in keyless.into_iter().chain(ledger.view.epochs.iter().map(|epoch| epoch.number)) {
-            let (epoch, books) = (ledger.view.epoch(number), ledger.totals.get(&number).copied().unwrap_or_default());
+            let (epoch, books) = (ledger.view.epoch(number), ledger.books(number));
             let recount = recounted.as_mut().filter(|_| !ledger.is_archived(number));
             let recount = recount.map(|sums| sums.remove(&number).unwrap_or_default());
             if is_money(number) {
@@ -192,27 +192,14 @@ impl AuditReport {
     }
 }
 
-/// How the records differ from the books, in each epoch that can be recounted.
-fn raise(ledger: &Ledger, recounted: &BTreeMap<EpochNumber, Totals>) -> Raise {
-    let excess = |of: &BTreeMap<EpochNumber, Totals>, over: &BTreeMap<EpochNumber, Totals>| {
-        let each =
-            of.iter().map(|(epoch, totals)| (*epoch, totals.since(over.get(epoch).unwrap_or(&Totals::default()))));
-        each.filter(|(epoch, excess)| !ledger.is_archived(*epoch) && *excess != Totals::default()).collect()
-    };
-    let (by, unrecorded) = (excess(recounted, &ledger.totals), excess(&ledger.totals, recounted));
-    Raise { generation: ledger.view.generation, by, unrecorded }
-}
-
-/// Whether the records of an epoch add up to its books, but for the losses that operators have accepted.
+/// Whether the records of an epoch add up to what the ledger expects, within the estimates of accepted losses.
 fn is_explained(epoch: EpochNumber, recount: Totals, ledger: &Ledger) -> bool {
-    let books = ledger.totals.get(&epoch).copied().unwrap_or_default();
-    let mut recount_max = recount;
-    ledger.losses.iter().filter_map(|loss| loss.unrecorded.get(&epoch)).for_each(|lost| recount_max += *lost);
+    let [least, most] = ledger.recorded(epoch);
     // A feed's totals number its items, so they are never raised to those of another history.
     let may_exceed = ledger.awaits_recount() || NUMBERED.contains(&epoch) && !ledger.losses.is_empty();
     // Nor need they count the ids of payments that were pooled without their listings.
-    let recount = if epoch == DISPLACED { Totals { notes: 0, ..recount } } else { recount };
-    books.since(&recount_max) == Totals::default() && (may_exceed || recount.since(&books) == Totals::default())
+    let bounded = if epoch == DISPLACED { Totals { notes: 0, ..recount } } else { recount };
+    least.since(&recount) == Totals::default() && (may_exceed || bounded.since(&most) == Totals::default())
 }
 
 fn describe(Totals { issued, spent, notes }: Totals) -> String {
@@ -239,7 +226,7 @@ impl fmt::Display for AuditReport {
             table::write(f, headings, self.epochs.iter().map(row))?;
             writeln!(f)?;
         }
-        if self.raise.as_ref().is_some_and(|raise| !raise.by.is_empty()) {
+        if self.raise.as_ref().is_some_and(|raise| !raise.gained.is_empty()) {
             writeln!(f, "The books have been raised to the records that a recovery pooled.")?;
         }
         if let Some(seconds) = self.oldest_check_seconds {

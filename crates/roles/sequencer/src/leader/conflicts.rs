@@ -27,11 +27,11 @@ impl Subject {
             | Command::InheritFreezes
             | Command::TimeRegained
             | Command::Audit => None,
-            Command::Overdrawn(_) | Command::Unpooled(_) | Command::Attribute(_) => None,
+            Command::Overdrawn(_) | Command::Unpooled(_) | Command::Attribute(_) | Command::Removed => None,
             // It names the sum to reach, so a second copy changes nothing.
             Command::RaiseLoss(_) | Command::AcceptLoss { .. } => None,
             // It names its pooling, which allows only one.
-            Command::RaiseBooks(_) => None,
+            Command::Recount(_) => None,
             // It names its loss, and replaces any earlier correction.
             Command::CorrectDeposits(_) => None,
             // It names the hold to end, so a late copy ends no other.

@@ -5,7 +5,7 @@
 //! frame before it, and the kernel never has to read a page in order to change part of it.
 
 use super::former::Former;
-use super::{v1, v2, v4, v5};
+use super::{v1, v2, v4, v5, v6};
 use crate::Error;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -13,7 +13,7 @@ use tallow_protocol::message::peer::{LogEntry, LogId};
 use tallow_protocol::{Generation, Incarnations, Lineage, Mark, NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
-const VERSION: u32 = 6;
+const VERSION: u32 = 7;
 const HEADER_BYTES: usize = 64;
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -202,6 +202,7 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
             v2::VERSION => v2::decode(body).and_then(v4::convert),
             ..=v4::VERSION => v5::decode(body).and_then(v4::convert),
             v5::VERSION => v5::decode(body).and_then(v5::convert),
+            v6::VERSION => borsh::from_slice(body).ok().and_then(v6::convert),
             _ => borsh::from_slice(body).ok(),
         };
         if let Some(frame) = body.and_then(decode) {
@@ -248,7 +249,7 @@ mod tests {
     #[test]
     fn another_version_is_refused() {
         let (mut bytes, _) = file(1, 5, &[10]);
-        assert!(unseal::<Header>(&bytes[..HEADER_BYTES]).unwrap().version > 5, "release 0.5.0 would open this log");
+        assert!(unseal::<Header>(&bytes[..HEADER_BYTES]).unwrap().version > 6, "release 0.6.0 would open this log");
         let header = Header { version: VERSION + 1, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
         bytes[..HEADER_BYTES].copy_from_slice(&seal(&header));
         assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(version)) if version == VERSION + 1));

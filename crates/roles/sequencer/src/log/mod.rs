@@ -16,6 +16,7 @@ mod v1;
 mod v2;
 mod v4;
 mod v5;
+mod v6;
 mod writer;
 
 pub use folder::Backup;

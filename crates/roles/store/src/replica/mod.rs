@@ -149,7 +149,7 @@ impl Replica {
 
     /// Whether a recovery has ever left some slots without records that the books count.
     pub(crate) fn has_lost_slots(&self) -> bool {
-        self.note.ledger.losses.iter().any(|loss| !loss.unrecorded.is_empty())
+        self.note.ledger.lacks_records()
     }
 
     pub(crate) fn view(&self) -> &View {
