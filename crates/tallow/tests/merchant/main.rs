@@ -19,5 +19,6 @@ mod restored_feed;
 mod rig;
 mod teller;
 mod trial;
+mod upgrade;
 mod webhooks;
 mod withdrawals;

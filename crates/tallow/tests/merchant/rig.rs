@@ -81,7 +81,8 @@ impl Market {
         Self::start_in(scratch, &[])
     }
 
-    fn start_in(scratch: TempDir, flags: &[&str]) -> Self {
+    /// The bank carries on with any data that `scratch` has.
+    pub fn start_in(scratch: TempDir, flags: &[&str]) -> Self {
         let folder = scratch.path().join("bank");
         std::fs::create_dir_all(&folder).unwrap();
         let bank = LocalBank::start(Path::new(PROGRAM), &folder, flags).unwrap();
@@ -127,6 +128,11 @@ impl Market {
 
     pub fn add_shop(&self, name: &str, url: &str, more: &[&str]) -> Till {
         let secrets = self.merchant(&[&["add-shop", "--dir", "merchant", "--url", url, name], more].concat());
+        self.till(name, &secrets)
+    }
+
+    /// `secrets` are what `add-shop` has printed.
+    pub fn till(&self, name: &str, secrets: &Value) -> Till {
         let [key, words] = ["key", "words"].map(|field| text(&secrets[field]).into());
         Till { name: name.into(), key, words, agent: agent(), addresses: self.addresses.clone() }
     }
