@@ -3,6 +3,7 @@
 use crate::Keyset;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::token::{Coin, CoinDleq};
+use tallow_cashu::treasury::{MintQuote, MintRequest};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Denomination, Digest, Dleq, Hex, KeysetId, Point, Proof};
 use tallow_cashu::{SaleId, SaleNames, SpendId, SwapRequest, bound_note_digest, lock, note_digest, side_digest};
 use tallow_curve::{Backend, Proven, Unblinding, schnorr, wallet};
@@ -190,6 +191,13 @@ impl Swap {
     pub fn request(&self) -> SwapRequest {
         let outputs = self.outputs.iter().map(|output| output.message).collect();
         SwapRequest { inputs: self.inputs.clone(), outputs, sale: self.sale.clone() }
+    }
+
+    /// What to send to mint a quote on its outputs. A quote that has a `pubkey` needs that `key` (NUT-20).
+    pub fn mint_request(&self, quote: MintQuote, key: Option<&schnorr::SecretKey>) -> MintRequest {
+        let request = MintRequest { quote, outputs: self.request().outputs, signature: None };
+        let [_, with_amounts] = request.digests();
+        MintRequest { signature: key.map(|key| Hex(key.sign(&with_amounts.0))), ..request }
     }
 
     /// The name under which the bank records it.

@@ -4,6 +4,7 @@ use crate::{Id, Output};
 use hmac::{Hmac, KeyInit, Mac};
 use serde::{Deserialize, Serialize};
 use sha2::Sha256;
+use tallow_cashu::treasury::{MintQuote, QuoteVersion};
 use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, SaleId};
 use tallow_client::Source;
 use tallow_curve::Backend;
@@ -122,9 +123,27 @@ impl Seed {
         Hex(self.part(&[b"Tallow_RefundPassword_v1", &id.0]))
     }
 
-    /// The nonce of a deposit's quote.
-    pub(crate) fn quote_nonce(&self, id: Id) -> Hex<16> {
-        Hex(self.part(&[b"Tallow_Quote_v1", &id.0]))
+    /// A deposit's quote. It goes into URLs, so minting it also takes the signature of its [key](Self::quote_key).
+    pub(crate) fn quote(&self, id: Id, amount: u64) -> MintQuote {
+        let nonce = Hex(self.part(&[b"Tallow_Quote_v2", &id.0]));
+        let pubkey = Some(Hex(self.key_for_nonce(nonce).public()));
+        MintQuote { version: QuoteVersion::V2, amount, nonce, pubkey }
+    }
+
+    /// The quote that releases up to 0.6.0 gave the same deposit. Whoever knows it can mint it.
+    pub(crate) fn unlocked_quote(&self, id: Id, amount: u64) -> MintQuote {
+        let nonce = Hex(self.part(&[b"Tallow_Quote_v1", &id.0]));
+        MintQuote { version: QuoteVersion::V2, amount, nonce, pubkey: None }
+    }
+
+    /// The key that signs the mint of a quote (NUT-20), if this seed has locked that quote.
+    pub(crate) fn quote_key(&self, quote: &MintQuote) -> Option<SecretKey> {
+        let pubkey = quote.pubkey?;
+        Some(self.key_for_nonce(quote.nonce)).filter(|key| key.public() == pubkey.0)
+    }
+
+    fn key_for_nonce(&self, nonce: Hex<16>) -> SecretKey {
+        self.key(&[b"Tallow_QuoteKey_v1", &nonce.0])
     }
 
     /// The nonce and the blinding factor of one coin of a token that is not on counters.

@@ -26,6 +26,7 @@ mod import;
 mod keysets;
 mod log;
 mod lost;
+mod minting;
 mod names;
 mod naming;
 mod news;

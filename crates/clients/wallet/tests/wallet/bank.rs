@@ -45,6 +45,8 @@ pub struct Bank {
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     pub signed: BTreeMap<Point, BlindedMessage>,
     pub sales: BTreeSet<Hex<32>>,
+    /// Each mint quote that has been asked about, and so has been in a URL.
+    pub quotes_in_urls: Vec<MintQuote>,
 }
 
 impl Bank {
@@ -71,6 +73,7 @@ impl Bank {
             spent,
             signed,
             sales,
+            quotes_in_urls: Vec::new(),
         };
         bank.rotate();
         bank
@@ -180,6 +183,7 @@ impl Bank {
                 Answer::Sales(request.sales.iter().map(state).collect())
             }
             Call::MintQuote(quote) => {
+                self.quotes_in_urls.push(*quote);
                 let outputs = self.deposits.get(&quote.request().to_string());
                 let state = outputs
                     .map_or(QuoteState::Unpaid, |it| if it.is_some() { QuoteState::Issued } else { QuoteState::Paid });
@@ -190,7 +194,9 @@ impl Bank {
             Call::Mint(request) => return self.mint(request),
             Call::MeltQuote(quote) => {
                 let state = if self.payouts.contains(quote) { QuoteState::Paid } else { QuoteState::Unpaid };
-                Answer::MeltQuote(MeltQuoteResponse::new(quote.clone(), "sat", state))
+                let requests = [quote.refund_request(), old_refund(quote).request()];
+                let rejected = requests.iter().any(|request| self.deposits.contains_key(&request.to_string()));
+                Answer::MeltQuote(MeltQuoteResponse { rejected, ..MeltQuoteResponse::new(quote.clone(), "sat", state) })
             }
             Call::Refund(query) => {
                 let refund = self.payouts.contains(&query.quote).then(|| old_refund(&query.quote));
@@ -222,8 +228,11 @@ impl Bank {
                 return Outcome::Unknown("too old to tell".into());
             }
             Call::Restore(request) => {
-                let outputs: Vec<_> =
-                    request.outputs.iter().filter_map(|output| self.signed.get(&output.b).copied()).collect();
+                let outputs: Vec<_> = request
+                    .outputs
+                    .iter()
+                    .filter_map(|output| self.signed.get(&output.b).copied().filter(|it| it.id == output.id))
+                    .collect();
                 Answer::Restore(RestoreResponse {
                     signatures: outputs.iter().map(|output| self.sign(output)).collect(),
                     outputs,
@@ -252,10 +261,19 @@ impl Bank {
         self.deposits.entry(self.payouts[number].refund_request().to_string()).or_default();
     }
 
-    fn mint(&mut self, MintRequest { quote, outputs, .. }: &MintRequest) -> Outcome<Answer> {
+    fn mint(&mut self, request @ MintRequest { quote, outputs, signature }: &MintRequest) -> Outcome<Answer> {
         assert!(!matches!(quote.version, QuoteVersion::PasswordRefund { .. }) || quote.has_owners_password());
         let refused = |code| Outcome::Refused(Refusal::new(code, "no").into());
+        let is_signed_by =
+            |key: Point| signature.is_some_and(|it| schnorr::verify(&key.0, &request.digests()[1].0, &it.0));
+        if !quote.pubkey.is_none_or(is_signed_by) {
+            return refused(Code::SignatureInvalid);
+        }
+        let is_inactive = |output: &BlindedMessage| !self.keysets[self.index(output.id)].0.info.active;
         match self.deposits.get(&quote.request().to_string()) {
+            Some(None) if quote.pubkey.is_some() && outputs.iter().any(is_inactive) => {
+                return refused(Code::KeysetInactive);
+            }
             None => return Outcome::Unknown("unpaid".into()),
             Some(Some(minted)) if minted != outputs => return refused(Code::QuoteIssued),
             Some(None) if outputs.iter().any(|it| self.signed.contains_key(&it.b)) => {

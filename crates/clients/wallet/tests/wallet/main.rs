@@ -5,6 +5,7 @@
 mod bank;
 mod bills;
 mod copies;
+mod deposits;
 mod expiry;
 mod forgotten;
 mod histories;

@@ -4,7 +4,7 @@ use super::copies::successors;
 use super::*;
 use tallow_wallet::orders::{Shop, Task};
 
-fn ask_for_deposit(bank: &mut Bank, user: &mut User, amount: u64) -> (Key, tallow_cashu::treasury::MintQuote) {
+pub fn ask_for_deposit(bank: &mut Bank, user: &mut User, amount: u64) -> (Key, tallow_cashu::treasury::MintQuote) {
     let key = user.wallet.shop(|shop| shop.deposit(None, amount)).unwrap();
     let Task::Deposit(quote) = user.wallet.task(key) else { panic!("no deposit") };
     assert_eq!(user.finish(bank, key).unwrap(), Standing::Requested(quote.request()));
@@ -12,7 +12,7 @@ fn ask_for_deposit(bank: &mut Bank, user: &mut User, amount: u64) -> (Key, tallo
 }
 
 /// Does what `balance` does.
-fn check_all(user: &mut User, bank: &mut Bank) -> Result<u128, Error> {
+pub fn check_all(user: &mut User, bank: &mut Bank) -> Result<u128, Error> {
     user.wallet.shop(|shop| Ok((shop.ask_bank_again(), shop.check_all())))?;
     user.work(bank).map(|()| user.available())
 }
