@@ -34,7 +34,8 @@ do we.
 | A repeated field, or an array in place of an object | refused | Parsers disagree on which field wins. serde's derived code takes an array of fields unless stopped. |
 | An unknown field or tag | ignored | Room for extensions. |
 | A locktime that is not one string of digits, or is above 2^53 - 1 | permanent | NUT-11 says so of an invalid time. The bound is that of cashu-ts. |
-| `["refund"]`, or a hash lock's `["pubkeys"]`, with no key | nobody can take that path | Reading it as an absent tag would unlock the coin. |
+| `["refund"]` with no key | nobody can take that path | Reading it as an absent tag would unlock the coin. |
+| A hash lock's `["pubkeys"]` with no key | the preimage alone opens it | At first this path was shut too, which [let a payer cheat](bugs/ledger-3-a-lock-shut-to-its-payee-alone.md). |
 | A key that is off the curve, in either path | refused | A payee finds out when it parses the secret. |
 | A junk signature beside enough good ones | unlocked | Keys are counted, not strings. |
 

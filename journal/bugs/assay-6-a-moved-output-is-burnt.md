@@ -21,4 +21,6 @@ A path that needs no key opens the moved coin too. Whoever can take that path ca
 **Cost.** A new message in the protocol, which `lock::sign` chooses by itself. No wallet that we know of makes such outputs in a `SIG_ALL` spend, or looks for moved outputs: a program that shares
 signed requests with others must restore them under the new keyset.
 
-**Test.** `an_output_that_was_moved_to_the_next_keyset_opens_to_its_owner_and_to_no_usual_witness` in the signer. `a_twin_cannot_use_up_a_lock_that_names_its_coin` is unchanged.
+That message let a payer cheat a stock wallet, so such a coin has since lost its refund, and `SIG_ALL` no longer needs it: see [ledger-3](ledger-3-a-lock-shut-to-its-payee-alone.md).
+
+**Test.** `an_output_that_was_moved_to_the_next_keyset_opens_to_its_owner_and_to_no_usual_witness` in the signer.

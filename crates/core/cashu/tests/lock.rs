@@ -261,13 +261,62 @@ fn a_hash_lock_needs_the_preimage_and_any_listed_keys() {
         |tags, signers: &[usize], preimage| swap(&[signed(&secret("HTLC", hash(), tags), signers, preimage)], 9);
     assert_eq!(spend(json!([]), &[], Some(PREIMAGE)), Unlocked);
     assert_eq!(spend(json!([]), &[], Some(hash())), Refused(Error::NotMet));
-    assert_eq!(spend(json!([["pubkeys"]]), &[], Some(PREIMAGE)), Refused(Error::NotMet));
 
     let tags = || json!([["pubkeys", public(0)], ["locktime", "8"], ["refund", public(1)]]);
     assert_eq!(spend(tags(), &[0], Some(PREIMAGE)), Unlocked);
     assert_eq!(spend(tags(), &[0], None), Refused(Error::NotMet));
     assert_eq!(spend(tags(), &[], Some(PREIMAGE)), Refused(Error::NotMet));
     assert_eq!(spend(tags(), &[1], Some(Hex([0; 32]))), Unlocked);
+}
+
+/// A payer could shut the preimage's path with this tag, and keep its refund (ledger-4).
+#[test]
+fn an_empty_pubkeys_tag_leaves_a_hash_lock_to_its_preimage() {
+    let secret = secret("HTLC", hash(), json!([["pubkeys"], ["locktime", "9"], ["refund", public(1)]]));
+    let verdicts = [Some(PREIMAGE), Some(hash()), None].map(|preimage| swap(&[signed(&secret, &[], preimage)], 0));
+    assert_eq!(verdicts, [Unlocked, Refused(Error::NotMet), Refused(Error::NotMet)]);
+}
+
+/// A coin whose lock names another keyset than its own.
+fn moved(condition: &Condition) -> Proof {
+    let named = KeysetId::V2(Hex([9; 33]));
+    coin(condition.to_secret(&lock::bind_nonce([3; 32], &named, 1)).expect("a valid condition"))
+}
+
+/// The verdicts, long after any locktime, when these keys sign as stock wallets do, and when they sign for a moved coin.
+fn moved_verdicts(coin: &Proof, signers: &[usize], preimage: Option<Hex<32>>) -> [Verdict; 2] {
+    let is_sig_all = coin.secret.contains("SIG_ALL");
+    let all = Spend { inputs: std::slice::from_ref(coin), outputs: &outputs(), quote: None }.digest();
+    let usual = if is_sig_all { all } else { secret_digest(&coin.secret) };
+    let other = Sha256::new_with_prefix("Tallow_MovedLock_v1").chain_update(coin.id.as_bytes()).chain_update(usual.0);
+    [usual, Hex(other.finalize().into())].map(|digest| {
+        swap(&[Proof { witness: Some(witness(&digest, signers, preimage).to_json()), ..coin.clone() }], u64::MAX)
+    })
+}
+
+/// A payer could name another keyset, so that its payee's wallet signs the wrong message, and take the refund (ledger-3).
+#[test]
+fn a_moved_coin_that_the_payees_usual_witness_does_not_open_has_no_refund() {
+    for payee in [Condition::to_key(public(0)), Condition::to_hash(hash(), Signers::one(public(0)))] {
+        for refund in [Signers::one(public(1)), Signers::anyone()] {
+            let coin = moved(&Condition { locktime: Some(9), refund, ..payee.clone() });
+            let opened = |signers| moved_verdicts(&coin, signers, Some(PREIMAGE)).map(|it| it == Unlocked);
+            assert_eq!([opened(&[1]), opened(&[])], [[false; 2]; 2], "the payer took the coin back");
+            assert_eq!(moved_verdicts(&coin, &[0], Some(PREIMAGE)), [Refused(Error::Moved), Unlocked]);
+        }
+    }
+}
+
+#[test]
+fn a_moved_coin_that_the_payees_usual_witness_opens_keeps_its_refund() {
+    let keyless = moved(&Condition::to_hash(hash(), Signers::anyone()).with_refund(9, public(1)));
+    assert_eq!(moved_verdicts(&keyless, &[], Some(PREIMAGE)), [Unlocked; 2]);
+    assert_eq!(moved_verdicts(&keyless, &[1], None).map(|it| it == Unlocked), [false, true]);
+
+    let sig_all = moved(&Condition { sig_all: true, ..Condition::to_key(public(0)).with_refund(9, public(1)) });
+    for signer in [0, 1] {
+        assert_eq!(moved_verdicts(&sig_all, &[signer], None), [Unlocked, Refused(Error::NotMet)]);
+    }
 }
 
 #[test]

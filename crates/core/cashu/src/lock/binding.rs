@@ -4,11 +4,16 @@
 //! secret alone, so spending the twin would use the dear coin up. The bank refuses a coin whose nonce names another
 //! amount.
 //!
-//! Under another keyset the coin may be honest, since whoever carries a request can move its outputs. It has a serial of
-//! its own there, and its keys sign [another message](moved_digest), so it neither uses up nor opens the coin that is named.
+//! Under another keyset the coin may be honest, since whoever carries a request can move its outputs. Such a *moved* coin has
+//! a serial of its own, so it does not use up the coin that is named. Nor may its witness open that coin. A SIG_ALL message
+//! covers the bank's signature, which sees to that. Any other lock's keys sign [another message](moved_digest).
+//!
+//! Stock wallets do not know that message, and a payer can make a moved coin on purpose. So such a coin has
+//! [no refund](moved_condition), or the payer could show it to a payee who cannot open it, and then take it back.
 //!
 //! A tag would be plainer, but the inputs of a SIG_ALL spend must agree in their tags.
 
+use super::Condition;
 use crate::{Digest, Hex, KeysetId};
 use sha2::{Digest as _, Sha256};
 
@@ -17,7 +22,8 @@ const SIGN: &[u8; 8] = b"Tallow=1";
 
 /// Makes a nonce name its coin's keyset and amount. It keeps the first 16 bytes, which must be unguessable.
 ///
-/// A usual witness opens such a secret under no other keyset or amount, so never carry it over to another output.
+/// Never carry such a secret over to another output. At another amount it is burnt, and under another keyset stock wallets
+/// may not open it, and its refund is then lost.
 pub fn bind_nonce(mut nonce: [u8; 32], keyset: &KeysetId, amount: u64) -> [u8; 32] {
     nonce[16..24].copy_from_slice(SIGN);
     // An id is a version and then a hash.
@@ -56,4 +62,9 @@ impl Named {
 pub(super) fn moved_digest(usual: &Digest, keyset: &KeysetId) -> Digest {
     let message = Sha256::new_with_prefix("Tallow_MovedLock_v1").chain_update(keyset.as_bytes()).chain_update(usual.0);
     Hex(message.finalize().into())
+}
+
+/// What is left of a lock whose keys must sign the [`moved_digest`]. It keeps its refund only if its payee need not sign.
+pub(super) fn moved_condition(condition: &Condition) -> Condition {
+    Condition { locktime: condition.locktime.filter(|_| condition.payee.needed == 0), ..condition.clone() }
 }

@@ -47,6 +47,9 @@ pub enum Error {
     /// At another amount, the coin can never be spent.
     #[error("the coin's lock was made for another keyset or amount")]
     Twin,
+    /// Only a witness over the [message for a moved coin](sign) will do.
+    #[error("the coin's lock names another keyset, so its keys must sign Tallow's message for a moved coin")]
+    Moved,
     /// Another witness might do.
     #[error("a witness must be a JSON object of at most {WITNESS_BYTES_MAX} bytes, with `signatures` or a `preimage`")]
     UnreadableWitness,

@@ -122,7 +122,8 @@ impl<'a> Terms<'a> {
             _ => return Err(Malformed("its kind is neither P2PK nor HTLC")),
         };
         let mut payee = signers(own_key.into_iter().chain(listed.unwrap_or_default()), self.tag("n_sigs")?)?;
-        if hash.is_some() && listed.is_none() {
+        // Only a hash lock can lack keys. Wallets read an empty `pubkeys` tag as no tag, and accept the lock on its preimage.
+        if payee.keys.is_empty() {
             payee.needed = 0;
         }
 

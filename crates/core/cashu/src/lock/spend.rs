@@ -47,7 +47,7 @@ pub enum Verdict {
 struct Lock {
     input: usize,
     condition: Arc<Condition>,
-    /// Whether it names another keyset than its coin's. Under SIG_ALL, whether any does.
+    /// Whether its keys must sign the [message for a moved coin](binding::moved_digest).
     is_moved: bool,
 }
 
@@ -191,7 +191,7 @@ impl Locks {
     pub fn attempts(&self, spend: &Spend) -> Result<Vec<Attempt>, Error> {
         let attempt = |lock: Lock| {
             let (witness, fault) = match Witness::parse(spend.inputs[lock.input].witness.as_deref()) {
-                Ok(witness) => (witness, Error::NotMet),
+                Ok(witness) => (witness, if lock.is_moved { Error::Moved } else { Error::NotMet }),
                 Err(error) => (Witness::default(), error),
             };
             Attempt { digest: lock.digest(spend), condition: lock.condition, witness, fault }
@@ -206,7 +206,7 @@ impl Locks {
     fn to_open(&self, inputs: &[Proof]) -> Result<Vec<Lock>, Error> {
         let mut locks = Vec::with_capacity(self.0.len());
         for LockedInput { index, condition, named } in &self.0 {
-            let lock = Lock { input: *index, condition: condition.clone()?, is_moved: *named == Named::OtherKeyset };
+            let mut lock = Lock { input: *index, condition: condition.clone()?, is_moved: false };
             if lock.condition.sig_all {
                 let terms = Terms::parse(&inputs[lock.input].secret)?.expect("it was read as a lock");
                 // An earlier input with these terms would have ended the loop, so if all agree this is the first.
@@ -215,9 +215,11 @@ impl Locks {
                         return Err(Error::MixedSigAll);
                     }
                 }
-                let names = |named| self.0.iter().any(|input| input.named == named);
-                let lock = Lock { is_moved: names(Named::OtherKeyset), ..lock };
-                return if names(Named::OtherAmount) { Err(Error::Twin) } else { Ok(vec![lock]) };
+                let has_twin = self.0.iter().any(|input| input.named == Named::OtherAmount);
+                return if has_twin { Err(Error::Twin) } else { Ok(vec![lock]) };
+            }
+            if *named == Named::OtherKeyset {
+                (lock.condition, lock.is_moved) = (binding::moved_condition(&lock.condition).into(), true);
             }
             locks.push(lock);
         }

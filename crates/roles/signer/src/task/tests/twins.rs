@@ -112,14 +112,33 @@ fn bound_and_twin(rig: &Rig, sig_all: bool, epoch: EpochNumber, amount: u64) -> 
 /// twin-1
 #[test]
 fn a_twin_cannot_use_up_a_lock_that_names_its_coin() {
-    for (sig_all, (epoch, amount)) in
-        [false, true].into_iter().flat_map(|it| [(1, 1), (2, 1), (2, 8)].map(|twin| (it, twin)))
-    {
+    for (sig_all, epoch, amount) in [(false, 1, 1), (false, 2, 1), (false, 2, 8), (true, 1, 1), (true, 2, 1)] {
         let mut rig = Rig::new();
         let [real, twin] = bound_and_twin(&rig, sig_all, epoch, amount);
         assert_eq!(code(rig.run(twin.clone())), Code::ProofInvalid);
         assert!(matches!(rig.run(real), Outcome::Swapped(_)));
         assert!(matches!(rig.run(twin), Outcome::Refused(_)));
+    }
+}
+
+/// A SIG_ALL message covers the bank's signature, so this twin can open to a stock wallet and harm nobody (twin-1, ledger-3).
+#[test]
+fn a_sig_all_twin_of_the_same_amount_neither_opens_nor_uses_up_the_coin_that_is_named() {
+    for is_twin_first in [false, true] {
+        let mut rig = Rig::new();
+        let [Swap(mut first), Swap(mut second)] = bound_and_twin(&rig, true, 2, 8) else { unreachable!() };
+        if is_twin_first {
+            std::mem::swap(&mut first, &mut second);
+        }
+        // Both have the same outputs, so only the bank's signature tells their messages apart.
+        let mut stolen = second.clone();
+        stolen.inputs[0].witness.clone_from(&first.inputs[0].witness);
+        assert_eq!(code(rig.run(Swap(stolen))), Code::ProofInvalid);
+        assert!(matches!(rig.run(Swap(first)), Outcome::Swapped(_)));
+
+        second.outputs = vec![rig.output("another", 8)];
+        lock::sign(&mut second.inputs, &second.outputs, None, &[&payee()], None).unwrap();
+        assert!(matches!(rig.run(Swap(second)), Outcome::Swapped(_)));
     }
 }
 
