@@ -172,6 +172,6 @@ export function drawLock(dice: Dice, keyset: string, otherKeysets: string[]): Lo
     const body = { nonce: nonce.toString("hex") + draft.naming, data: draft.data, tags: draft.tags };
     return draft.edits.reduce((text, edit) => edit(text), JSON.stringify([draft.kind, body]));
   };
-  const isSigAll = sigflag === "SIG_ALL";
-  return { forms: forms.map(([name]) => name), payees, refunders, preimage: preimage?.toString("hex"), isSigAll, secret };
+  const [names, isSigAll] = [forms.map(([name]) => name), sigflag === "SIG_ALL"];
+  return { forms: names, payees, refunders, preimage: preimage?.toString("hex"), isSigAll, secret };
 }

@@ -40,6 +40,12 @@ pub trait Bucket: Debug + Send + Sync {
     /// Removes an object, if it exists.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Asks its server for the time since 1970. The answer is `None` unless that server's clock is independent of the bank's,
+    /// and nobody on the way can forge or repeat its answer.
+    fn time(&self) -> io::Result<Option<Duration>> {
+        Ok(None)
+    }
+
     /// How long a job that uses it takes in the simulator. A real bucket has no answer.
     fn latency(&self) -> Option<Duration> {
         None

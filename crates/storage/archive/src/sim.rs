@@ -42,6 +42,7 @@ struct State {
     calls: u64,
     condition: Condition,
     latency: Duration,
+    time: Option<Duration>,
 }
 
 impl SimBucket {
@@ -82,6 +83,11 @@ impl SimBucket {
     /// Sets how long each job that uses it takes.
     pub fn set_latency(&self, latency: Duration) {
         self.lock().latency = latency;
+    }
+
+    /// Gives it an independent clock, which shows this time until it is set again.
+    pub fn set_time(&self, time: Duration) {
+        self.lock().time = Some(time);
     }
 
     /// The names of its objects, in order.
@@ -184,6 +190,11 @@ impl Bucket for SimBucket {
 
     fn remove(&self, name: &str) -> io::Result<()> {
         self.reach().map(|mut state| _ = state.objects.remove(name))
+    }
+
+    fn time(&self) -> io::Result<Option<Duration>> {
+        // HTTP's dates have whole seconds.
+        Ok(self.reach()?.time.map(|time| Duration::from_secs(time.as_secs())))
     }
 
     fn latency(&self) -> Option<Duration> {

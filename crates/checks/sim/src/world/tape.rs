@@ -74,6 +74,10 @@ impl Bucket for Tape {
         self.ask(|bucket| bucket.remove(name))
     }
 
+    fn time(&self) -> io::Result<Option<Duration>> {
+        self.ask(Bucket::time)
+    }
+
     fn latency(&self) -> Option<Duration> {
         self.bucket.latency()
     }
