@@ -2,7 +2,7 @@
 
 use crate::error::{At, Error};
 use crate::keys::Secret;
-use crate::{PlannedArchive, Vault, files};
+use crate::{PlannedArchive, Vault, credentials, files};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -30,7 +30,7 @@ impl ArchiveAccess {
     /// vault is too old to open the archive.
     pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
         let access = |s3: &crate::plan::PlannedS3| {
-            let (key_id, secret) = read_credentials(&s3.credentials)?;
+            let (key_id, secret) = credentials::read(&s3.credentials)?;
             Ok::<_, Error>(S3Access { endpoint: s3.endpoint.clone(), region: s3.region.clone(), key_id, secret })
         };
         Ok(Self {
@@ -84,57 +84,5 @@ impl PlannedArchive {
     pub fn create_folder(&self) -> Result<(), Error> {
         let folder = self.folder().filter(|folder| folder.parent().is_some_and(Path::is_dir));
         folder.map_or(Ok(()), |folder| files::create_folder(&folder).at(&folder))
-    }
-}
-
-/// Reads the two lines that AWS's own credentials file has, or the same as a shell's variables.
-fn read_credentials(path: &Path) -> Result<(String, String), Error> {
-    let text = files::read_secret(path)?;
-    let values = |wanted: &'static str| {
-        let pairs = text.trim_start_matches('\u{feff}').lines().filter_map(|line| line.split_once('='));
-        let pairs =
-            pairs.filter(move |(name, _)| name.trim().trim_start_matches("export ").eq_ignore_ascii_case(wanted));
-        pairs.map(|(_, value)| unquote(value.trim()))
-    };
-    if values("aws_session_token").next().is_some() {
-        return Err(Error::file(
-            path,
-            "it has a session token, which would expire; give the bank an access key of its own",
-        ));
-    }
-    let is_plain = |byte: u8| byte.is_ascii_graphic() && !b"\"'".contains(&byte);
-    let only = |name| match Vec::from_iter(values(name))[..] {
-        [value] if !value.is_empty() && value.bytes().all(is_plain) && !value.ends_with(';') => Ok(value.to_owned()),
-        _ => Err(Error::file(
-            path,
-            format!("it must have exactly one line `{name} = VALUE`, in plain ASCII and with no stray quote or `;`"),
-        )),
-    };
-    Ok((only("aws_access_key_id")?, only("aws_secret_access_key")?))
-}
-
-/// Takes off a pair of quotes, and a shell's semicolon after them.
-fn unquote(value: &str) -> &str {
-    let statement = value.strip_suffix(';').unwrap_or(value).trim_end();
-    ['"', '\''].into_iter().find_map(|quote| statement.strip_prefix(quote)?.strip_suffix(quote)).unwrap_or(value)
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// spec-24
-    #[test]
-    fn a_secret_is_read_as_a_shell_would_or_refused() {
-        let folder = tempfile::tempdir().unwrap();
-        let secret = |value: &str| {
-            let (path, id) = (folder.path().join("credentials"), "export AWS_ACCESS_KEY_ID=id");
-            crate::write_atomically(&path, format!("{id}\nexport AWS_SECRET_ACCESS_KEY={value}\n").as_bytes()).unwrap();
-            read_credentials(&path).ok().map(|(_, secret)| secret)
-        };
-        for value in ["a/b", "'a/b'", "\"a/b\"", "\"a/b\";", "'a/b' ;"] {
-            assert_eq!(secret(value).as_deref(), Some("a/b"), "{value}");
-        }
-        assert_eq!(["\"a/b", "'a/b\"", "a/b;"].map(secret), [None, None, None]);
     }
 }

@@ -16,6 +16,7 @@
 mod access;
 mod archive;
 mod bundle;
+mod credentials;
 mod error;
 mod evidence;
 mod files;
