@@ -2,6 +2,8 @@
 
 use crate::text::escaped;
 use crate::{ClientError, tls};
+use ipnet::IpNet;
+use std::net::IpAddr;
 use std::time::Duration;
 use ureq::http::Uri;
 use ureq::tls::TlsConfig;
@@ -37,11 +39,23 @@ fn proxy_setting(uri: &Uri, environment: Environment) -> Option<(String, String)
         cases.find_map(|name| environment(&name).filter(|value| !value.is_empty()).map(|value| (name, value)))
     };
     let (_, exempt) = read("no_proxy").unwrap_or_default();
-    let exempt = exempt.split(',').map(str::trim).fold(Proxy::builder(ProxyProtocol::Http), |all, it| all.no_proxy(it));
-    if exempt.build().is_ok_and(|exempt| exempt.is_no_proxy(uri)) {
+    if exempt.split([',', ' ', '\t']).any(|entry| exempts(entry, uri)) {
         return None;
     }
     read(&format!("{}_proxy", uri.scheme_str()?)).or_else(|| read("all_proxy"))
+}
+
+/// Whether an entry of `no_proxy` covers a URL. `ureq` knows whole hosts and wildcards. Curl also takes a network, and lets a
+/// domain cover itself and all below it, with or without a dot at either end.
+fn exempts(entry: &str, uri: &Uri) -> bool {
+    let host = uri.host().unwrap_or_default();
+    let address = |text: &str| text.trim_matches(['[', ']']).parse::<IpAddr>().ok();
+    let domain = |text: &str| format!(".{}", text.trim_matches('.').to_ascii_lowercase());
+    let is_covered = match address(host) {
+        Some(host) => address(entry) == Some(host) || entry.parse::<IpNet>().is_ok_and(|it| it.contains(&host)),
+        None => domain(host).ends_with(&domain(entry)),
+    };
+    is_covered || Proxy::builder(ProxyProtocol::Http).no_proxy(entry).build().is_ok_and(|it| it.is_no_proxy(uri))
 }
 
 /// Its `Debug` and its errors leave out the password.
@@ -89,7 +103,7 @@ impl Route {
     /// Makes one request, a POST if there is a body.
     pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
         self.send(path, body, timeout).map_err(|error| {
-            let way = self.proxy.as_ref().map(|name| format!(", through the proxy in {name}")).unwrap_or_default();
+            let way = self.way();
             // A payee chooses its own path.
             format!(
                 "{self:?}{}{way}: {}",
@@ -97,6 +111,11 @@ impl Route {
                 tls::certificate_fault(&error, self.takes_authority).unwrap_or_else(|| error.to_string())
             )
         })
+    }
+
+    /// Names its proxy's variable, if it has one, for the end of an error that may be the proxy's own.
+    pub fn way(&self) -> String {
+        self.proxy.as_ref().map(|name| format!(", through the proxy in {name}")).unwrap_or_default()
     }
 
     /// What is wrong with the gateway's certificate, if it shows one in time and that is refused.
@@ -144,5 +163,24 @@ mod tests {
         assert_eq!(chosen("http://bank.example", &both).as_deref(), Some("all_proxy"));
         assert_eq!(chosen("http://bank.example", &both[..1]), None);
         assert_eq!(chosen("https://bank.inside.example", &both), None);
+    }
+
+    /// Containers and company networks name networks and bare domains (field-13).
+    #[test]
+    fn no_proxy_takes_the_forms_that_curl_does() {
+        for (list, exempt, proxied) in [
+            ("10.1.0.0/16", "10.1.2.3:3338", "10.2.0.1"),
+            ("x, fd00::/8", "[fd00::1]:3338", "[fe80::1]"),
+            ("0:0::1", "[::1]", "[::2]"),
+            ("10.0.0.1", "10.0.0.1", "110.0.0.1"),
+            ("Bank.example", "a.bank.EXAMPLE", "mybank.example"),
+            (".bank.example", "bank.example.", "bank.example.org"),
+            ("x bank.example.,,", "bank.example", "example"),
+            ("*.bank.example", "a.bank.example", "other.example"),
+        ] {
+            let read = |name: &str| Some(if name == "no_proxy" { list } else { "proxy" }.to_owned());
+            let has_proxy = |host| proxy_setting(&format!("http://{host}").parse().unwrap(), &read).is_some();
+            assert_eq!([exempt, proxied].map(has_proxy), [false, true], "{list}");
+        }
     }
 }
