@@ -6,7 +6,7 @@
 
 **Cause.** `object_store` takes any 404 for absent, any 409 for taken, and any XML for a listing, as its source shows.
 
-**Fix.** One layer under the library passes on only the server's own answers. Listings leave markers out, the probe lists, and neither a write nor a pruning is repeated without a pause. An object that the server lastingly cannot read counts as damaged, unless it is the last.
+**Fix.** One layer under the library passes on only the server's own answers. Listings leave markers out, the probe lists, and neither a write nor a pruning is repeated without a pause. A restore goes round an object that the server cannot read, unless it is the last. At first that object counted as damaged, which caused [field-9](field-9-a-passing-error-passed-for-damage.md).
 
 **Cost.** A server must say `NoSuchKey` for an absent object, as Amazon documents and SeaweedFS does.
 

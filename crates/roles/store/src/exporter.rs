@@ -46,6 +46,8 @@ pub(crate) struct Exporter {
     scrubs: Vec<Scrub>,
     /// The period of log time in which the last scrub began.
     scrubbed_in: Option<u64>,
+    /// Why the scrub makes no progress. It is apart from `error`, which the next good look clears.
+    scrub_error: Option<String>,
     error: Option<String>,
     bytes_written: u64,
 }
@@ -149,6 +151,8 @@ impl Exporter {
         }
         let pruning = self.look.as_ref().and_then(|(look, ..)| look.pruned.as_ref().err());
         let error = self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"));
+        let error =
+            error.or_else(|| self.scrub_error.as_ref().map(|error| format!("it cannot check the archive: {error}")));
         error.or_else(|| pruning.map(|error| format!("it cannot prune the archive: {error}")))
     }
 
@@ -157,7 +161,7 @@ impl Exporter {
         metrics.gauge(
             "store_archive_failing",
             "Whether its last call to the archive failed.",
-            self.error.is_some().into(),
+            (self.error.is_some() || self.scrub_error.is_some()).into(),
         );
     }
 
@@ -172,8 +176,15 @@ impl Exporter {
                 self.is_pruning = !matches!(look.pruned, Ok(false));
                 self.look = Some((look, now, replica.generation()));
             }),
+            (Done::Scrubbed(Err(error @ Error::Unreadable(..))), _) => {
+                self.scrub_error.is_none().then(|| tracing::warn!(%error, "cannot check the archive"));
+                (self.scrub_error, self.pause_until) = (Some(error.to_string()), now + LOOK_AGAIN);
+                // The other walks go on meanwhile.
+                return self.scrubs.rotate_right(1);
+            }
             (Done::Scrubbed(scrubbed), _) => scrubbed.map(|scrubbed| {
                 self.scrubs.pop();
+                self.scrub_error.take_if(|_| self.scrubs.is_empty());
                 match scrubbed {
                     Scrubbed::Partly(rest) => self.scrubs.push(*rest),
                     Scrubbed::Wholly(Some(flaw)) => {

@@ -76,6 +76,23 @@ fn an_object_is_unreadable_only_if_the_server_itself_says_so() {
     assert_eq!(["<Error><Code>InternalError</Code></Error>", "no upstream"].map(is_unreadable), [true, false]);
 }
 
+/// These are the errors for which S3's reference says to try again.
+#[test]
+fn an_error_that_asks_for_a_retry_is_no_fact_about_an_object() {
+    for (status, body) in [
+        ("500 Internal Server Error", "<Error><Code>InternalError</Code></Error>"),
+        ("503 Slow Down", "<Error><Code>SlowDown</Code></Error>"),
+        ("503 Service Unavailable", "<Error><Code>ServiceUnavailable</Code></Error>"),
+        ("400 Bad Request", "<Error><Code>RequestTimeout</Code></Error>"),
+        ("409 Conflict", "<Error><Code>OperationAborted</Code></Error>"),
+        ("409 Conflict", "<Error><Code>ConditionalRequestConflict</Code></Error>"),
+    ] {
+        let bucket = bucket(status, body);
+        assert!(bucket.read(&["k/1".into()]).is_err() && bucket.read_start("k/1", 24).is_err(), "{body}");
+        assert!(bucket.list("k").is_err() && bucket.create("k/1", "x".into()).is_err(), "{body}");
+    }
+}
+
 /// field-1
 #[test]
 fn an_upload_may_take_longer_than_a_silence() {

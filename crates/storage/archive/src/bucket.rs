@@ -5,7 +5,7 @@ use std::fmt::Debug;
 use std::io;
 use std::time::Duration;
 
-/// The kind of error by which a bucket that is in reach says that it cannot read an object.
+/// The kind of error by which a bucket that is in reach says that it has failed to read one object, and may yet read others.
 pub const UNREADABLE: io::ErrorKind = io::ErrorKind::InvalidData;
 
 /// Objects under names with slashes. Each call sees every write that ended before it began, and ends if the bucket falls silent.

@@ -1,6 +1,6 @@
 //! The archived log: objects numbered from one, each of which continues the one before or begins a [`Chain`].
 
-use crate::{Archive, Error, if_sound, numbered, seal};
+use crate::{Archive, Error, Fetched, if_sound, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::io;
@@ -295,8 +295,8 @@ impl Archive {
         Ok(Some((through, summary)))
     }
 
-    pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Option<(Bytes, LogObject)>>, Error> {
-        self.read_sound(&Vec::from_iter(numbers.iter().copied().map(name)))
+    pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Fetched<LogObject>>, Error> {
+        self.fetch(&Vec::from_iter(numbers.iter().copied().map(name)))
     }
 }
 

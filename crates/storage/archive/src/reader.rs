@@ -4,10 +4,12 @@
 //! bank's first day or to a sound base of every slot. So it can stop as soon as the store has the rest, and a damaged base costs
 //! only the time to go on to an older one. Anything less is a [`Flaw`]. Past one it reads whatever is left, and where two
 //! histories spent one coin, the later one's record comes first and stands.
+//!
+//! An object that the bucket fails to read is never a flaw. The reader goes round it if it can, and otherwise fails, to be called again.
 
 use crate::base::{BASES, Base};
 use crate::log::{self, LOG, LogObject};
-use crate::{Archive, Error, Flaw};
+use crate::{Archive, Error, Fetched, Flaw};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
@@ -96,6 +98,8 @@ pub struct Reader {
     /// Those that it has yet to come to, oldest first, once they are listed.
     bases: Option<Vec<Base>>,
     current: Option<Reading>,
+    /// The bases of which the bucket has failed to read an object. It returns to them if nothing else makes up for them.
+    postponed: Vec<Reading>,
     /// The header that the object at `through` must have, if it has read the one after.
     expected: Option<Bytes>,
     /// What stands in the way at `through`, unless bases make up for it, and the highest number at which it can go on.
@@ -112,7 +116,8 @@ pub struct Reader {
 struct Reading {
     base: Base,
     read: u64,
-    pieces: u64,
+    /// How many it has, once its manifest is read.
+    pieces: Option<u64>,
     is_sound: bool,
 }
 
@@ -126,6 +131,7 @@ impl Reader {
             batch: 4,
             bases: None,
             current: None,
+            postponed: Vec::new(),
             expected: None,
             obstacle: None,
             unsound: None,
@@ -159,21 +165,34 @@ impl Reader {
             self.bases = Some(bases.filter(|it| it.object <= self.through).collect());
             self.expect(self.through, archive.header(&log::name(self.through))?);
         }
-        let mut page = if let Some(reading) = self.current.take() {
-            self.read_pieces(archive, reading)?
-        } else if let Some(base) = self.next_base() {
+        if self.current.is_none()
+            && let Some(base) = self.next_base()
+        {
             self.bases.iter_mut().for_each(|bases| bases.retain(|it| *it != base));
-            let pieces = archive.read_sound(&[base.manifest()])?.pop().flatten().map(|(_, count)| count);
-            self.read_pieces(
-                archive,
-                Reading { base, read: 0, pieces: pieces.unwrap_or(0), is_sound: pieces.is_some() },
-            )?
-        } else if self.wanted.is_empty() || self.through == 0 {
+            self.current = Some(Reading { base, read: 0, pieces: None, is_sound: true });
+        }
+        let mut page = if let Some(reading) = self.current.take() {
+            match self.read_pieces(archive, reading.clone()) {
+                Err(Error::Unreadable(..)) => {
+                    self.postponed.push(reading);
+                    Page::default()
+                }
+                page => page?,
+            }
+        } else if self.wanted.is_empty() || self.through == 0 && self.postponed.is_empty() {
             return Ok(None);
+        } else if (self.obstacle.is_some() || self.through == 0) && !self.postponed.is_empty() {
+            self.resume(archive)?
         } else {
-            self.read_log(archive)?
+            match self.read_log(archive) {
+                Err(Error::Unreadable(..)) if !self.postponed.is_empty() => self.resume(archive)?,
+                page => page?,
+            }
         };
-        let may_be_made_up_for = self.current.as_ref().is_some_and(|it| it.is_sound) || self.next_base().is_some();
+        self.postponed.retain(|it| !self.wanted.intersection(&it.base.slots.into()).is_empty());
+        let may_be_made_up_for = self.current.as_ref().is_some_and(|it| it.is_sound)
+            || self.next_base().is_some()
+            || !self.postponed.is_empty();
         if let Some((flaw, limit)) = self.obstacle.take_if(|_| !may_be_made_up_for && !self.wanted.is_empty()) {
             page.damage.push(self.unsound.filter(|_| flaw == Flaw::Gap).map_or(flaw, Flaw::Base));
             (self.through, self.expected) = (archive.last_number(LOG, limit)?.unwrap_or(0), None);
@@ -181,11 +200,26 @@ impl Reader {
         Ok(Some(page))
     }
 
+    /// Goes on with the first postponed base that the bucket now reads.
+    fn resume(&mut self, archive: &Archive) -> Result<Page, Error> {
+        let mut index = 0;
+        loop {
+            match self.read_pieces(archive, self.postponed[index].clone()) {
+                Err(Error::Unreadable(..)) if index + 1 < self.postponed.len() => index += 1,
+                page => return page.inspect(|_| _ = self.postponed.remove(index)),
+            }
+        }
+    }
+
     /// The newest base that it has yet to read, and that has slots which are wanted.
     fn newest_base(&self) -> Option<Base> {
         let is_wanted = |base: &&Base| !self.wanted.intersection(&base.slots.into()).is_empty();
         // A store that has the start of the log reads the rest of it, which is far less than a base.
         self.bases.iter().flatten().rfind(is_wanted).filter(|_| self.has.is_none()).copied()
+    }
+
+    fn has_base_since(&self, number: u64) -> bool {
+        self.bases.iter().flatten().any(|base| base.object >= number)
     }
 
     fn next_base(&self) -> Option<Base> {
@@ -204,16 +238,23 @@ impl Reader {
         (self.through, self.obstacle, self.has, self.origin) = (number, Some((flaw, go_on_at)), None, None);
     }
 
+    /// After an error the reader is as it was.
     fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
-        let at_once = PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64);
-        let (base, until) = (reading.base, reading.pieces.min(reading.read + at_once));
+        let base = reading.base;
+        if reading.pieces.is_none() {
+            reading.pieces = archive.fetch(&[base.manifest()])?.remove(0).readable()?;
+            reading.is_sound = reading.pieces.is_some();
+        }
+        let (pieces, at_once) = (reading.pieces.unwrap_or(0), PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64));
+        let until = pieces.min(reading.read + at_once);
         let origin = self.origin.filter(|origin| base.object == self.through && base.object >= origin.chain);
         let mut page = Page { origin, ..Page::default() };
-        for piece in archive.read_sound(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
-            reading.is_sound &= piece.is_some();
-            page.chunks.extend(piece.map(|(_, chunk): (_, Bytes)| chunk));
+        for piece in archive.fetch(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
+            let chunk: Option<Bytes> = piece.readable()?;
+            reading.is_sound &= chunk.is_some();
+            page.chunks.extend(chunk);
         }
-        if until < reading.pieces {
+        if until < pieces {
             self.current = Some(Reading { read: until, ..reading });
         } else if reading.is_sound {
             self.wanted = self.wanted.without(&base.slots.into());
@@ -229,9 +270,19 @@ impl Reader {
         let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(self.batch.into()));
         let (mut page, mut count, mut bytes) = (Page::default(), 0, 0);
         for (&number, object) in numbers.iter().zip(archive.read_log(&numbers)?) {
-            let Some((header, object)) = object else {
-                self.halt(number, Flaw::Log(number), number - 1);
-                break;
+            let (header, object) = match object {
+                Fetched::Sound(header, object) => (header, object),
+                Fetched::Damaged => {
+                    self.halt(number, Flaw::Log(number), number - 1);
+                    break;
+                }
+                Fetched::Unreadable(_) if count > 0 => break,
+                // It has passed bases by, since the log was less to read.
+                Fetched::Unreadable(_) if self.has.is_some() && self.has_base_since(number) => {
+                    (self.has, self.origin) = (None, None);
+                    break;
+                }
+                Fetched::Unreadable(error) => return Err(error),
             };
             if self.expected.as_ref().is_some_and(|expected| *expected != header) {
                 self.halt(number, Flaw::Log(number), number);

@@ -116,9 +116,10 @@ impl SimBucket {
         }
     }
 
-    /// Puts a sound copy of every damaged object back.
+    /// Puts a sound copy of every damaged object back, and reads every object again.
     pub fn mend(&self) {
-        let State { objects, originals, .. } = &mut *self.lock();
+        let State { objects, originals, unreadable, .. } = &mut *self.lock();
+        unreadable.clear();
         std::mem::take(originals)
             .into_iter()
             .for_each(|(name, sound)| _ = objects.entry(name).and_modify(|it| *it = sound));
@@ -171,7 +172,7 @@ impl Bucket for SimBucket {
 
     fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>> {
         let state = self.reach()?;
-        if names.iter().any(|name| state.unreadable.contains(name)) {
+        if names.iter().any(|name| state.unreadable.contains(name) && state.objects.contains_key(name)) {
             return Err(crate::UNREADABLE.into());
         }
         Ok(names.iter().map(|name| state.objects.get(name).cloned()).collect())

@@ -4,7 +4,7 @@ use crate::base::{Base, Catalogue};
 use crate::end::End;
 use crate::log::{self, LOG, LogObject, OBJECTS_AT_ONCE};
 use crate::reader::PIECES_AT_ONCE;
-use crate::{Archive, Error, numbered};
+use crate::{Archive, Error, Fetched, numbered};
 use bytes::Bytes;
 use tallow_protocol::{Mark, SlotSet, Slots, Summary};
 
@@ -19,7 +19,9 @@ pub struct Verification {
     pub objects: u64,
     /// The objects that are missing or damaged, or that contradict those before them.
     pub damage: Vec<String>,
-    /// The slots of which a restore would get every record, in spite of any damage.
+    /// Those that the bucket has failed to read. They may be sound.
+    pub unreadable: Vec<String>,
+    /// The slots of which a restore would get every record, in spite of those.
     pub restorable: SlotSet,
 }
 
@@ -27,9 +29,23 @@ impl Verification {
     /// Whether a restore would get everything, and nothing is damaged.
     pub fn is_sound(&self) -> bool {
         self.damage.is_empty()
+            && self.unreadable.is_empty()
             && self.restorable.covers(Slots::ALL)
             && self.has_books()
             && !self.catalogue.tip.state.is_abandoned
+    }
+
+    /// Counts or lists an object. Returns it, with its header, if it is sound and `fits` those before it.
+    fn check<T>(&mut self, name: String, object: Fetched<T>, fits: impl FnOnce(&T) -> bool) -> Option<(Bytes, T)> {
+        match object {
+            Fetched::Sound(header, body) if fits(&body) => {
+                self.objects += 1;
+                return Some((header, body));
+            }
+            Fetched::Sound(..) | Fetched::Damaged => self.damage.push(name),
+            Fetched::Unreadable(_) => self.unreadable.push(name),
+        }
+        None
     }
 
     /// Whether the books can be rebuilt as of the last entry.
@@ -80,15 +96,13 @@ impl Archive {
                         .as_ref()
                         .is_none_or(|(header, mark)| it.previous.as_ref() == Some(header) && it.after == *mark)
                 };
-                let object =
-                    object.filter(|(_, it)| (is_first(it) || is_linked(it)) && is_consistent(number, it, &mut books));
+                let fits = |it: &_| (is_first(it) || is_linked(it)) && is_consistent(number, it, &mut books);
+                let object = found.check(log::name(number), object, fits);
                 before = object.as_ref().map(|(header, object)| (header.clone(), object.state.mark));
                 if object.is_none() {
-                    found.damage.push(log::name(number));
                     books = None;
                     unbroken_after = if number <= found.catalogue.tip.number { number } else { unbroken_after };
                 }
-                found.objects += u64::from(object.is_some());
             }
             progress(found.objects);
         }
@@ -102,21 +116,18 @@ impl Archive {
         found: &mut Verification,
         progress: &mut impl FnMut(u64),
     ) -> Result<bool, Error> {
-        let before = found.damage.len();
-        let pieces: Option<u64> = self.read_sound(&[base.manifest()])?.pop().flatten().map(|(_, count)| count);
-        found.damage.extend(pieces.is_none().then(|| base.manifest()));
+        let manifest = found.check(base.manifest(), self.fetch(&[base.manifest()])?.remove(0), |_| true);
+        let pieces: Option<u64> = manifest.map(|(_, count)| count);
+        let mut is_whole = pieces.is_some();
         for start in (1..=pieces.unwrap_or(0)).step_by(PIECES_AT_ONCE as usize) {
             let numbers = (start..=pieces.unwrap_or(0)).take(PIECES_AT_ONCE as usize);
             let names = Vec::from_iter(numbers.map(|number| base.piece(number)));
-            for (piece, name) in self.read_sound(&names)?.into_iter().zip(names) {
-                match piece.filter(|(_, chunk)| is_sound(chunk)) {
-                    Some(_) => found.objects += 1,
-                    None => found.damage.push(name),
-                }
+            for (piece, name) in self.fetch(&names)?.into_iter().zip(names) {
+                is_whole &= found.check(name, piece, &is_sound).is_some();
             }
             progress(found.objects);
         }
-        Ok(found.damage.len() == before)
+        Ok(is_whole)
     }
 }
 

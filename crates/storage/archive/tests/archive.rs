@@ -374,6 +374,71 @@ fn the_log_makes_up_for_a_piece_that_cannot_be_read_but_an_unreadable_last_objec
     assert_eq!(bank.restore(true), None);
 }
 
+/// S3 says to repeat a read that has met `InternalError`, so no number of those makes an object damaged (field-9).
+#[test]
+fn an_object_that_the_bucket_fails_to_read_is_never_damage() {
+    for part in ["log/000000/000/004", "/pieces/", "/bases/"] {
+        let mut bank = Bank::new();
+        bank.run(9);
+        bank.base(Slots::ALL);
+        bank.bucket.make_unreadable(&bank.name(part));
+        let catalogue = bank.archive.catalogue().unwrap();
+        let mut walk =
+            if part.starts_with('/') { catalogue.scrub_base(&catalogue.bases[0]) } else { catalogue.scrub_log() };
+        let mut failures = 0;
+        while failures < 50 {
+            match bank.archive.scrub(&walk) {
+                Ok(Scrubbed::Partly(rest)) => walk = *rest,
+                Ok(Scrubbed::Wholly(flaw)) => panic!("the walk ended with {flaw:?} at {part}"),
+                Err(_) => failures += 1,
+            }
+        }
+        let found = bank.archive.verify(|_| true, drop).unwrap();
+        assert!(found.damage.is_empty() && found.unreadable.len() == 1 && !found.is_sound() && bank.is_complete());
+        bank.bucket.mend();
+        while let Scrubbed::Partly(rest) = bank.archive.scrub(&walk).unwrap() {
+            walk = *rest;
+        }
+        assert!(bank.archive.catalogue().unwrap().flaws.is_empty());
+    }
+}
+
+/// Even a restore that may skip damage gives up no record for a failed read, and it goes on with whichever copy comes back.
+#[test]
+fn a_restore_waits_for_an_unreadable_object_that_nothing_makes_up_for() {
+    const LOG: &str = "log/000000/000/004";
+    // The log is damaged or unreadable, and then the base, or else the log, is read again.
+    for (is_log_damaged, still_unreadable) in [(true, None), (false, Some(LOG)), (false, Some("/pieces/"))] {
+        let mut bank = Bank::new();
+        bank.run(9);
+        bank.base(Slots::ALL);
+        bank.run(3);
+        bank.bucket.make_unreadable(&bank.name("/pieces/"));
+        if is_log_damaged {
+            bank.damage(LOG)
+        } else {
+            bank.bucket.make_unreadable(&bank.name(LOG))
+        }
+        assert_eq!(bank.restore(true), None);
+
+        let (mut reader, mut keys) = (Reader::new(Slots::ALL, bank.tip.number, None), BTreeSet::new());
+        let mut read_on = || {
+            while let Some(page) = reader.read(&bank.archive)? {
+                assert_eq!(page.damage, []);
+                keys.extend(page.chunks.iter().flat_map(|chunk| borsh::from_slice::<Vec<Key>>(chunk).unwrap()));
+                keys.extend(page.records.iter().map(|record| record.key));
+            }
+            Ok(())
+        };
+        assert!(matches!(read_on(), Err(Error::Unreadable(..))));
+        bank.bucket.mend();
+        is_log_damaged.then(|| bank.damage(LOG));
+        still_unreadable.inspect(|part| bank.bucket.make_unreadable(&bank.name(part)));
+        read_on().unwrap();
+        assert_eq!(keys, bank.keys);
+    }
+}
+
 /// ark-7, spec-4
 #[test]
 fn nothing_is_pruned_in_favour_of_bases_that_have_lost_a_piece() {

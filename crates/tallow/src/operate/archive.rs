@@ -62,8 +62,9 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
         print(json!({
             "url": url, "sound": found.is_sound(), "position": position, "time": time, "books_position": books_position,
             "objects": objects, "bases": bases, "restorable_percent": restorable, "damage": damage,
+            "unreadable": found.unreadable,
         }))?;
-    } else if end.is_none() && damage.is_empty() {
+    } else if end.is_none() && damage.is_empty() && found.unreadable.is_empty() {
         print(format_args!("{url} HOLDS NO LOG under this bank's key; check `url` and `key_number`."))?;
     } else {
         if let Some((position, time)) = end {
@@ -72,13 +73,18 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
                 "{url} ends at position {position}, of {time}. It has {objects} sound objects, and {bases} bases."
             ))?;
         }
-        damage.iter().take(NAMES_MAX).try_for_each(|name| print(format_args!("MISSING OR DAMAGED: {name}")))?;
-        if damage.len() > NAMES_MAX {
-            print(format_args!("So are {} more.", damage.len() - NAMES_MAX))?;
+        for (names, what) in [(damage, "MISSING OR DAMAGED"), (&found.unreadable, "UNREADABLE FOR NOW")] {
+            names.iter().take(NAMES_MAX).try_for_each(|name| print(format_args!("{what}: {name}")))?;
+            if names.len() > NAMES_MAX {
+                print(format_args!("So are {} more.", names.len() - NAMES_MAX))?;
+            }
         }
         print(match (books_position, found.restorable.covers(Slots::ALL)) {
             _ if state.is_abandoned => format!("IT IS OUT OF DATE: {}.", Error::Abandoned),
             (None, _) => "NO RESTORE IS POSSIBLE, since no copy of the books is left.".into(),
+            _ if !found.unreadable.is_empty() => {
+                "THE BUCKET HAS FAILED TO READ SOME OBJECTS, which is no sign of damage; run this again.".into()
+            }
             (_, false) => format!(
                 "A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys are sure to have all of theirs."
             ),
