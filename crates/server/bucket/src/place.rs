@@ -55,6 +55,9 @@ pub struct S3Access {
     pub key_id: String,
     /// Its secret.
     pub secret: String,
+    /// Whether the plan declares that the server takes its time from no source that the bank's machines use.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_independent_clock: bool,
 }
 
 impl S3Access {

@@ -29,7 +29,13 @@ fn slow_bucket(status: &'static str, body: &'static str, pause: Duration) -> Rea
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || listener.incoming().for_each(|it| _ = serve(&it.unwrap(), status, body, pause)));
-    let access = S3Access { endpoint, region: "here".into(), key_id: "id".into(), secret: "secret".into() };
+    let access = S3Access {
+        endpoint,
+        region: "here".into(),
+        key_id: "id".into(),
+        secret: "secret".into(),
+        has_independent_clock: false,
+    };
     RealBucket::new("s3://bank", Some(&access)).unwrap()
 }
 

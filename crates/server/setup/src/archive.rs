@@ -31,7 +31,13 @@ impl ArchiveAccess {
     pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
         let access = |s3: &crate::plan::PlannedS3| {
             let (key_id, secret) = credentials::read(&s3.credentials)?;
-            Ok::<_, Error>(S3Access { endpoint: s3.endpoint.clone(), region: s3.region.clone(), key_id, secret })
+            Ok::<_, Error>(S3Access {
+                endpoint: s3.endpoint.clone(),
+                region: s3.region.clone(),
+                key_id,
+                secret,
+                has_independent_clock: s3.has_independent_clock,
+            })
         };
         Ok(Self {
             url: planned.url.clone(),

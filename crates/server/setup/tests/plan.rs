@@ -120,3 +120,16 @@ fn a_byte_that_is_not_utf_8_is_named_by_its_line() {
     let error = Plan::read(file.path()).unwrap_err().to_string();
     assert!(error.contains(":3: this line is not UTF-8"), "{error}");
 }
+
+#[test]
+fn only_a_server_behind_tls_can_have_an_independent_clock() {
+    let plan = |place: &str| {
+        let text = EXAMPLE.replace("# independent_clock = false", "independent_clock = true");
+        Plan::parse(&text.replace("url = \"file:///mnt/archive/tallow\"", place))
+    };
+    let server = |scheme| format!("url = 's3://b'\nendpoint = '{scheme}://s3.example'\ncredentials = 'keys'");
+    for place in ["url = 'file:///a'".into(), server("http")] {
+        assert!(plan(&place).unwrap_err()[0].cause.contains("needs an https `endpoint`"));
+    }
+    assert!(plan(&server("https")).unwrap().archive.unwrap().s3.unwrap().has_independent_clock);
+}

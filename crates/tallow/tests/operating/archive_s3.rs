@@ -40,8 +40,13 @@ impl Server {
         for (part, ports) in ["s3", "master", "volume", "filer"].into_iter().zip(ports.chunks(2)) {
             command.args([format!("-{part}.port={}", ports[0]), format!("-{part}.port.grpc={}", ports[1])]);
         }
-        let access =
-            S3Access { endpoint: format!("http://127.0.0.1:{}", ports[0]), region: "us-east-1".into(), key_id, secret };
+        let access = S3Access {
+            has_independent_clock: false,
+            endpoint: format!("http://127.0.0.1:{}", ports[0]),
+            region: "us-east-1".into(),
+            key_id,
+            secret,
+        };
         let server = Self { process: Process::spawn(&mut command).unwrap(), access, _folder: folder };
         let bucket = server.bucket();
         // It takes one write, and then none for a quarter of a minute while it makes its volumes.

@@ -37,6 +37,8 @@ pub struct PlannedS3 {
     pub region: String,
     /// The file that holds the access key.
     pub credentials: PathBuf,
+    /// Whether its clock may confirm those of the bank's machines.
+    pub has_independent_clock: bool,
 }
 
 impl Plan {
@@ -69,9 +71,13 @@ impl Checker<'_> {
             }
         }
         let (table, span) = file.archive_table()?;
-        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every, at_risk } = table;
+        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every, at_risk, independent_clock } =
+            table;
         let s3 = match (Place::parse(url), endpoint, credentials) {
             (Err(cause), ..) => Err(cause),
+            _ if *independent_clock && !endpoint.as_ref().is_some_and(|it| it.starts_with("https://")) => {
+                Err("`independent_clock` needs an https `endpoint`, since a folder has no clock of its own, and anyone on the way could forge a time over http".into())
+            }
             (Ok(Place::Folder(_)), None, None) if region.is_none() => Ok(None),
             (Ok(Place::Folder(_)), ..) => Err("a folder has no `endpoint`, `region` or `credentials`".into()),
             (_, Some(endpoint), _) if !S3Access::is_endpoint(endpoint) => {
@@ -84,6 +90,7 @@ impl Checker<'_> {
                 endpoint: endpoint.trim_end_matches('/').into(),
                 region: region.as_deref().unwrap_or(REGION).into(),
                 credentials: credentials.clone(),
+                has_independent_clock: *independent_clock,
             })),
             _ => Err("an S3 archive needs the server's `endpoint`, and a file of `credentials`".into()),
         };

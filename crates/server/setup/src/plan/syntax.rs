@@ -82,6 +82,10 @@ pub struct Archive {
     pub key_number: Option<u32>,
     pub base_every: Option<String>,
     pub at_risk: Option<AtRisk>,
+    // It lets the bank's time catch up after an outage with no operator. It is off since only the operator knows where the
+    // server gets its time, so turn it on if that is no source that the bank's machines use. See docs/operating.md, "Time".
+    #[serde(default)]
+    pub independent_clock: bool,
 }
 
 /// An amount, or `None` for "unlimited".
