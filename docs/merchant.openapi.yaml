@@ -267,9 +267,9 @@ paths:
               oneOf: [required: [ticket, amount], required: [refund]]
               additionalProperties: false
               properties:
-                ticket: { type: string, pattern: "^[0-9a-f]{64}$", description: Random bytes of the customer's. Whoever has them gets the token. A refund without one gives the same token to all who know it. }
+                ticket: { $ref: "#/components/schemas/Ticket" }
                 amount: { $ref: "#/components/schemas/Amount" }
-                refund: { type: string, description: What a payout gave. It is `ready` if the bank rejects that. }
+                refund: { type: string, description: "What a payout gave. It is `ready` if the bank rejects that, and needs that payout's `ticket` if it had one." }
       responses:
         "200":
           description: Where the top-up stands.
@@ -282,6 +282,7 @@ paths:
     post:
       operationId: payOut
       summary: Have the bank pay a token's value, less its fee, to an account
+      description: A new payout needs a `ticket`, and its repeats need the same. Without one, the call can only repeat a payout of release 0.6.0 or earlier.
       security: []
       requestBody:
         required: true
@@ -294,6 +295,7 @@ paths:
               properties:
                 token: { $ref: "#/components/schemas/Token" }
                 destination: { $ref: "#/components/schemas/Destination" }
+                ticket: { $ref: "#/components/schemas/Ticket" }
                 preview: { type: boolean, description: "Tell what the payout is or would be, and order none." }
       responses:
         "200":
@@ -353,6 +355,7 @@ components:
   schemas:
     Amount: { type: integer, format: int64, minimum: 1 }
     Token: { type: string, description: "Text that holds one token, `cashuA…` or `cashuB…`." }
+    Ticket: { type: string, pattern: "^[0-9a-f]{64}$", description: "Random bytes of the customer's. Whoever has them gets the token of a top-up, or of a rejected payout." }
     Destination: { type: string, minLength: 1, maxLength: 140, description: "An account, in whatever form the bank reads." }
 
     Shop:
@@ -401,13 +404,18 @@ components:
     Checkout:
       type: object
       additionalProperties: false
-      required: [shop, state, pending, amount, price, memo, expires_at, return_url, request]
+      required: [shop, state, stage, pending, refused, amount, price, due, memo, expires_at, return_url, request]
       properties:
         shop: { type: string }
         state: { $ref: "#/components/schemas/State" }
-        pending: { type: boolean, description: "The bank has yet to answer about it, so it may be paid already." }
+        stage:
+          enum: [unpaid, unchecked, confirming, paid, expired]
+          description: What to tell the payer. While it is `unchecked`, no token has come, and the bank has yet to confirm that none came to a lost copy of the server. While it is `confirming`, a token is with the bank.
+        pending: { type: boolean, description: "It is `unchecked` or `confirming`, so it may be paid already." }
+        refused: { type: [string, "null"], description: "The `code` with which a token for this open order was last refused on this port, since the server started." }
         amount: { $ref: "#/components/schemas/Amount" }
         price: { type: string, examples: [12.50 eur] }
+        due: { type: string, description: "The price with enough for the bank's fee, which is what a token should be worth." }
         memo: { type: [string, "null"] }
         expires_at: { type: [integer, "null"] }
         return_url: { type: [string, "null"] }
@@ -464,6 +472,7 @@ components:
         price: { type: string }
         refund: { type: [string, "null"] }
         unspent: { const: true, description: A preview has it if the bank has not taken the token. }
+        message: { type: string, description: "The limit, pause or freeze that would hold that payout up, in words for the customer." }
 
     Events:
       type: object
@@ -513,6 +522,7 @@ components:
             - { description: "413", const: too_large }
             - { description: "429", const: too_many_tokens }
             - { description: "503", enum: [busy, bank_unavailable, order_lost, restored] }
-        detail: { type: string, description: For people. }
+        detail: { type: string, description: For programmers and operators. }
+        message: { type: string, description: "Sentences for a customer, where the `code` alone says too little." }
         token: { type: string, description: "The locked coins that a payer posted, which it can receive after their locktime." }
         evidence: { $ref: "#/components/schemas/Evidence" }

@@ -1,30 +1,39 @@
-import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
+// Shows the stage that the server gives the order. All that a tab adds is the token that it is sending.
 
-const CONFIRMING = "Confirming the payment with the bank. Do not pay again.";
+import { SENTENCES, ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
+
+const UNCHECKED = "No payment has come yet. The bank is slow to answer, so paying may take a while.";
 let order;
-let isPaying = false;
-// Why the server has neither taken nor refused the token so far.
-let delay = "";
+// The token that this tab is sending, and the `cause` if the server cannot take it yet.
+let sending;
 // The token that its payer has agreed to give, though it is worth more than the price.
 let { overpaying } = stored("sessionStorage");
 
-function display(news) {
+function display(news = order) {
   // An answer that was overtaken must not open the order again.
-  if (order && order.state !== "open") return;
-  order = news;
+  if (!order || order.state === "open") order = news;
+  if (!order) return;
+  const isOpen = order.state === "open";
+  const isConfirming = isOpen && (order.stage === "confirming" || (sending && !sending.cause));
   const expiry = new Date(1000 * order.expires_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+  const refused = order.refused && !element("refusal").textContent && `The last token was not taken. ${SENTENCES[order.refused] ?? ""}`;
   write({
     shop: order.shop,
     price: order.price,
+    due: order.due,
     memo: order.memo,
-    status: order.state === "open" && (order.pending || isPaying) ? CONFIRMING + delay : "",
+    status: order.stage === "unchecked" && !isConfirming ? UNCHECKED : "",
+    notice: sending ? sending.cause && `${sending.cause} This page keeps trying.` : refused || "",
     expiry: order.expires_at && `Valid until ${expiry}.`,
   });
   document.title = `${order.price} to ${order.shop}`;
   element("wallet").href = `cashu:${order.request}`;
-  if (order.state === "open") element("qr").src ||= `${location.pathname}/qr.svg`;
-  Object.assign(element("back"), { href: order.return_url, hidden: !order.return_url || order.state === "open" });
-  show(order.state);
+  if (isOpen) element("qr").src ||= `${location.pathname}/qr.svg`;
+  Object.assign(element("back"), { href: order.return_url, hidden: !order.return_url || isOpen });
+  const wasConfirming = !element("confirming").hidden;
+  show(isConfirming ? "confirming" : order.state);
+  // The form says why the token has not paid, and on a phone it lies below the QR code.
+  if (wasConfirming && !isConfirming) element("paste").scrollIntoView({ block: "center" });
 }
 
 onCopy("copy", () => order.request);
@@ -32,13 +41,16 @@ element("qr").addEventListener("error", () => element("qr").removeAttribute("src
 
 // The token is kept until its outcome is known, so that a reload asks again.
 async function pay(token) {
-  isPaying = true;
+  sending = {};
   stored("sessionStorage", { token, overpaying });
   element("overpay").hidden = true;
-  write({ status: CONFIRMING });
-  const onDelay = (reason) => (delay = reason ? ` Last answer: ${reason}.` : "");
-  return ask("", { token, exact: token !== overpaying }, onDelay).finally(() => {
-    [isPaying, delay] = [false, ""];
+  display();
+  const onDoubt = (cause) => {
+    sending.cause = cause ?? sending.cause;
+    display();
+  };
+  return ask("", { token, exact: token !== overpaying }, onDoubt).finally(() => {
+    sending = undefined;
     stored("sessionStorage", { token: undefined, overpaying: undefined });
   });
 }
@@ -48,9 +60,10 @@ onSubmit("paste", async () => {
   try {
     display(await pay(token));
   } catch (refusal) {
+    write({ refusal: refusal.message });
     // If somebody else has just paid, the form is about to be hidden, and "Paid" alone would mislead.
     display(await ask("/state"));
-    if (order.state !== "open") write({ unused: `Your token was not taken: ${refusal.message}.` });
+    if (order.state !== "open") write({ problem: `Your token was not taken. ${refusal.message}` });
     element("overpay").hidden = refusal.cause !== "overpaid";
     element("overpay").onclick = () => {
       overpaying = token;
@@ -66,16 +79,12 @@ if (unanswered) {
   element("paste").requestSubmit();
 }
 
-function onDoubt(reason) {
-  write({ status: `${isPaying ? CONFIRMING : "Reconnecting…"}${reason ? ` Last answer: ${reason}.` : ""}` });
-}
-
 try {
   do {
-    display(await ask("/state", null, onDoubt));
+    display(await ask("/state", null, (cause) => write({ status: cause ?? "Reconnecting…" })));
     await sleep(1);
   } while (order.state === "open");
-  write({ status: "" });
-} catch {
-  show("missing");
+} catch (refusal) {
+  write({ status: "", problem: refusal.message });
+  show();
 }

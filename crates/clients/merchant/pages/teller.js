@@ -3,12 +3,27 @@
 
 import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
+const WAITING = "Waiting for the bank. Keep this page open.";
+// How the list of links words each state, for a top-up and for a payout.
+const STATES = {
+  waiting: ["waiting for your transfer", "ordered"],
+  ready: ["your token is ready", "rejected, and your token is ready"],
+  collected: ["collected", "rejected, and collected"],
+  cancelled: ["cancelled", "rejected, and cancelled"],
+};
+
 let link = location.hash;
 const terms = await ask("/terms").catch((refusal) => {
-  write({ problem: `${refusal.message}.` });
+  write({ problem: refusal.message });
   throw refusal;
 });
 write({ shop: terms.shop, unit: terms.unit, instructions: terms.instructions });
+
+const read = (href) => Object.fromEntries(new URLSearchParams(href.slice(1)));
+const linkTo = (claim) => `#${new URLSearchParams(Object.entries(claim).filter(([, value]) => value))}`;
+const stateOf = (news) => (news.collected ? "collected" : news.state);
+// What to ask the server about a link. A payout has nothing to ask until it has a refund.
+const question = ({ ticket, amount, refund }) => (refund ? { ticket, refund } : { ticket, amount: Number(amount) });
 
 // Counts the unit's smallest part. A sign before three digits may part thousands, so it is taken only where it must not.
 function parseAmount(text) {
@@ -16,13 +31,15 @@ function parseAmount(text) {
   const amount = Number(whole + fraction.padEnd(terms.decimals, "0"));
   const isClear = fraction.length <= terms.decimals && !(sign === "," && fraction.length === 3);
   if (isClear && amount > 0 && Number.isSafeInteger(amount)) return amount;
-  throw new Error(`write an amount such as ${(1250).toFixed(terms.decimals)}`);
+  throw new Error(`Write an amount such as ${(1250).toFixed(terms.decimals)}.`);
 }
 
-function onDoubt(reason) {
+// A known cause replaces whatever the page has said so far, since that may no longer be true.
+function onDoubt(cause) {
+  write({ status: cause ? "" : WAITING, cause });
+  if (cause) show("held");
   // Nobody should start a transfer that the bank may not take.
-  element("waiting").hidden = true;
-  write({ status: `Waiting for the bank. Keep this page open.${reason ? ` Last answer: ${reason}.` : ""}` });
+  else element("waiting").hidden = element("held").hidden = true;
 }
 
 function newTicket() {
@@ -30,34 +47,55 @@ function newTicket() {
 }
 
 // Going back drops a link from the history, so the first page lists them all.
-const keep = (label) => stored("localStorage", { [link]: label });
-const forget = () => keep(undefined);
+function keep(label) {
+  const now = new Date().toLocaleString([], { dateStyle: "medium", timeStyle: "medium" });
+  stored("localStorage", { [link]: stored("localStorage")[link] ?? `${label}, ${now}` });
+}
 
-function listClaims() {
-  for (const [href, textContent] of Object.entries(stored("localStorage"))) {
-    const item = document.createElement("li");
+const forget = () => stored("localStorage", { [link]: undefined });
+
+// The links of this browser that cash out the same token, however it was pasted.
+function linksOf(text) {
+  const token = /cashu[AB][\w+/-]+/.exec(text)?.[0];
+  return Object.keys(stored("localStorage")).filter((href) => token && read(href).token?.includes(token));
+}
+
+// Asks about one link at a time, the newest first.
+async function listClaims() {
+  const items = Object.entries(stored("localStorage")).reverse().map(([href, textContent]) => {
+    const item = element("claims").appendChild(document.createElement("li"));
     item.append(Object.assign(document.createElement("a"), { href, textContent }));
-    element("claims").prepend(item);
-    element("earlier").hidden = false;
+    return [read(href), item.appendChild(Object.assign(document.createElement("div"), { className: "quiet small" }))];
+  });
+  element("earlier").hidden = !items.length;
+  const giveUp = (cause) => {
+    throw new Error(cause ?? "not known now");
+  };
+  for (const [claim, state] of items.filter(([claim]) => claim.refund || !claim.token)) {
+    const word = (news) => STATES[stateOf(news)][claim.refund ? 1 : 0];
+    state.textContent = await ask("/top-up", question(claim), giveUp).then(word, (error) => error.message);
   }
 }
 
-async function follow(claim, label, waiting) {
-  for (let pause = 2; ; pause = Math.min(15, pause + 0.25)) {
-    const news = await ask("/top-up", claim, onDoubt);
-    keep(`${label} of ${news.price}`);
+// Shows a top-up or a refund until its token is collected. `waiting` is the section for one that is not paid.
+async function follow(claim, waiting) {
+  for (let pause = 2, last; ; pause = Math.min(15, pause + 0.25)) {
+    const news = await ask("/top-up", question(claim), onDoubt);
+    const state = stateOf(news);
+    keep(`${claim.refund ? "Payout" : "Top-up"} of ${news.price}`);
     const arrival = claim.refund ? "The payout came back" : "✓ Your token is ready";
     write({ status: "", price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
-    show(news.collected ? "collected" : news.state === "waiting" ? waiting : news.state);
-    if (news.state !== "waiting") return;
+    show(state === "waiting" ? waiting : state);
+    if (state === "collected" || state === "cancelled") return;
+    if (state !== last) [pause, last] = [2, state];
     await sleep(pause);
   }
 }
 
 // Gives the payout once the bank has it. An earlier click may still be on its way, so it keeps looking until the next.
-async function confirmed(token, destination) {
+async function confirmed({ token, destination, ticket }) {
   const click = new Promise((done) => (element("order").onclick = () => done(true)));
   for (let isClicked = false; ; isClicked = await Promise.race([click, sleep(3)])) {
     if (isClicked) {
@@ -65,49 +103,54 @@ async function confirmed(token, destination) {
       show();
       onDoubt();
     }
-    const payout = await ask("/payout", { token, destination, preview: !isClicked }, onDoubt);
-    write({ status: "", price: payout.price, account: `To ${destination}` });
+    const payout = await ask("/payout", { token, destination, ticket, preview: !isClicked }, onDoubt);
+    write({ status: "", price: payout.price, account: `To ${destination}`, hindrance: payout.message });
     if (!payout.unspent) return payout;
     show("confirm");
   }
 }
 
 // The bank forgets a spent token sooner than its refund, so the link gets that too.
-async function payOut(token, destination, earlier) {
-  const payout = await confirmed(token, destination).catch((refusal) => {
-    if (!earlier) forget();
-    if (!earlier || refusal.cause !== "untraced") throw refusal;
+async function payOut(claim) {
+  const payout = await confirmed(claim).catch((refusal) => {
+    if (claim.refund && refusal.cause === "untraced") return;
+    if (!claim.refund && refusal.cause !== "untraced") forget();
+    const earlier = refusal.cause === "token_spent" && linksOf(claim.token).findLast((href) => href !== link);
+    if (earlier) Object.assign(element("earlier-payout"), { href: earlier, hidden: false });
+    throw refusal;
   });
-  if (!payout) return follow({ refund: earlier }, "Payout", "unreturned");
-  forget();
-  link = `#${new URLSearchParams({ token, destination, refund: payout.refund })}`;
-  history.replaceState(null, "", link);
+  if (!payout) return follow(claim, "unreturned");
+  if (claim.refund !== payout.refund) {
+    forget();
+    claim.refund = payout.refund;
+    history.replaceState(null, "", (link = linkTo(claim)));
+  }
   keep(`Payout of ${payout.price}`);
-  show("sent");
-  return follow({ refund: payout.refund }, "Payout", "sent");
+  write({ status: WAITING });
+  return follow(claim, "sent");
 }
 
-// Anybody can write a refund, so only a token shows that a payout was ordered.
-async function open({ ticket, amount, token, destination, refund }) {
-  if (token) await payOut(token, destination, refund);
-  else if (refund) await follow({ ticket, refund }, "Payout", "unreturned");
-  else await follow({ ticket, amount: Number(amount) }, "Top-up", "waiting");
-}
-
-const goTo = (claim) => (location.hash = new URLSearchParams(claim));
+// The ticket comes last, so that a link that is cut short cannot pass for another.
+const goTo = (claim, ticket) => (location.hash = linkTo({ ...claim, ticket }));
 addEventListener("hashchange", () => location.reload());
 onCopy("copy-reference", () => element("reference").textContent);
 onCopy("copy-token", () => element("minted").value);
-onSubmit("top-up", async () => goTo({ ticket: newTicket(), amount: parseAmount(element("amount").value) }));
-onSubmit("payout", async () => goTo({ token: element("token").value, destination: element("destination").value.trim() }));
+onSubmit("top-up", async () => goTo({ amount: parseAmount(element("amount").value) }, newTicket()));
+onSubmit("payout", async () => {
+  const [token, destination] = [element("token").value, element("destination").value.trim()];
+  // The same ticket makes this the same payout, in case an earlier click has ordered that.
+  goTo({ token, destination }, linksOf(token).map((href) => read(href).ticket).find(Boolean) ?? newTicket());
+});
 
 if (link) {
-  const claim = Object.fromEntries(new URLSearchParams(link.slice(1)));
-  await open(claim).catch((refusal) => {
-    write({ status: "", problem: `${refusal.message}.` });
+  const claim = read(link);
+  onDoubt();
+  // Anybody can write a refund, so only a token shows that a payout was ordered.
+  await (claim.token ? payOut(claim) : follow(claim, claim.refund ? "unreturned" : "waiting")).catch((refusal) => {
+    write({ status: "", problem: refusal.message });
     show("refused");
   });
 } else {
-  listClaims();
   show("start");
+  await listClaims();
 }

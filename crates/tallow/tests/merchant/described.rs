@@ -84,7 +84,11 @@ fn every_operation_that_is_described_succeeds() {
     market.run(&["treasury", "--dir=bank", "deposit", text(&waiting["reference"]), "1"]);
     let ready = call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "amount": 5 }));
     assert!(ready["qr"].is_string());
-    let payout = call("POST", "/teller/cafe/payout", json!({ "token": ready["token"], "destination": "an account" }));
+    let payout = call(
+        "POST",
+        "/teller/cafe/payout",
+        json!({ "token": ready["token"], "destination": "an account", "ticket": ticket }),
+    );
     call("POST", "/teller/cafe/top-up", json!({ "ticket": ticket, "refund": payout["refund"] }));
     let private = [
         "",

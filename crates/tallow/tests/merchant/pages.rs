@@ -67,6 +67,22 @@ impl Screen {
         until("the reload", || self.browser.evaluate("!window.isOld") == true);
     }
 
+    /// Opens another page in the same browser.
+    fn go(&mut self, url: &str) {
+        self.browser.call("Page.navigate", json!({ "url": "about:blank" }));
+        self.browser.call("Page.navigate", json!({ "url": url }));
+    }
+
+    fn url(&mut self) -> String {
+        text(&self.browser.evaluate("location.href")).into()
+    }
+
+    #[track_caller]
+    fn lacks(&mut self, unwanted: &str) {
+        let shown = self.browser.evaluate("document.body.innerText");
+        assert!(!text(&shown).contains(unwanted), "{shown}");
+    }
+
     fn read(&mut self, id: &str) -> Value {
         self.browser.evaluate(&format!("document.getElementById('{id}').textContent"))
     }
@@ -103,7 +119,8 @@ fn the_checkout_takes_a_pasted_token_and_turns_to_paid_by_itself() {
         screen.browser.shows("Paid");
 
         open("unpaid", 1).0.reaches("checkout-expired", "Expired");
-        Screen::open(&format!("{}x", text(&order["checkout_url"])), size).reaches("checkout-missing", "No such order");
+        Screen::open(&format!("{}x", text(&order["checkout_url"])), size)
+            .reaches("checkout-missing", "There is nothing at this link");
     }
     assert_eq!(till.balance(), 6 * 1250);
 }
@@ -134,19 +151,18 @@ fn the_teller_turns_a_transfer_into_a_token_and_that_into_a_payout() {
         screen.browser.shows("Your token is ready");
         assert_eq!(screen.read("minted"), token);
 
-        let cash_out = |destination, outcome| {
-            let mut screen = Screen::open(&teller(), size);
+        let cash_out = |screen: &mut Screen, destination, outcome| {
+            screen.go(&teller());
             screen.browser.shows("Cash out");
             screen.submit("payout", &[("token", text(&token)), ("destination", destination)]);
             screen.browser.shows(outcome);
-            screen
         };
-        let mut screen = cash_out(MARKUP, "Pay this account");
+        cash_out(&mut screen, MARKUP, "Pay this account");
         screen.reaches("teller-confirm", "24.99 eur");
         screen.click("#order");
         screen.browser.shows("Payout ordered");
-        cash_out("another account", "already spent");
-        let mut screen = cash_out(MARKUP, "Payout ordered");
+        cash_out(&mut screen, "another account", "already spent");
+        cash_out(&mut screen, MARKUP, "Payout ordered");
         screen.reaches("teller-sent", "24.99 eur");
         let payout: Value = treasury(&["payouts", "--after", &number.to_string()]).parse().expect("there is one");
         assert_eq!((&payout["amount"], &payout["destination"]), (&json!(2499), &json!(MARKUP)));
@@ -196,7 +212,8 @@ fn a_payout_that_is_reloaded_before_its_answer_keeps_its_refund() {
     screen.reload();
     signal_stores(&market, Signal::CONT);
     // The click's request may or may not have reached the bank. This is a copy of it that does.
-    let request = json!({ "token": token, "destination": "account 7" }).to_string();
+    let ticket = screen.browser.evaluate("new URLSearchParams(location.hash).get('ticket')");
+    let request = json!({ "token": token, "destination": "account 7", "ticket": ticket }).to_string();
     until("the melt", || crate::rig::agent().post(format!("{teller}/payout")).send(&request).unwrap().status() == 200);
     screen.browser.shows("Payout ordered");
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
@@ -230,7 +247,13 @@ fn a_top_up_that_has_left_the_history_is_still_listed() {
 fn every_link_of_one_payout_gives_the_same_refund() {
     let (market, teller) = with_teller();
     let token = market.issue(64).to_string();
-    let mut screens = [preview(&teller, &token), cash_out(&teller, &format!("cashu:{token}"))];
+    let mut screen = cash_out(&teller, &token);
+    screen.browser.shows("Payout ordered");
+    let other = Screen::open(&screen.url(), SCREENS[1]);
+    screen.go(&teller);
+    screen.browser.shows("Cash out");
+    screen.submit("payout", &[("token", &format!("cashu:{token}")), ("destination", "account 7")]);
+    let mut screens = [screen, other];
     screens.iter_mut().for_each(|screen| screen.browser.shows("Payout ordered"));
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
     screens.iter_mut().for_each(|screen| screen.browser.shows("came back"));
@@ -247,11 +270,12 @@ fn a_paused_teller_says_why_and_shows_what_it_will_send() {
     let mut top_up = Screen::open(&teller, SCREENS[1]);
     top_up.browser.shows("Get transfer details");
     top_up.submit("top-up", &[("amount", "21")]);
-    top_up.browser.shows("pay nothing yet");
+    top_up.browser.shows("Pay nothing yet. The bank has paused top-ups.");
     assert_eq!(top_up.browser.evaluate("document.getElementById('reference').checkVisibility()"), false);
 
     let mut payout = cash_out(&teller, &token);
-    payout.reaches("teller-paused", "paused");
+    payout.reaches("teller-paused", "keeps trying");
+    payout.browser.shows("The bank has paused payouts.");
     payout.browser.shows("account 7");
     assert_eq!(payout.browser.evaluate("document.getElementById('destination').checkVisibility()"), false);
     market.run(&["resume", "--dir=bank", "payouts"]);
@@ -302,7 +326,7 @@ fn the_checkout_names_what_a_token_lacks_and_asks_before_it_overpays() {
     assert_eq!((screen.read("status"), till.balance()), (json!(""), 499));
 }
 
-/// screen-14
+/// screen-14, screen-26
 #[test]
 #[ignore = "needs Chromium"]
 fn a_wrong_or_lost_link_gets_a_page_that_says_so() {
@@ -313,9 +337,11 @@ fn a_wrong_or_lost_link_gets_a_page_that_says_so() {
     market.restore("backup");
     for (path, wanted) in [
         (&*format!("{}/", link(&kept)), "Scan it"),
-        (link(&lost), "a restore has lost this order"),
-        ("/pay/bakery/x", "no such shop"),
-        ("/teller/cafe/", "no such teller"),
+        (link(&lost), "does not know this link now"),
+        ("/pay/bakery/x", "does not know this link now"),
+        ("/teller/cafe/", "There is nothing at this link"),
+        ("/", "There is nothing at this link"),
+        ("/pay/cafe", "There is nothing at this link"),
     ] {
         let mut screen = Screen::open(&(till.address("public") + path), SCREENS[1]);
         screen.browser.shows(wanted);
@@ -333,7 +359,7 @@ fn the_teller_shows_a_payouts_amount_before_it_pays_and_again_when_it_is_reopene
     ["64 sat", "To account 7"].iter().for_each(|text| screen.browser.shows(text));
     market.run(&["pause", "--dir=bank", "payouts"]);
     screen.click("#order");
-    screen.browser.shows("paused");
+    screen.browser.shows("keeps trying");
     screen.browser.evaluate("history.back()");
     screen.browser.shows("Unconfirmed payout to account 7");
     market.run(&["resume", "--dir=bank", "payouts"]);
@@ -384,4 +410,205 @@ fn a_link_with_a_made_up_refund_is_no_proof_of_a_payout() {
     screen.browser.shows("5000 sat");
     let shown = screen.browser.evaluate("document.body.innerText");
     assert!(!text(&shown).contains("Payout ordered") && !text(&shown).contains("yours"), "{shown}");
+}
+
+/// The checkout told a customer who had paid nothing not to pay again (screen-15).
+#[test]
+#[ignore = "needs Chromium"]
+fn an_unpaid_order_at_a_slow_bank_says_that_no_payment_has_come() {
+    let (market, till) = Market::with_shop(&[]);
+    let (order, token) = (till.order("1", 21), market.issue(21));
+    signal_stores(&market, Signal::STOP);
+    assert_eq!(till.get("orders/1")["pending"], true);
+    let mut screen = Screen::open(text(&order["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("Scan it");
+    screen.lacks("Do not pay");
+    screen.reaches("checkout-unchecked", "No payment has come yet");
+    screen.submit("paste", &[("token", &token.to_string())]);
+    screen.browser.shows("Do not pay again");
+    signal_stores(&market, Signal::CONT);
+    screen.browser.shows("Paid");
+}
+
+/// The warning was out of view, above a way to pay again (screen-18). Only the tab that pasted knew of it (screen-23).
+#[test]
+#[ignore = "needs Chromium"]
+fn every_tab_shows_that_a_token_is_with_the_bank_and_then_its_refusal() {
+    let (market, till) = Market::with_shop(&[]);
+    let (order, spent) = (till.order("1", 21), market.issue(21));
+    assert!(market.take_back(&spent));
+    let mut screen = Screen::open(text(&order["checkout_url"]), (375, 553, "light"));
+    screen.browser.shows("Scan it");
+    signal_stores(&market, Signal::STOP);
+    screen.submit("paste", &[("token", &spent.to_string())]);
+    screen.reaches("checkout-confirming", "Do not pay again");
+    screen.lacks("Open wallet");
+    assert_eq!(screen.browser.evaluate("document.documentElement.scrollHeight <= innerHeight"), true);
+
+    let mut other = Screen::open(text(&order["checkout_url"]), SCREENS[1]);
+    other.browser.shows("Do not pay again");
+    // This returns once the server's patience has run out, as it has by then for the first tab.
+    assert_eq!(till.call("POST", link(&order), with(&spent)).status, 503);
+    for screen in [&mut screen, &mut other] {
+        screen.browser.shows("Do not pay again");
+        screen.lacks("request");
+    }
+    signal_stores(&market, Signal::CONT);
+    screen.browser.shows("This token is already spent.");
+    other.reaches("checkout-spent-elsewhere", "This token is already spent.");
+    let is_in_view = "{ const box = document.getElementById('refusal').getBoundingClientRect(); \
+                        box.top >= 0 && box.bottom <= innerHeight }";
+    until("the refusal to be in view", || screen.browser.evaluate(is_in_view) == true);
+}
+
+/// The page asked for the price plus the refused token's fee, and a token of that amount had a higher one (screen-21).
+#[test]
+#[ignore = "needs Chromium"]
+fn a_token_of_the_amount_that_the_checkout_asks_for_pays() {
+    let market = Market::in_euros(&["--fee-ppk=1000"]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.serve();
+    let mut screen = Screen::open(text(&till.order("1", 1250)["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("Scan it");
+    screen.submit("paste", &[("token", &market.issue(1250).to_string())]);
+    screen.reaches("checkout-short", "takes a token of");
+    let shown = screen.browser.evaluate("document.body.innerText");
+    let asked = text(&shown).split("takes a token of ").nth(1).unwrap().split(' ').next().unwrap();
+    let token = market.issue(asked.replace('.', "").parse().unwrap());
+    screen.submit("paste", &[("token", &token.to_string())]);
+    screen.browser.shows("Paid");
+}
+
+/// The teller gave a limit as a bare count of cents, and no way to start again (screen-17).
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_gives_a_limit_in_its_unit_and_lets_the_customer_start_again() {
+    let market = Market::in_euros_with(&[], "\n[limits]\ndeposit = 500000\npayout = 2000\n");
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    market.serve();
+    let teller = format!("{}/teller/cafe", till.address("public"));
+    let mut screen = Screen::open(&teller, SCREENS[1]);
+    screen.browser.shows("Get transfer details");
+    screen.submit("top-up", &[("amount", "5000.01")]);
+    screen.reaches("teller-limit", "The most is 5000.00 eur.");
+    screen.lacks("500000");
+    screen.click("#held a");
+    screen.browser.shows("Get transfer details");
+    screen.submit("top-up", &[("amount", "5000")]);
+    screen.browser.shows("With this reference");
+
+    let token = market.issue(2001);
+    let mut screen = preview(&teller, &token.to_string());
+    screen.reaches("teller-limit-ahead", "The most is 20.00 eur.");
+    screen.click("#order");
+    ["keeps trying", "The most is 20.00 eur.", "Start again"].iter().for_each(|text| screen.browser.shows(text));
+    assert!(market.take_back(&token));
+}
+
+/// The teller said "Payout ordered" of a rejected payout, and blamed a silent bank for a pause or a freeze (screen-22).
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_says_what_has_happened_and_what_holds_it_up() {
+    let (market, teller) = with_teller();
+    let mut payout = cash_out(&teller, &market.issue(64).to_string());
+    payout.browser.shows("Payout ordered");
+    market.run(&["pause", "--dir=bank", "deposits"]);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    payout.reaches("teller-rejected", "The payout was rejected, and your money is coming back. The bank has paused");
+    payout.lacks("Payout ordered");
+    market.run(&["resume", "--dir=bank", "deposits"]);
+    payout.browser.shows("came back");
+
+    let link = format!("{teller}#amount=21&ticket={}", "07".repeat(32));
+    payout.go(&link);
+    payout.browser.shows("With this reference");
+    let (reference, mut screen) = (payout.read("reference"), payout);
+    screen.go("about:blank");
+    market.run(&["treasury", "--dir=bank", "deposit", text(&reference), "1"]);
+    market.run(&["pause", "--dir=bank", "deposits"]);
+    screen.go(&link);
+    screen.browser.shows("The bank has your transfer. The bank has paused top-ups.");
+
+    let token = market.issue(64).to_string();
+    market.run(&["freeze", "--dir=bank", "1"]);
+    let mut screen = cash_out(&teller, &token);
+    ["keeps trying", "The bank has frozen this token's coins"].iter().for_each(|text| screen.browser.shows(text));
+    market.run(&["unfreeze", "--dir=bank", "1"]);
+    screen.browser.shows("Payout ordered");
+}
+
+/// screen-24
+#[test]
+#[ignore = "needs Chromium"]
+fn a_token_whose_payout_was_rejected_leads_to_its_refund() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64).to_string();
+    let mut screen = cash_out(&teller, &token);
+    screen.browser.shows("Payout ordered");
+    screen.go(&teller);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    screen.browser.shows("Cash out");
+    screen.submit("payout", &[("token", &token), ("destination", "the right account")]);
+    screen.reaches("teller-spent", "your money waits there");
+    screen.click("#earlier-payout");
+    screen.browser.shows("came back");
+    assert!(market.take_back(&read_token(&market, &screen.read("minted"))));
+}
+
+/// screen-25
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_lists_dates_and_states_is_never_blank_and_sees_a_token_collected() {
+    let (market, teller) = with_teller();
+    let mut screen = Screen::open(&teller, SCREENS[1]);
+    for _ in 0..2 {
+        screen.go(&teller);
+        screen.browser.shows("Get transfer details");
+        screen.submit("top-up", &[("amount", "21")]);
+        screen.browser.shows("With this reference");
+    }
+    let reference = screen.read("reference");
+    signal_stores(&market, Signal::STOP);
+    screen.reload();
+    screen.browser.shows("Waiting for the bank");
+    signal_stores(&market, Signal::CONT);
+    market.run(&["treasury", "--dir=bank", "deposit", text(&reference), "1"]);
+    screen.browser.shows("Your token is ready");
+    assert!(market.take_back(&read_token(&market, &screen.read("minted"))));
+    screen.browser.shows("Collected");
+
+    screen.go(&teller);
+    screen.reaches("teller-states", "waiting for your transfer");
+    screen.browser.shows("collected");
+    let year = screen.browser.evaluate("String(new Date().getFullYear())");
+    assert_eq!(text(&screen.read("claims")).matches(text(&year)).count(), 2);
+}
+
+/// screen-26
+#[test]
+#[ignore = "needs Chromium"]
+fn a_link_that_is_cut_short_and_a_bad_token_get_plain_words() {
+    let (market, till) = Market::with_shop(&[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let mut screen = Screen::open(&format!("{}/teller/cafe", till.address("public")), SCREENS[1]);
+    screen.browser.shows("Get transfer details");
+    screen.submit("top-up", &[("amount", "1250")]);
+    screen.browser.shows("With this reference");
+    let whole = screen.url();
+    for cut in [1, 64, 74] {
+        screen.go(&whole[..whole.len() - cut]);
+        screen.reaches("teller-cut", "Check that the link is whole");
+    }
+
+    let mut forged = market.issue(21);
+    forged.coins[0].c = forged.coins[1].c;
+    screen.go(text(&till.order("1", 21)["checkout_url"]));
+    screen.browser.shows("Scan it");
+    let paste = |text: &str| format!("token.value = '{text}'; paste.requestSubmit()");
+    screen.browser.evaluate(&paste(&format!("cashuB{}", "A".repeat(200_000))));
+    screen.browser.shows("This token is too large.");
+    screen.browser.evaluate(&paste(&forged.to_string()));
+    screen.browser.shows("This token cannot be taken.");
+    screen.lacks("code");
 }

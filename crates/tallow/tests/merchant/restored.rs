@@ -43,7 +43,10 @@ fn nothing_that_happened_after_the_backup_is_refused() {
     till.refused("PUT", "withdrawals/early", withdrawal(10), "insufficient_funds");
     market.merchant(&["backup", "backup"]);
     market.merchant(&["configure", "cafe", "--teller", "an account"]);
-    let (token, payout) = (market.issue(21), json!({ "token": market.issue(50).to_string(), "destination": "7" }));
+    let (token, payout) = (
+        market.issue(21),
+        json!({ "token": market.issue(50).to_string(), "destination": "7", "ticket": "07".repeat(32) }),
+    );
     let order = market.add_shop("newer", market.url(), &[]).sell("1", 21, &token);
     till.ok("POST", "/teller/cafe/payout", payout.clone());
     till.sell("1", 100, &market.issue(100));

@@ -1,7 +1,8 @@
 //! A bank, a merchant's server, and new money to pay with.
 
 use serde_json::Value;
-use std::io::{BufRead, BufReader};
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
@@ -69,11 +70,16 @@ impl Market {
 
     /// The same with a bank whose unit is the euro.
     pub fn in_euros(flags: &[&str]) -> Self {
+        Self::in_euros_with(flags, "")
+    }
+
+    /// The same with further sections in its `bank.toml`.
+    pub fn in_euros_with(flags: &[&str], sections: &str) -> Self {
         let plan = std::fs::read_to_string(Self::start(flags).path("bank/bank.toml")).unwrap();
         let scratch = TempDir::new().unwrap();
         let folder = scratch.path().join("bank");
         std::fs::create_dir(&folder).unwrap();
-        std::fs::write(folder.join("bank.toml"), plan.replace("[bank]", "[bank]\nunit = 'eur'")).unwrap();
+        std::fs::write(folder.join("bank.toml"), plan.replace("[bank]", "[bank]\nunit = 'eur'") + sections).unwrap();
         for command in ["init", "format machines/a", "format machines/b", "format machines/c"] {
             let output = Command::new(PROGRAM).args(command.split(' ')).current_dir(&folder).output().unwrap();
             assert!(output.status.success(), "{output:?}");
@@ -268,6 +274,39 @@ impl Till {
 
     pub fn metrics(&self) -> String {
         self.agent.get(self.address("metrics")).call().unwrap().body_mut().read_to_string().unwrap()
+    }
+}
+
+/// A proxy that keeps all that its clients send, as one with a log would.
+pub struct Tap {
+    pub url: String,
+    sent: Arc<Mutex<Vec<u8>>>,
+}
+
+impl Tap {
+    pub fn before(url: &str) -> Self {
+        let (listener, target) = (TcpListener::bind("127.0.0.1:0").unwrap(), url.replace("http://", ""));
+        let tap = Self { url: format!("http://{}", listener.local_addr().unwrap()), sent: Arc::default() };
+        let sent = tap.sent.clone();
+        std::thread::spawn(move || {
+            for mut client in listener.incoming().flatten() {
+                let (mut server, sent) = (TcpStream::connect(&target).unwrap(), sent.clone());
+                let (mut from, mut to) = (server.try_clone().unwrap(), client.try_clone().unwrap());
+                std::thread::spawn(move || std::io::copy(&mut from, &mut to).and(to.shutdown(Shutdown::Both)));
+                std::thread::spawn(move || {
+                    let mut buffer = [0; 4096];
+                    while let Ok(count @ 1..) = client.read(&mut buffer) {
+                        sent.lock().unwrap().extend(&buffer[..count]);
+                        _ = server.write_all(&buffer[..count]);
+                    }
+                });
+            }
+        });
+        tap
+    }
+
+    pub fn sent(&self) -> String {
+        String::from_utf8_lossy(&self.sent.lock().unwrap()).into()
     }
 }
 

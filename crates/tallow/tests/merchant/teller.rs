@@ -2,44 +2,135 @@
 
 use crate::calls::with;
 use crate::money_out::read_token;
-use crate::rig::{Market, text, until};
+use crate::rig::{Market, Till, text, until};
 use aws_lc_rs::hmac;
-use serde_json::json;
-use tallow_cashu::Hex;
+use serde_json::{Value, json};
 use tallow_cashu::token::Token;
-use tallow_cashu::treasury::{MeltQuote, MeltRequest};
-use tallow_wallet::{Call, Keyset, Output, Swap, random};
+use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteVersion};
+use tallow_cashu::{Code, Hex};
+use tallow_wallet::{Call, Keyset, Outcome, Output, Swap, random};
 
-/// assay-4
-#[test]
-fn a_payout_of_release_0_5_0_can_be_repeated_and_refunded() {
+const TICKET: Hex<32> = Hex([7; 32]);
+
+fn with_teller() -> (Market, Till) {
     let (market, till) = Market::with_shop(&[]);
     market.merchant(&["configure", "cafe", "--teller", "an account"]);
-    let token = market.issue(64);
-    let key = hmac::Key::new(hmac::HMAC_SHA256, token.coins[0].secret.as_bytes());
-    let nonce = Hex(hmac::sign(&key, b"Tallow_TellerPayout_v1").as_ref()[..16].try_into().unwrap());
-    let quote = MeltQuote { amount: 64, nonce, destination: "account 7".into() };
-    let melt = MeltRequest { quote, inputs: vec![token.coins[0].to_input()], outputs: None };
-    market.client.perform(&Call::Melt(melt)).into_result().unwrap();
+    (market, till)
+}
 
-    let order = json!({ "token": token.to_string(), "destination": "account 7" });
-    let payout = till.ok("POST", "/teller/cafe/payout", order);
+/// How the teller derives a nonce.
+fn nonce(secret: &[u8], purpose: &str) -> Hex<16> {
+    let key = hmac::Key::new(hmac::HMAC_SHA256, secret);
+    Hex(hmac::sign(&key, purpose.as_bytes()).as_ref()[..16].try_into().unwrap())
+}
+
+/// Tries to mint a quote as somebody who has only read it.
+fn mint_unsigned(market: &Market, quote: MintQuote) -> Outcome<tallow_wallet::Answer> {
+    let outputs = Swap::new(Vec::new(), Output::split(market.keyset.info.id, quote.amount, random)).request().outputs;
+    let limit = std::time::Duration::from_secs(5);
+    let bank = market.client.receipt_key().into_result().unwrap();
+    market.client.perform_once(&Call::Mint(MintRequest { quote, outputs, signature: None }), limit, &bank)
+}
+
+/// Release 0.5.0 made the first quote, and 0.6.0 the second (assay-4).
+#[test]
+fn a_payout_from_before_tickets_can_be_repeated_and_refunded() {
+    let (market, till) = with_teller();
+    for number in 1..=2 {
+        let token = market.issue(64);
+        let nonce = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
+        let quote = match number {
+            1 => MeltQuote { amount: 64, nonce, destination: "account 7".into() },
+            _ => MeltQuote::with_password(64, "account 7".into(), nonce),
+        };
+        let melt = MeltRequest { quote, inputs: vec![token.coins[0].to_input()], outputs: None };
+        market.client.perform(&Call::Melt(melt)).into_result().unwrap();
+
+        let mut order = json!({ "token": token.to_string(), "destination": "account 7" });
+        let payout = till.ok("POST", "/teller/cafe/payout", order.clone());
+        order["ticket"] = json!(TICKET);
+        assert_eq!(till.ok("POST", "/teller/cafe/payout", order), payout);
+        market.run(&["treasury", "--dir=bank", "reject", &number.to_string()]);
+        let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"] }));
+        assert_eq!(read_token(&market, &refund["token"]).amount(), 64);
+        assert_eq!(
+            till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"], "ticket": TICKET })),
+            refund
+        );
+    }
+}
+
+/// Whoever carries a melt has the token and the account, and whoever carries a poll has the refund's quote (kc-13).
+#[test]
+fn only_its_ticket_collects_the_refund_of_a_payout() {
+    let (market, till) = with_teller();
+    let mut order = json!({ "token": market.issue(64).to_string(), "destination": "7" });
+    till.refused("POST", "/teller/cafe/payout", order.clone(), "invalid_request");
+    order["ticket"] = json!(TICKET);
+    let refund = till.ok("POST", "/teller/cafe/payout", order.clone())["refund"].take();
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
-    let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"] }));
-    assert_eq!(read_token(&market, &refund["token"]).amount(), 64);
+
+    for ticket in [Value::Null, json!(Hex([8; 32]))] {
+        order["ticket"] = ticket.clone();
+        till.refused("POST", "/teller/cafe/payout", order.clone(), "token_spent");
+        till.refused("POST", "/teller/cafe/top-up", json!({ "refund": refund, "ticket": ticket }), "invalid_request");
+    }
+    let quote: MintQuote = text(&refund).parse().unwrap();
+    for quote in [quote, MintQuote { pubkey: None, ..quote }] {
+        assert!(!matches!(mint_unsigned(&market, quote), Outcome::Cleared(_)));
+    }
+    let returned = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": refund, "ticket": TICKET }));
+    assert!(market.take_back(&read_token(&market, &returned["token"])));
+}
+
+/// The teller puts a top-up's quote in the URL of each poll (quote-1).
+#[test]
+fn whoever_reads_the_tellers_requests_cannot_mint_a_top_up() {
+    let market = Market::start(&[]);
+    let tap = crate::rig::Tap::before(market.url());
+    let till = market.add_shop("cafe", &tap.url, &[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    market.serve();
+    let top_up = || till.ok("POST", "/teller/cafe/top-up", json!({ "ticket": TICKET, "amount": 21 }));
+    let reference = top_up()["reference"].take();
+    market.run(&["treasury", "--dir=bank", "deposit", text(&reference), "1"]);
+    let sent = tap.sent();
+    let mut quotes = sent.split(['/', '?', ' ']).filter_map(|word| word.parse::<MintQuote>().ok());
+    let quote = quotes.find(|quote| quote.request().to_string() == reference).unwrap();
+    assert!(matches!(mint_unsigned(&market, quote), Outcome::Refused(it) if it.is(Code::SignatureInvalid)));
+    assert!(market.take_back(&read_token(&market, &top_up()["token"])));
+}
+
+#[test]
+fn a_transfer_that_cites_the_reference_of_release_0_6_0_gets_its_token_and_so_does_a_second() {
+    let (market, till) = with_teller();
+    let top_up = || till.ok("POST", "/teller/cafe/top-up", json!({ "ticket": TICKET, "amount": 21 }));
+    let nonce = nonce(&TICKET.0, "Tallow_TellerQuote_v1 21");
+    let old = MintQuote { version: QuoteVersion::V2, amount: 21, nonce, pubkey: None }.request().to_string();
+    let new = top_up()["reference"].take();
+    market.run(&["treasury", "--dir=bank", "deposit", &old, "1"]);
+    let first = top_up();
+    market.run(&["treasury", "--dir=bank", "deposit", text(&new), "2"]);
+    assert!(market.take_back(&read_token(&market, &top_up()["token"])));
+    assert_eq!(top_up(), first);
+    assert!(market.take_back(&read_token(&market, &first["token"])));
+    assert_eq!(top_up()["collected"], true);
 }
 
 /// kiosk-21
 #[test]
 fn the_teller_refuses_a_long_secret_and_gives_no_reference_for_a_refund() {
-    let (market, till) = Market::with_shop(&[]);
-    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let (market, till) = with_teller();
     let mut token = market.issue(64);
-    let payout = till.ok("POST", "/teller/cafe/payout", json!({ "token": token.to_string(), "destination": "7" }));
-    let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"] }));
+    let payout = till.ok(
+        "POST",
+        "/teller/cafe/payout",
+        json!({ "token": token.to_string(), "destination": "7", "ticket": TICKET }),
+    );
+    let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"], "ticket": TICKET }));
     assert_eq!(refund, json!({ "state": "waiting", "price": "64 sat" }));
     token.coins[0].secret = "s".repeat(1025);
-    let order = json!({ "token": token.to_string(), "destination": "7" });
+    let order = json!({ "token": token.to_string(), "destination": "7", "ticket": TICKET });
     till.refused("POST", "/teller/cafe/payout", order, "invalid_token");
 }
 
@@ -53,7 +144,7 @@ fn a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token() {
     market.merchant(&["backup", "backup"]);
     let sold = issue();
     till.sell("1", 64, &sold);
-    let payout = json!({ "token": issue().to_string(), "destination": "7" });
+    let payout = json!({ "token": issue().to_string(), "destination": "7", "ticket": TICKET });
     till.ok("POST", "/teller/cafe/payout", payout.clone());
     let top_up = json!({ "ticket": "07".repeat(32), "amount": 21 });
     let waiting = till.ok("POST", "/teller/cafe/top-up", top_up.clone());
@@ -93,8 +184,7 @@ fn a_repeated_issue_says_that_its_token_has_expired() {
 /// booth-4
 #[test]
 fn a_preview_orders_no_payout_though_another_keyset_has_spent_the_secret() {
-    let (market, till) = Market::with_shop(&[]);
-    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let (market, till) = with_teller();
     let token_in = |keyset: &Keyset| {
         let mut swap = Swap::issue(&market.treasury, keyset.info.id, 64, random);
         swap.outputs = vec![Output::new(keyset.info.id, 64, "a".repeat(64), random())];
@@ -109,7 +199,7 @@ fn a_preview_orders_no_payout_though_another_keyset_has_spent_the_secret() {
         twin = active.filter(|it| it.info.id != market.keyset.info.id).and_then(|it| token_in(&it));
         twin.is_some()
     });
-    let mut order = json!({ "token": twin.unwrap().to_string(), "destination": "account 7" });
+    let mut order = json!({ "token": twin.unwrap().to_string(), "destination": "account 7", "ticket": TICKET });
     let mut is_unspent = |is_preview: bool| {
         order["preview"] = is_preview.into();
         till.ok("POST", "/teller/cafe/payout", order.clone())["unspent"] == true

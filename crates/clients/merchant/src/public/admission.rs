@@ -8,7 +8,7 @@ use crate::metrics::METRICS;
 use crate::problem::{Code, Problem, Reply};
 use crate::sales::order_lost;
 use crate::shop::PATIENCE;
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 use tallow_cashu::token::Token;
@@ -68,8 +68,8 @@ struct Orders {
     lanes: HashMap<Id, Weak<OrderLane>>,
     /// How many lanes were in use when the others were last dropped.
     lanes_in_use: usize,
-    /// The newer set first.
-    suspects: [HashSet<Id>; 2],
+    /// Why each order's last refused token was refused. The newer map comes first.
+    suspects: [HashMap<Id, Code>; 2],
 }
 
 struct OrderLane {
@@ -126,16 +126,20 @@ impl Admission {
             Err(_) if lock(&order.pending).upgrade().is_some_and(|pending| *pending == *token) => return Ok(None),
             place => place?,
         };
-        let is_suspect = lock(&self.orders).suspects.iter().any(|set| set.contains(&id));
-        if is_suspect {
+        if self.last_refusal(id).is_some() {
             // It leaves by the clock and not with its outcome, or a slow bank would make this lane slower still.
             leave_after(rest_after(token.coins.len()), self.suspects.enter().await?);
         }
         Ok(Some(Pass { _places: [own_place, self.tokens.enter().await?], order }))
     }
 
-    pub fn note_refusal(&self, id: Id) {
-        lock(&self.orders).suspect(id);
+    pub fn note_refusal(&self, id: Id, code: Code) {
+        lock(&self.orders).suspect(id, code);
+    }
+
+    /// Refused tokens are kept off the disk, so a restart forgets this.
+    pub fn last_refusal(&self, id: Id) -> Option<Code> {
+        lock(&self.orders).suspects.iter().find_map(|codes| codes.get(&id).copied())
     }
 }
 
@@ -152,10 +156,10 @@ impl Orders {
         })
     }
 
-    fn suspect(&mut self, id: Id) {
+    fn suspect(&mut self, id: Id, code: Code) {
         if self.suspects[0].len() == SUSPECTS_KEPT {
-            self.suspects = [HashSet::new(), std::mem::take(&mut self.suspects[0])];
+            self.suspects = [HashMap::new(), std::mem::take(&mut self.suspects[0])];
         }
-        self.suspects[0].insert(id);
+        self.suspects[0].insert(id, code);
     }
 }

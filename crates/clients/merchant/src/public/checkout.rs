@@ -45,28 +45,56 @@ impl FromRequestParts<Arc<Public>> for Linked {
     }
 }
 
+/// Where an order stands, as its payer needs to know it.
+#[derive(Serialize)]
+#[serde(rename_all = "snake_case")]
+enum Stage {
+    /// No token has come.
+    Unpaid,
+    /// No token has come here, and the bank has yet to confirm that none came to a lost copy of the server.
+    Unchecked,
+    /// A token is with the bank.
+    Confirming,
+    Paid,
+    Expired,
+}
+
 /// What a payer may know of an order. That leaves out the shop's id for it.
 #[derive(Serialize)]
 pub struct Checkout {
     shop: String,
     state: OrderState,
+    stage: Stage,
     pending: bool,
+    /// Why the last token that was refused for it was refused.
+    refused: Option<Code>,
     amount: u64,
     /// The amount at its value, with its unit.
     price: String,
+    /// The same with the bank's fee, which is what a token should be worth.
+    due: String,
     memo: Option<String>,
     expires_at: Option<u64>,
     return_url: Option<String>,
     request: Option<String>,
 }
 
-fn view(order: &OrderRef, snapshot: Snapshot) -> Checkout {
+fn view(order: &OrderRef, snapshot: Snapshot, refused: Option<Code>) -> Checkout {
     Checkout {
         shop: order.shop.name.to_string(),
         state: snapshot.state,
+        stage: match snapshot.state {
+            OrderState::Paid => Stage::Paid,
+            OrderState::Expired => Stage::Expired,
+            OrderState::Open if snapshot.is_pending => Stage::Confirming,
+            OrderState::Open if snapshot.is_unconfirmed => Stage::Unchecked,
+            OrderState::Open => Stage::Unpaid,
+        },
         pending: snapshot.is_pending || snapshot.is_unconfirmed,
+        refused: refused.filter(|_| snapshot.state == OrderState::Open),
         amount: snapshot.invoice.amount,
         price: show(snapshot.invoice.amount, &order.shop.unit),
+        due: show(snapshot.due(), &order.shop.unit),
         memo: snapshot.invoice.memo,
         expires_at: snapshot.expires_at,
         return_url: snapshot.return_url,
@@ -94,7 +122,7 @@ pub async fn state(State(public): State<Arc<Public>>, linked: Linked) -> Reply<J
         snapshot = linked.0.shop.watch(Some(key), CHECK_PATIENCE, look).await;
     }
     match snapshot {
-        Ok(snapshot) => Ok(Json(view(&linked.0, snapshot))),
+        Ok(snapshot) => Ok(Json(view(&linked.0, snapshot, public.admission.last_refusal(linked.1.id)))),
         Err(problem) => if_lost(problem, public, linked, None).await.map(Json),
     }
 }
@@ -112,20 +140,23 @@ async fn if_lost(
     let (place, shop, has_token) = (public.admission.lost.enter().await?, order.shop.clone(), token.is_some());
     // The place goes with the work, so that a client cannot start more of that by going away.
     let fate = tokio::spawn(async move { (order.trace(link, token).await, place).0 }).await;
-    let state = match fate.ok().and_then(Result::ok).ok_or_else(order_lost)? {
+    let (state, stage) = match fate.ok().and_then(Result::ok).ok_or_else(order_lost)? {
         Fate::Paid if has_token => return Err((&Reason::SalePaid).into()),
         Fate::Expired if has_token => return Err((&Reason::TooLate).into()),
-        Fate::Paid | Fate::PaidByToken => OrderState::Paid,
-        Fate::Expired => OrderState::Expired,
+        Fate::Paid | Fate::PaidByToken => (OrderState::Paid, Stage::Paid),
+        Fate::Expired => (OrderState::Expired, Stage::Expired),
         Fate::Unpaid => return Err(problem),
         Fate::Forgotten => return Err(untraced()),
     };
     Ok(Checkout {
         shop: shop.name.to_string(),
         state,
+        stage,
         pending: false,
+        refused: None,
         amount: link.amount,
         price: show(link.amount, &shop.unit),
+        due: show(link.amount, &shop.unit),
         memo: None,
         expires_at: link.expires_at,
         return_url: None,
@@ -180,11 +211,9 @@ pub async fn pay(State(public): State<Arc<Public>>, linked: Linked, body: Body) 
     }
 }
 
-/// The request's amount allows for the bank's fee.
 fn refuse_excess(unit: &str, order: &Snapshot, token: &Token) -> Reply<()> {
     let (worth, price) = (token.amount(), u128::from(order.invoice.amount));
-    if order.state != OrderState::Open || token.unit != unit || order.request.amount.is_none_or(|it| worth <= it.into())
-    {
+    if order.state != OrderState::Open || token.unit != unit || worth <= order.due().into() {
         return Ok(());
     }
     // Its payer may have agreed before, in which case this very token may have paid.
@@ -192,9 +221,8 @@ fn refuse_excess(unit: &str, order: &Snapshot, token: &Token) -> Reply<()> {
         return Err(not_known_yet());
     }
     let (worth, excess) = (show(worth, unit), show(worth - price, unit));
-    Err(Code::Overpaid.because(format!(
-        "the token is worth {worth}, which is {excess} more than the price, and the shop gives no change"
-    )))
+    let excess = format!("worth {worth}, which is {excess} more than the price, and the shop gives no change");
+    Err(Code::Overpaid.because(format!("the token is {excess}")).saying(format!("This token is {excess}.")))
 }
 
 /// cdk-cli keeps no copy of a locked token that its user can reach, and no restore finds one. It does print this body.
@@ -214,20 +242,20 @@ async fn hand_in(public: Arc<Public>, order: OrderRef, id: Id, token: Arc<Token>
     // The token keeps its pass until its outcome is known, however soon the client goes away.
     tokio::spawn(async move {
         let mut reply = Some(reply);
-        let outcome = loop {
+        loop {
             let offer = order.offer(token.clone(), PATIENCE).await;
-            let outcome = offer.as_ref().map(|offer| offer.has_paid).map_err(Problem::is_refusal);
+            let is_pending = offer.as_ref().is_ok_and(|offer| !offer.has_paid);
+            if let Some(refusal) = offer.as_ref().err().filter(|problem| problem.is_refusal()) {
+                public.admission.note_refusal(id, refusal.code);
+            }
             let response = offer.and_then(|offer| {
-                offer.has_paid.then(|| respond(true, view(&order, offer.order))).ok_or_else(not_known_yet)
+                offer.has_paid.then(|| respond(true, view(&order, offer.order, None))).ok_or_else(not_known_yet)
             });
             _ = reply.take().map(|reply| reply.send(response));
-            if outcome != Ok(false) {
-                break outcome;
+            if !is_pending {
+                break;
             }
             pass.note_pending(&token);
-        };
-        if outcome.is_err_and(|is_refused| is_refused) {
-            public.admission.note_refusal(id);
         }
     });
     result.await.unwrap_or_else(|_| Err(Problem::stopping()))

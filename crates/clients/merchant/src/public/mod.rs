@@ -4,6 +4,7 @@ mod admission;
 mod checkout;
 mod pages;
 mod teller;
+mod ticket;
 
 use crate::listen::with_fallbacks;
 use crate::merchant::Server;
@@ -52,8 +53,10 @@ pub fn routes(server: Arc<Server>) -> Router {
         .route("/teller/{shop}/payout", post(teller::payout))
         .route("/assets/{name}", get(pages::asset));
     let routes = routes.with_state(Arc::new(Public { server, admission: Admission::new() }));
-    with_fallbacks(routes).layer(axum::middleware::map_response(async |mut response: Response| {
-        response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
-        response
-    }))
+    with_fallbacks(routes).fallback(pages::missing).layer(axum::middleware::map_response(
+        async |mut response: Response| {
+            response.headers_mut().extend(HEADERS.map(|(name, value)| (name, HeaderValue::from_static(value))));
+            response
+        },
+    ))
 }

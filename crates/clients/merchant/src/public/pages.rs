@@ -2,9 +2,9 @@
 
 use crate::extract::Path;
 use crate::problem::{Code, Reply};
-use axum::http::Uri;
-use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Redirect};
+use axum::http::header::{ACCEPT, CONTENT_TYPE};
+use axum::http::{HeaderMap, StatusCode, Uri};
+use axum::response::{Html, IntoResponse, Redirect};
 use qrcode::render::svg;
 use qrcode::{EcLevel, QrCode};
 
@@ -21,6 +21,15 @@ pub async fn asset(Path(name): Path<String>) -> Reply<impl IntoResponse> {
         _ => return Err(Code::NotFound.because("there is nothing at this path")),
     };
     Ok(([(CONTENT_TYPE, media_type)], text))
+}
+
+/// A browser gets a page, and a program gets the usual problem.
+pub async fn missing(uri: Uri, headers: HeaderMap) -> Reply<impl IntoResponse> {
+    if !headers.get(ACCEPT).is_some_and(|types| types.as_bytes().starts_with(b"text/html")) {
+        return Err(Code::NotFound.because("there is nothing at this path"));
+    }
+    let root = "../".repeat(uri.path().matches('/').count().saturating_sub(1));
+    Ok((StatusCode::NOT_FOUND, Html(include_str!("../../pages/missing.html").replace("ROOT/", &root))))
 }
 
 /// The address is relative, since a proxy may serve the port under a prefix.

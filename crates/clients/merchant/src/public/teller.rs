@@ -1,31 +1,39 @@
 //! `/teller/SHOP`: turns a bank transfer into a token, and a token into a payout.
 //!
 //! The teller stores nothing, and has no way to a shop's wallet. It mints straight into the customer's token, and melts the
-//! customer's own coins. A top-up's quote and outputs are derived from a ticket that the customer keeps, and a payout's
-//! quote from its token. So each call repeats the last one exactly, and the bank gives the same answer.
+//! customer's own coins. Quotes and outputs follow from a [`Ticket`] that the customer keeps. So each call repeats the last one
+//! exactly, and the bank gives the same answer.
 
 use super::admission::rest_after;
+use super::ticket::{Ticket, ticketless_payouts};
 use super::{Public, pages};
 use crate::bank::{heard, not_known_yet};
 use crate::extract::{Input, Path};
-use crate::link::hmac;
 use crate::lock;
-use crate::problem::{Code, Problem, Reply};
+use crate::problem::{Code, EXPIRED, FROZEN, Problem, Reply};
 use crate::sales::check_size;
 use axum::Json;
 use axum::extract::{FromRequestParts, State};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::Html;
-use hmac::Mac;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::sync::Arc;
+use std::time::Duration;
 use tallow_cashu::amount::{decimals, show};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteState, QuoteVersion};
-use tallow_cashu::{Hex, KeysetId, RestoreRequest, StatusRequest, fee};
-use tallow_wallet::{Answer, Call, Client, Error, Failure, Output, Swap, check_sizes, find_token};
+use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote, MeltRequest, MintQuote, QuoteState};
+use tallow_cashu::{KeysetId, RestoreRequest, StatusRequest, fee};
+use tallow_protocol::Service;
+use tallow_wallet::{Answer, Call, Client, Error, Failure, KeysetInfo, check_sizes, find_token};
+
+/// How long to wait for the bank's terms, which only make a message more exact.
+const INFO_PATIENCE: Duration = Duration::from_secs(2);
+
+const START_AGAIN: &str = "The bank has not taken this token, and this link cannot order its payout. Start again.";
+const SPENT: &str = "This token is already spent. If you have cashed it out before, open that payout's link. If the bank \
+                     rejected that payout, your money waits there.";
 
 /// A shop's teller, if its operator has opened one.
 pub struct Teller {
@@ -48,11 +56,11 @@ impl FromRequestParts<Arc<Public>> for Teller {
     }
 }
 
-/// It has an amount and a ticket, or the refund that a payout gave.
+/// It has a ticket, and either an amount or the refund that a payout gave. The refund of a payout without a ticket needs none.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct TopUp {
-    ticket: Option<Hex<32>>,
+    ticket: Option<Ticket>,
     amount: Option<u64>,
     refund: Option<MintQuote>,
 }
@@ -87,6 +95,8 @@ pub struct TopUpView {
 pub struct Payout {
     token: String,
     destination: String,
+    /// Without one, the call can only repeat a payout of release 0.6.0 or earlier.
+    ticket: Option<Ticket>,
     /// Tells what the payout is or would be, and orders none.
     #[serde(default)]
     preview: bool,
@@ -100,6 +110,9 @@ pub struct PayoutView {
     /// A preview has found the token unspent.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     unspent: bool,
+    /// What would hold that payout up, in words for the customer.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    message: Option<Box<str>>,
 }
 
 /// The page itself tells a person that a link is wrong.
@@ -117,28 +130,21 @@ pub async fn top_up(
     teller: Teller,
     Input(order): Input<TopUp>,
 ) -> Reply<Json<TopUpView>> {
-    let ticket = match (order.ticket, order.refund) {
-        (Some(ticket), _) => ticket,
-        // Whoever knows a refund can mint it anyway. So every link of one payout leads to the same coins.
-        (None, Some(refund)) => Hex(derive(&refund.nonce.0, "Tallow_TellerRefund_v1")),
-        (None, None) => return Err(Code::InvalidRequest.because("a top-up needs a `ticket`")),
-    };
-    let quote = match (order.amount, order.refund) {
-        (Some(amount @ 1..0x8000_0000_0000_0000), None) => {
-            let nonce = nonce(&ticket.0, &format!("Tallow_TellerQuote_v1 {amount}"));
-            MintQuote { version: QuoteVersion::V2, amount, nonce, pubkey: None }
-        }
+    let amount = match (order.amount, order.refund) {
+        (Some(amount @ 1..0x8000_0000_0000_0000), None) | (None, Some(MintQuote { amount, .. })) => amount,
         (Some(_), None) => return Err(Error::Amount.into()),
-        (None, Some(refund)) => refund,
         _ => return Err(Code::InvalidRequest.because("give either `amount` or `refund`")),
     };
-    let price = show(quote.amount, &teller.unit);
-    let progress = public
-        .admission
-        .teller
-        .run(rest_after(0), move || teller.top_up(ticket, quote, order.refund.is_some()))
-        .await?;
-    Ok(Json(TopUpView { price, progress }))
+    let ticket = order.ticket.or(order.refund.as_ref().map(Ticket::of_unlocked));
+    let ticket = ticket.filter(|ticket| order.refund.is_none_or(|refund| ticket.opens(&refund)));
+    let ticket =
+        ticket.ok_or_else(|| Code::InvalidRequest.because("give a `ticket`, which for a refund is its payout's"))?;
+    let price = show(amount, &teller.unit);
+    let look = move || match order.refund {
+        Some(refund) => teller.progress(ticket, refund, "The payout was rejected, and your money is coming back."),
+        None => teller.top_up(ticket, amount),
+    };
+    Ok(Json(TopUpView { price, progress: public.admission.teller.run(rest_after(0), look).await? }))
 }
 
 pub async fn payout(
@@ -149,46 +155,54 @@ pub async fn payout(
     let token = check_size(find_token(&order.token).map_err(|error| Code::InvalidToken.because(error))?)?;
     check_sizes(token.coins.iter().map(|coin| (&coin.secret, &coin.witness)))?;
     if !MeltQuote::is_destination(&order.destination) {
-        return Err(Error::Destination.into());
+        let message = format!("Write the account on one line, in {DESTINATION_BYTES_MAX} plain letters at most.");
+        return Err(Problem::from(Error::Destination).saying(message));
     }
     let rest = rest_after(token.coins.len());
-    let pay_out = move || teller.pay_out(Arc::unwrap_or_clone(token), order.destination, order.preview);
+    let pay_out = move || teller.pay_out(Arc::unwrap_or_clone(token), &order);
     public.admission.teller.run(rest, pay_out).await.map(Json)
 }
 
-fn derive(secret: &[u8], purpose: &str) -> [u8; 32] {
-    hmac(secret).chain_update(purpose).finalize().into_bytes().into()
-}
-
-fn nonce(secret: &[u8], purpose: &str) -> Hex<16> {
-    let bytes = derive(secret, purpose);
-    Hex(std::array::from_fn(|index| bytes[index]))
-}
-
-/// The bank sees the quote, so the outputs must come from the ticket.
-fn mint_of(ticket: Hex<32>, quote: MintQuote, keyset: KeysetId) -> Swap {
-    let mut count = 0;
-    let draw = || {
-        count += 1;
-        derive(&ticket.0, &format!("Tallow_TellerOutput_v1 {quote} {keyset} {count}"))
-    };
-    Swap::new(Vec::new(), Output::split(keyset, quote.amount, draw))
-}
-
 impl Teller {
-    fn top_up(&self, ticket: Hex<32>, quote: MintQuote, is_refund: bool) -> Reply<Progress> {
+    fn top_up(&self, ticket: Ticket, amount: u64) -> Reply<Progress> {
+        let (quote, news) = (ticket.quote(amount), "The bank has your transfer.");
+        // A customer of an earlier release may have paid the unlocked quote, or both. Then the tokens come one after the other.
+        let progress = match self.progress(ticket, quote, news)? {
+            ready @ Progress::Ready { collected: false, .. } => ready,
+            Progress::Waiting { .. } => self.progress(ticket, ticket.unlocked_quote(amount), news)?,
+            ended => match self.progress(ticket, ticket.unlocked_quote(amount), news) {
+                Ok(ready @ Progress::Ready { collected: false, .. }) => ready,
+                Err(doubt) if !doubt.is_refusal() => return Err(doubt),
+                _ => ended,
+            },
+        };
+        if !matches!(progress, Progress::Waiting { .. }) {
+            return Ok(progress);
+        }
+        match self.restriction(Service::Deposits, amount) {
+            Some(Problem { detail, message, .. }) => Err(Code::BankUnavailable
+                .because(format!("pay nothing yet, since {detail}"))
+                .saying(format!("Pay nothing yet. {}", message.unwrap_or_default()))),
+            None => Ok(Progress::Waiting { reference: Some(quote.request().to_string()) }),
+        }
+    }
+
+    /// Mints a quote that is paid. If that is held up, the customer is told the `news` that it is paid, and why it waits.
+    fn progress(&self, ticket: Ticket, quote: MintQuote, news: &str) -> Reply<Progress> {
         let Answer::MintQuote(known) = heard(self.client.perform(&Call::MintQuote(quote)))? else {
             return Err(not_known_yet());
         };
         let coins = match known.state {
             _ if known.cancelled => return Ok(Progress::Cancelled),
-            QuoteState::Paid => self.mint(ticket, quote)?,
+            QuoteState::Unpaid => return Ok(Progress::Waiting { reference: None }),
             QuoteState::Issued => self.restore(ticket, quote)?,
-            _ if is_refund => return Ok(Progress::Waiting { reference: None }),
-            _ if let Some(why) = self.client.restriction_on_deposit(quote.amount, &self.unit) => {
-                return Err(Code::BankUnavailable.because(format!("pay nothing yet, since the bank says {why}")));
-            }
-            _ => return Ok(Progress::Waiting { reference: Some(quote.request().to_string()) }),
+            QuoteState::Paid => self.mint(ticket, quote).map_err(|doubt| {
+                // No limit holds up a mint, so this asks about the least amount, and hears only of a pause.
+                let pause = self.restriction(Service::Deposits, 1);
+                let why = pause.as_ref().and_then(|it| it.message.clone());
+                let why = why.unwrap_or_else(|| "The bank cannot make your token yet.".into());
+                pause.unwrap_or(doubt).saying(format!("{news} {why}"))
+            })?,
         };
         let collected = !self.are_spent(&coins, None)?.contains(&false);
         let token =
@@ -198,26 +212,52 @@ impl Teller {
     }
 
     /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
-    fn mint(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Vec<Coin>> {
+    fn mint(&self, ticket: Ticket, quote: MintQuote) -> Reply<Vec<Coin>> {
         let keyset = heard(self.client.active_keyset())?;
-        let mint = mint_of(ticket, quote, keyset.info.id);
-        let call = Call::Mint(MintRequest { quote, outputs: mint.request().outputs, signature: None });
+        let mint = ticket.mint(quote, keyset.info.id);
+        let call = Call::Mint(ticket.request(quote, &mint));
         let Answer::Swap(reply) = heard(self.client.perform(&call))? else { return Err(not_known_yet()) };
         mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())
     }
 
     /// Finds the coins of an earlier call, in whichever keyset was active then, unless that has expired.
-    fn restore(&self, ticket: Hex<32>, quote: MintQuote) -> Reply<Vec<Coin>> {
+    fn restore(&self, ticket: Ticket, quote: MintQuote) -> Reply<Vec<Coin>> {
+        // An earlier link to the same refund may have had no ticket.
+        let tickets = [ticket].into_iter().chain(quote.pubkey.is_none().then(|| Ticket::of_unlocked(&quote)));
         for info in self.keysets()?.into_iter().filter(|info| !info.expired) {
-            let mint = mint_of(ticket, quote, info.id);
-            let call = Call::Restore(RestoreRequest { outputs: mint.request().outputs });
-            if let Answer::Restore(reply) = heard(self.client.perform(&call))?
-                && !reply.signatures.is_empty()
-            {
-                return mint.finish(&heard(self.client.keyset(info))?, &reply.signatures).map_err(|_| not_known_yet());
+            for mint in tickets.clone().map(|ticket| ticket.mint(quote, info.id)) {
+                let call = Call::Restore(RestoreRequest { outputs: mint.request().outputs });
+                if let Answer::Restore(reply) = heard(self.client.perform(&call))?
+                    && !reply.signatures.is_empty()
+                {
+                    let keyset = heard(self.client.keyset(info.clone()))?;
+                    return mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet());
+                }
             }
         }
-        Err(Code::TokenSpent.because("this money was collected with another ticket, or has expired"))
+        Err(Code::TokenSpent
+            .because("this money was collected with another ticket, or has expired")
+            .saying("This money was collected through another link, or its token has expired."))
+    }
+
+    /// The pause or the limit that this amount would meet now. The bank's own text has bare numbers, so the sentence for the
+    /// customer comes from its terms.
+    fn restriction(&self, service: Service, amount: u64) -> Option<Problem> {
+        let (why, nut, what) = match service {
+            Service::Deposits => (self.client.restriction_on_deposit(amount, &self.unit)?, "4", "top-ups"),
+            Service::Payouts => (self.client.restriction_on_payout(amount, &self.unit)?, "5", "payouts"),
+        };
+        let info = self.client.attempt("/v1/info", None, INFO_PATIENCE).ok();
+        let info: Value = info.and_then(|(_, body)| serde_json::from_slice(&body).ok()).unwrap_or_default();
+        let terms = &info["nuts"][nut];
+        let message = match terms["methods"][0]["max_amount"].as_u64() {
+            Some(most) if amount > most => {
+                format!("That is above the bank's limit. The most is {}.", show(most, &self.unit))
+            }
+            _ if terms["disabled"] == true => format!("The bank has paused {what}."),
+            _ => format!("The bank is holding up {what} for now."),
+        };
+        Some(Code::BankUnavailable.because(format!("the bank says {why}")).saying(message))
     }
 
     /// Asks in each coin's own keyset, since another may have spent the same secret. The ids must be whole.
@@ -239,14 +279,14 @@ impl Teller {
     }
 
     /// A list that is known to lack none.
-    fn keysets(&self) -> Reply<Vec<tallow_wallet::KeysetInfo>> {
+    fn keysets(&self) -> Reply<Vec<KeysetInfo>> {
         match heard(self.client.perform(&Call::Keysets))? {
             Answer::Keysets(keysets) => Ok(keysets),
             _ => Err(not_known_yet()),
         }
     }
 
-    fn pay_out(&self, mut token: Token, destination: String, is_preview: bool) -> Reply<PayoutView> {
+    fn pay_out(&self, mut token: Token, order: &Payout) -> Reply<PayoutView> {
         let keysets = self.keysets()?;
         if let Err(error) = token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()) {
             // The list lacks archived keysets, and this very payout may have spent coins of one.
@@ -260,44 +300,51 @@ impl Teller {
         let keyset_of = |coin: &Coin| keysets.iter().find(|info| info.id == coin.id);
         let fee = fee(token.coins.iter().filter_map(keyset_of).map(|info| info.input_fee_ppk));
         let amount = match u64::try_from(token.amount().saturating_sub(fee)) {
-            Ok(0) => return Err(Error::Coins("it is worth no more than the bank's fee").into()),
+            Ok(0) => {
+                let problem = Problem::from(Error::Coins("it is worth no more than the bank's fee"));
+                return Err(problem.saying("This token is worth no more than the bank's fee."));
+            }
             Ok(amount) if amount < 1 << 63 => amount,
             _ => return Err(Error::Amount.into()),
         };
-        let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
-        let quote = MeltQuote::with_password(amount, destination.clone(), password);
-        let (price, refund) = (show(amount, &self.unit), quote.refund(password));
+        let (price, first) = (show(amount, &self.unit), &token.coins[0]);
+        let own = order.ticket.map(|ticket| ticket.payout(first, amount, &order.destination));
+        let hindrance = || match token.coins.iter().filter_map(keyset_of).any(|info| info.frozen) {
+            true => Some(Code::BankUnavailable.because("the bank has frozen the token's coins").saying(FROZEN)),
+            false => self.restriction(Service::Payouts, amount),
+        };
         // The melt of a spent coin orders nothing, and tells whether this payout has spent it.
-        if is_preview && !self.has_spent_coin(&token.coins)? {
-            return Ok(PayoutView { amount, price, refund, unspent: true });
+        if (order.preview || own.is_none()) && !self.has_spent_coin(&token.coins)? {
+            let no_ticket = || Code::InvalidRequest.because("a new payout needs a `ticket`").saying(START_AGAIN);
+            let (_, refund) = own.ok_or_else(no_ticket)?;
+            let message = hindrance().and_then(|it| it.message);
+            return Ok(PayoutView { amount, price, refund, unspent: true, message });
         }
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
             Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
             None => coin.to_input(),
         };
-        let melt = |quote| {
+        // The later quotes are tried only once a coin is known to be spent, so none of them can order a new payout.
+        let own = own.map(|(quote, refund)| (quote, Some(refund)));
+        for (quote, refund) in own.into_iter().chain(ticketless_payouts(first, amount, &order.destination)) {
             let inputs = token.coins.iter().map(input).collect();
-            self.client.perform(&Call::Melt(MeltRequest { quote, inputs, outputs: None })).into_result()
-        };
-        let melted = match melt(quote) {
-            // Release 0.5.0 may have melted it, under the quote that it derived.
-            Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
-                melt(MeltQuote { amount, nonce: password, destination })
+            match self.client.perform(&Call::Melt(MeltRequest { quote, inputs, outputs: None })).into_result() {
+                Ok(Answer::MeltQuote(melted)) => {
+                    let refund = melted.refund.or(refund).ok_or_else(not_known_yet)?;
+                    return Ok(PayoutView { amount, price, refund, unspent: false, message: None });
+                }
+                Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {}
+                Err(Failure::Refused(refusal)) => {
+                    let problem = Code::InvalidToken.because(format!("the bank refused: {refusal}"));
+                    return Err(if refusal.is(tallow_cashu::Code::KeysetExpired) {
+                        problem.saying(EXPIRED)
+                    } else {
+                        problem
+                    });
+                }
+                _ => return Err(hindrance().unwrap_or_else(not_known_yet)),
             }
-            melted => melted,
-        };
-        match melted {
-            Ok(Answer::MeltQuote(melted)) => {
-                Ok(PayoutView { amount, price, refund: melted.refund.unwrap_or(refund), unspent: false })
-            }
-            Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {
-                Err(Code::TokenSpent.because("the token is already spent"))
-            }
-            Err(Failure::Refused(refusal)) => Err(Code::InvalidToken.because(format!("the bank refused: {refusal}"))),
-            _ if let Some(why) = self.client.restriction_on_payout(amount, &self.unit) => {
-                Err(Code::BankUnavailable.because(format!("the bank says {why}")))
-            }
-            _ => Err(not_known_yet()),
         }
+        Err(Code::TokenSpent.because("the token is already spent").saying(SPENT))
     }
 }
