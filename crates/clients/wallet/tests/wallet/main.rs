@@ -20,6 +20,7 @@ mod moved;
 mod offers;
 mod orders;
 mod proxies;
+mod redb_library;
 mod repeats;
 mod restoring;
 mod rotation;
