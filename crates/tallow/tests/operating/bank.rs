@@ -16,14 +16,14 @@ use tempfile::TempDir;
 pub const TALLOW: &str = env!("CARGO_BIN_EXE_tallow");
 pub const PATIENCE: Duration = Duration::from_secs(120);
 
-/// Each bank is a dozen processes, so only a few run at a time.
+/// Each bank is a dozen processes, which mostly wait and together use about a third of a core. So three run for every four cores.
 pub struct Turn(());
 
 static BANKS: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 impl Turn {
     pub fn take() -> Self {
-        let most = std::thread::available_parallelism().unwrap().get().div_ceil(4).max(2);
+        let most = std::thread::available_parallelism().unwrap().get().saturating_mul(3).div_ceil(4).max(2);
         *BANKS.1.wait_while(BANKS.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
         Self(())
     }
