@@ -1,7 +1,22 @@
 //! Banks that earlier releases wrote must still open, and still keep their promises.
 //!
 //! `fixtures/` holds their folders, keys included. Never remove one. To add a release's, run the ignored tests and copy the
-//! archives that they leave in `target/tmp/`, and run `old_data/recovered.sh`.
+//! archives that they leave in `target/tmp/`, and run `old_data/recovered.sh`. `TALLOW_RELEASE` names its program.
+
+/// Makes a test of each function for each release, so that they run side by side.
+macro_rules! for_each_release {
+    ($($test:ident),+ $(,)?) => {$(
+        mod $test {
+            for_each_release!($test: v1 "0.1.0", v2 "0.2.0", v3 "0.3.0", v4 "0.4.0", v5 "0.5.0", v6 "0.6.0");
+        }
+    )+};
+    ($test:ident: $($name:ident $release:literal),+) => {$(
+        #[test]
+        fn $name() {
+            super::$test($release);
+        }
+    )+};
+}
 
 mod killed;
 mod making;
@@ -9,7 +24,7 @@ mod recovered;
 mod rolled_back;
 mod unpacked;
 
-use crate::bank::{Bank, Paid, until};
+use crate::bank::{Bank, Paid, read_token, until};
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::Command;
@@ -27,6 +42,11 @@ fn tar(flags: &str, archive: &Path, folder: &Path, parts: &[&str]) {
     assert!(Command::new("tar").arg(flags).arg(archive).arg("-C").arg(folder).args(parts).status().unwrap().success());
 }
 
+/// The program that `TALLOW_RELEASE` names, or else this one.
+pub fn release() -> PathBuf {
+    std::env::var_os("TALLOW_RELEASE").unwrap_or(crate::bank::TALLOW.into()).into()
+}
+
 /// Whether the bank calls each coin spent, and knows by whom.
 fn states(bank: &Bank, coins: &[Coin]) -> Vec<Option<bool>> {
     let ys = coins.iter().map(|coin| serial(&coin.secret)).collect();
@@ -38,10 +58,15 @@ fn states(bank: &Bank, coins: &[Coin]) -> Vec<Option<bool>> {
 fn write(archive: &Path) {
     let scratch = TempDir::new().unwrap();
     for (name, flags) in [("live", &[][..]), ("archived", &["--epoch=2s", "--spendable=8s", "--retry-window=1s"])] {
-        let mut bank = Bank::start(flags);
-        let paid = Paid::new(&bank.client(), bank.issue(255));
+        let mut bank = Bank::start_with(release(), TempDir::new().unwrap(), flags);
+        let run = |arguments: &[&str]| {
+            let output = Command::new(release()).current_dir(bank.dir()).args(arguments).output().unwrap();
+            assert!(output.status.success(), "{output:?}");
+            String::from_utf8(output.stdout).unwrap()
+        };
+        let paid = Paid::new(&bank.client(), read_token(&bank.client(), &run(&["issue", "255"])).coins);
         if name == "live" {
-            bank.run(&["rotate", "seed"]);
+            run(&["rotate", "seed"]);
         } else {
             until("the tombstones", || states(&bank, &paid.spent) == [Some(false); 8]);
         }
@@ -74,28 +99,24 @@ fn check(archive: &Path) {
     }
 }
 
-#[test]
-fn every_releases_fixture_opens() {
-    let entries = fs::read_dir(fixtures()).unwrap().map(Result::unwrap);
-    let stopped = entries.filter(|entry| entry.file_name().to_string_lossy().starts_with("banks-"));
-    let archives: Vec<_> = stopped.map(|entry| entry.path()).collect();
-    assert!(!archives.is_empty());
-    archives.iter().for_each(|archive| check(archive));
+fn a_stopped_bank_opens(release: &str) {
+    check(&fixtures().join(format!("banks-{release}.tar.gz")));
 }
+
+for_each_release!(a_stopped_bank_opens);
 
 #[test]
 #[ignore = "makes a release's fixture"]
 fn a_fresh_fixture_opens() {
-    let archive = Path::new(env!("CARGO_TARGET_TMPDIR")).join(concat!("banks-", env!("CARGO_PKG_VERSION"), ".tar.gz"));
+    let archive = Path::new(env!("CARGO_TARGET_TMPDIR")).join("banks.tar.gz");
     write(&archive);
     check(&archive);
 }
 
 #[test]
-#[ignore = "makes a release's fixture, with the program that TALLOW_RELEASE names or else this one"]
+#[ignore = "makes a release's fixture"]
 fn a_fresh_fixture_of_a_killed_bank_opens() {
-    let program = std::env::var_os("TALLOW_RELEASE").unwrap_or(crate::bank::TALLOW.into());
     let archive = Path::new(env!("CARGO_TARGET_TMPDIR")).join("killed.tar.gz");
-    making::write(program.as_ref(), &archive);
+    making::write(&release(), &archive);
     killed::is_whole(&mut unpacked::Unpacked::new(&archive));
 }

@@ -134,6 +134,21 @@ fn an_upgrade_under_load_loses_nothing_and_outlasts_a_restart_on_the_old_program
 }
 
 #[test]
+#[ignore = "needs the last release's program, which TALLOW_RELEASE names"]
+fn the_last_release_upgrades_to_this_one_under_load() {
+    let (old, scratch) = (crate::old_data::release(), tempfile::TempDir::new().unwrap());
+    let archive = format!("--archive=file://{}/archive", scratch.path().display());
+    fs::create_dir(scratch.path().join("archive")).unwrap();
+    let bank = Bank::start_with(old.clone(), scratch, &["--no-restart", &archive]);
+    release(&bank, "next", 0);
+    let paid = Paid::new(&bank.client(), bank.issue(3));
+    failing_no_request(&bank, || _ = run(&old, &bank, &["upgrade", "--patience=2min", "next"]));
+    bank.await_health();
+    paid.still_stands(&bank.gateways());
+    ["audit", "verify-archive"].into_iter().for_each(|command| _ = bank.run(&[command]));
+}
+
+#[test]
 fn a_machine_that_missed_the_switch_follows_its_peers_or_says_that_it_cannot() {
     let bank = Bank::start(&[]);
     let (next, paid) = (release(&bank, "next", 1), Paid::new(&bank.client(), bank.issue(3)));

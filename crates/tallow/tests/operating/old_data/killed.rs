@@ -11,12 +11,8 @@ use tallow_wallet::{CoreSystem, serial};
 
 pub const SEQUENCERS: [&str; 3] = ["a-sequencer", "b-sequencer", "c-sequencer"];
 
-/// The fixture of each release in turn.
-pub fn each_release() -> impl Iterator<Item = Unpacked> {
-    ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"].into_iter().map(|release| {
-        println!("the fixture of {release}");
-        Unpacked::new(&super::fixtures().join(format!("killed-{release}.tar.gz")))
-    })
+pub fn unpack(release: &str) -> Unpacked {
+    Unpacked::new(&super::fixtures().join(format!("killed-{release}.tar.gz")))
 }
 
 fn json(text: &str) -> Value {
@@ -134,78 +130,76 @@ pub fn is_whole(bank: &mut Unpacked) {
     bank.run(&["audit"]);
 }
 
-#[test]
-fn the_record_holds_each_kind_of_spend() {
-    for record in each_release().map(|bank| Call::read(bank.dir())) {
-        let cleared = |path, word| {
-            record.iter().filter(|it| it.path == path && it.status == Some(200) && it.request.contains(word)).count()
-        };
-        assert!(cleared("/v1/swap", "") > 200 && cleared("/v1/swap", "witness") > 0);
-        assert!(
-            ["/v1/treasury/deposit", "/v1/mint/treasury", "/v1/melt/treasury"].iter().all(|path| cleared(path, "") > 0)
-        );
-        assert!(record.iter().any(|call| call.path == "/v1/swap" && call.status.is_none()));
-    }
+fn the_record_holds_each_kind_of_spend(release: &str) {
+    let record = Call::read(unpack(release).dir());
+    let cleared = |path, word| {
+        record.iter().filter(|it| it.path == path && it.status == Some(200) && it.request.contains(word)).count()
+    };
+    assert!(cleared("/v1/swap", "") > 200 && cleared("/v1/swap", "witness") > 0);
+    assert!(
+        ["/v1/treasury/deposit", "/v1/mint/treasury", "/v1/melt/treasury"].iter().all(|path| cleared(path, "") > 0)
+    );
+    assert!(record.iter().any(|call| call.path == "/v1/swap" && call.status.is_none()));
 }
 
-#[test]
-fn it_opens_with_its_wallets_and_its_vault() {
-    for mut bank in each_release() {
-        is_whole(&mut bank);
+fn it_opens_with_its_wallets_and_its_vault(release: &str) {
+    let mut bank = unpack(release);
+    is_whole(&mut bank);
 
-        // Bob's swap was under way at the kill.
-        let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
-        // From 0.5.0 on, the gateways are in the wallet's database, where unpacking cannot move their ports.
-        for name in ["alice", "bob"].into_iter().filter(|name| !bank.dir().join(name).join("line.json").exists()) {
-            wallet(name, &["gateways", "--url", &bank.gateways.join(",")]);
-        }
-        assert!(wallet("bob", &["receive", "--file", "token.txt"]).starts_with("cleared: 21 sat"));
-        assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
-        let rest = wallet("alice", &["send", "979", "--order=new"]);
-        wallet("bob", &["receive", rest.trim()]);
-        assert!(wallet("bob", &["balance"]).contains("1000 sat"));
-
-        for command in [&["bundles"][..], &["rotate", "seed"], &["rotate", "certificates"]] {
-            bank.run(command);
-        }
-        is_whole(&mut bank);
+    // Bob's swap was under way at the kill.
+    let wallet = |name, arguments: &[&str]| bank.run(&[&["wallet", "-w", name], arguments].concat());
+    // From 0.5.0 on, the gateways are in the wallet's database, where unpacking cannot move their ports.
+    for name in ["alice", "bob"].into_iter().filter(|name| !bank.dir().join(name).join("line.json").exists()) {
+        wallet(name, &["gateways", "--url", &bank.gateways.join(",")]);
     }
+    assert!(wallet("bob", &["receive", "--file", "token.txt"]).starts_with("cleared: 21 sat"));
+    assert!(wallet("alice", &["settle", "invoice.txt"]).starts_with("taken: 21"));
+    let rest = wallet("alice", &["send", "979", "--order=new"]);
+    wallet("bob", &["receive", rest.trim()]);
+    assert!(wallet("bob", &["balance"]).contains("1000 sat"));
+
+    for command in [&["bundles"][..], &["rotate", "seed"], &["rotate", "certificates"]] {
+        bank.run(command);
+    }
+    is_whole(&mut bank);
 }
 
-#[test]
-fn it_opens_after_a_power_cut() {
-    for mut bank in each_release() {
-        bank.cut_power();
-        is_whole(&mut bank);
-    }
+fn it_opens_after_a_power_cut(release: &str) {
+    let mut bank = unpack(release);
+    bank.cut_power();
+    is_whole(&mut bank);
 }
 
-#[test]
-fn it_waits_for_no_dead_store_or_signer() {
+fn it_waits_for_no_dead_store_or_signer(release: &str) {
     // The first store is the furthest ahead, and the last the furthest behind.
     for (dead, is_power_cut) in [(["a-store", "b-signer"], true), (["c-store", "c-signer"], false)] {
-        for mut bank in each_release() {
-            if is_power_cut {
-                bank.cut_power();
-            }
-            bank.start_all_but(&dead);
-            keeps_its_word(&bank);
-            let paid = pay(&bank);
-            is_whole(&mut bank);
-            paid.still_stands(&bank.gateways);
+        let mut bank = unpack(release);
+        if is_power_cut {
+            bank.cut_power();
         }
+        bank.start_all_but(&dead);
+        keeps_its_word(&bank);
+        let paid = pay(&bank);
+        is_whole(&mut bank);
+        paid.still_stands(&bank.gateways);
     }
 }
 
-#[test]
-fn it_opens_though_sequencers_are_killed_as_they_start() {
-    for mut bank in each_release() {
-        for round in 0..18 {
-            bank.start_all_but(&[]);
-            sleep(Duration::from_millis(2 * round * round));
-            // The round's bits go through every set of the three.
-            (0..3).filter(|bit| (round % 7 + 1) >> bit & 1 == 1).for_each(|bit| bank.kill(SEQUENCERS[bit]));
-        }
-        is_whole(&mut bank);
+fn it_opens_though_sequencers_are_killed_as_they_start(release: &str) {
+    let mut bank = unpack(release);
+    for round in 0..18 {
+        bank.start_all_but(&[]);
+        sleep(Duration::from_millis(2 * round * round));
+        // The round's bits go through every set of the three.
+        (0..3).filter(|bit| (round % 7 + 1) >> bit & 1 == 1).for_each(|bit| bank.kill(SEQUENCERS[bit]));
     }
+    is_whole(&mut bank);
 }
+
+for_each_release!(
+    the_record_holds_each_kind_of_spend,
+    it_waits_for_no_dead_store_or_signer,
+    it_opens_with_its_wallets_and_its_vault,
+    it_opens_after_a_power_cut,
+    it_opens_though_sequencers_are_killed_as_they_start
+);

@@ -1,4 +1,4 @@
-//! A bank of 0.5.0 with a fee, change, a recovery and an archive, as `recovered.sh` describes it.
+//! Banks of 0.5.0 and 0.6.0 with a fee, change and a recovery, as `recovered.sh` and `mended.sh` describe them.
 
 use crate::bank::{Bank, PATIENCE, until};
 use crate::rig::Rig;
@@ -7,16 +7,16 @@ use std::fs;
 use tallow_wallet::serial;
 use tempfile::TempDir;
 
-fn unpack() -> TempDir {
+fn unpack(fixture: &str) -> TempDir {
     let scratch = TempDir::new().unwrap();
-    super::tar("-xzpf", &super::fixtures().join("recovered-0.5.0.tar.gz"), scratch.path(), &["--no-same-owner"]);
+    super::tar("-xzpf", &super::fixtures().join(format!("{fixture}.tar.gz")), scratch.path(), &["--no-same-owner"]);
     let plan = scratch.path().join("bank.toml");
     fs::write(&plan, fs::read_to_string(&plan).unwrap().replace("/FOLDER", scratch.path().to_str().unwrap())).unwrap();
     scratch
 }
 
-fn open() -> Bank {
-    let bank = Bank::start_in(unpack(), &["--no-restart"]);
+fn open(fixture: &str) -> Bank {
+    let bank = Bank::start_in(unpack(fixture), &["--no-restart"]);
     // Unpacking has moved the archive, and its old place is gone.
     bank.run(&["apply", "--without=archive"]);
     crate::bank::confirm_time(bank.dir());
@@ -42,7 +42,7 @@ fn keeps_its_word(bank: &Bank) -> [Value; 2] {
     // The audit goes first, since a retry would write a lost record again.
     let [before, now] = [saved("audit.json").remove(0), bank.run(&["audit", "--json"]).parse().unwrap()];
     assert_eq!(now["records"], before["records"]);
-    for field in ["outstanding", "payouts_owed", "fees", "loss_accepted", "mints_held"] {
+    for field in ["outstanding", "payouts_owed", "fees", "deficit", "paid_out", "loss_accepted", "mints_held"] {
         assert_eq!(now["money"][field], before["money"][field], "{field}");
     }
     for call in saved("calls.jsonl") {
@@ -52,19 +52,40 @@ fn keeps_its_word(bank: &Bank) -> [Value; 2] {
     }
     let listed = values(&bank.run(&["treasury", "payouts", "--after=0"]));
     let gist = |feed: &[Value]| Vec::from_iter(feed.iter().map(|it| json!([it["number"], it["quote"], it["time"]])));
-    assert_eq!((gist(&listed), listed.len()), (gist(&saved("feed.jsonl")), 2));
+    assert!(!listed.is_empty());
+    assert_eq!(gist(&listed), gist(&saved("feed.jsonl")));
     [before, now].map(|mut audit| audit["money"].take())
 }
 
 #[test]
 fn it_opens_with_its_loss_and_its_hold_on_mints() {
-    let [before, now] = keeps_its_word(&open());
-    assert_eq!((&now["mint_hold"], &now["doubtful_payouts"]), (&before["mint_hold"], &before["doubtful_payouts"]));
+    for fixture in ["recovered-0.5.0", "recovered-0.6.0"] {
+        let [before, now] = keeps_its_word(&open(fixture));
+        assert_eq!((&now["mint_hold"], &now["doubtful_payouts"]), (&before["mint_hold"], &before["doubtful_payouts"]));
+    }
+}
+
+/// Its retries now write the outputs that the loss took, which the books count already.
+#[test]
+fn a_bank_with_fillers_and_a_raise_keeps_its_books() {
+    let bank = Bank::start_in(unpack("mended-0.6.0"), &["--no-restart"]);
+    let [before, now] = keeps_its_word(&bank);
+    assert_eq!([&before["deficit"], &now["honoured_twice"], &now["unmatched"]], [64, 64, 0]);
+    assert_eq!(bank.run(&["audit", "--json"]).parse::<Value>().unwrap()["money"], now);
 }
 
 #[test]
-fn its_archive_restores_it_whole() {
-    let (untouched, mut rig) = (unpack(), Rig::take_over(open()));
+fn an_archive_of_the_fifth_release_restores_it_whole() {
+    is_restored_whole("recovered-0.5.0");
+}
+
+#[test]
+fn an_archive_of_the_sixth_release_restores_it_whole() {
+    is_restored_whole("recovered-0.6.0");
+}
+
+fn is_restored_whole(fixture: &str) {
+    let (untouched, mut rig) = (unpack(fixture), Rig::take_over(open(fixture)));
     rig.erase("all");
     fs::remove_dir_all(rig.dir().join("archive")).unwrap();
     fs::rename(untouched.path().join("archive"), rig.dir().join("archive")).unwrap();

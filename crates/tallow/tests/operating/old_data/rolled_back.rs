@@ -1,6 +1,6 @@
 //! Sequencers' disks that an earlier release wrote are put back, before the upgrade or after it.
 
-use super::killed::{SEQUENCERS, each_release, is_whole, pay, second_spends};
+use super::killed::{SEQUENCERS, is_whole, pay, second_spends, unpack};
 use super::unpacked::{BACKUPS, Call, MEMORY, Unpacked};
 use crate::bank::{PATIENCE, copy_folder, tallow, until};
 use std::fs;
@@ -41,35 +41,36 @@ fn honours_none(bank: &Unpacked, swaps: &[String]) {
     (0..4).for_each(|_| offer());
 }
 
-#[test]
-fn logs_that_were_rolled_back_before_the_upgrade_honour_no_coin_twice() {
-    for mut bank in each_release() {
-        let (data, newest, backups) = (bank.dir().join("data"), bank.dir().join("newest"), bank.dir().join(BACKUPS));
-        copy_folder(&data, &newest);
-        restore_sequencers(&mut bank, &backups);
-        honours_none(&bank, &second_spends(&Call::read(bank.dir())).step_by(25).collect::<Vec<_>>());
-        restore_sequencers(&mut bank, &newest);
-        is_whole(&mut bank);
-    }
+fn logs_that_were_rolled_back_before_the_upgrade_honour_no_coin_twice(release: &str) {
+    let mut bank = unpack(release);
+    let (data, newest, backups) = (bank.dir().join("data"), bank.dir().join("newest"), bank.dir().join(BACKUPS));
+    copy_folder(&data, &newest);
+    restore_sequencers(&mut bank, &backups);
+    honours_none(&bank, &second_spends(&Call::read(bank.dir())).step_by(25).collect::<Vec<_>>());
+    restore_sequencers(&mut bank, &newest);
+    is_whole(&mut bank);
 }
 
-#[test]
-fn logs_from_before_the_upgrade_that_are_put_back_after_it_honour_no_coin_twice() {
-    for mut bank in each_release() {
-        let before = bank.dir().join("before");
-        copy_folder(&bank.dir().join("data"), &before);
-        is_whole(&mut bank);
-        let paid = pay(&bank);
-        // An audit passes only once every store has applied what came before it.
-        bank.run(&["audit"]);
-        let client = bank.client();
-        let keyset = client.active_keyset().into_result().unwrap().info.id;
-        let rival = tallow_wallet::Swap::exchange(&paid.spent, keyset, 255, tallow_wallet::random);
+fn logs_from_before_the_upgrade_that_are_put_back_after_it_honour_no_coin_twice(release: &str) {
+    let mut bank = unpack(release);
+    let before = bank.dir().join("before");
+    copy_folder(&bank.dir().join("data"), &before);
+    is_whole(&mut bank);
+    let paid = pay(&bank);
+    // An audit passes only once every store has applied what came before it.
+    bank.run(&["audit"]);
+    let client = bank.client();
+    let keyset = client.active_keyset().into_result().unwrap().info.id;
+    let rival = tallow_wallet::Swap::exchange(&paid.spent, keyset, 255, tallow_wallet::random);
 
-        restore_sequencers(&mut bank, &before);
-        honours_none(&bank, &[serde_json::to_string(&rival.request()).unwrap()]);
-        assert!(bank.run(&["recover", "--accept-loss=0", "--last-payout=0"]).contains("so there may be none"));
-        paid.still_stands(&bank.gateways);
-        is_whole(&mut bank);
-    }
+    restore_sequencers(&mut bank, &before);
+    honours_none(&bank, &[serde_json::to_string(&rival.request()).unwrap()]);
+    assert!(bank.run(&["recover", "--accept-loss=0", "--last-payout=0"]).contains("so there may be none"));
+    paid.still_stands(&bank.gateways);
+    is_whole(&mut bank);
 }
+
+for_each_release!(
+    logs_that_were_rolled_back_before_the_upgrade_honour_no_coin_twice,
+    logs_from_before_the_upgrade_that_are_put_back_after_it_honour_no_coin_twice
+);
