@@ -26,6 +26,8 @@ pub struct Survey {
     others: Vec<Member>,
     /// The most advanced books heard of, and their position.
     books: Option<(Position, Ledger)>,
+    /// Whether those rest on a recovery that has not committed. They may then count claims that never will.
+    pub(crate) are_books_provisional: bool,
     /// The furthest commit that the operator saw on earlier visits.
     mark: Option<LastSeen>,
     /// The id of this round's questions and orders. Ids start at random, so answers to an earlier run miss.
@@ -58,6 +60,7 @@ impl Survey {
             members,
             others: Vec::new(),
             books: None,
+            are_books_provisional: false,
             mark: None,
             round: 0,
             rounds: BTreeMap::new(),
@@ -130,6 +133,7 @@ impl Survey {
         };
         if self.books.as_ref().is_none_or(is_further) {
             self.books = Some((status.committed, status.ledger.clone()));
+            self.are_books_provisional = generation != Default::default() && status.mark.is_none();
             // A sequencer that is far behind may list none of today's, so it only adds to those that we know.
             let mut members = status.ledger.view.members.clone();
             if status.standing != Standing::Leader {

@@ -92,7 +92,7 @@ impl Sequencer {
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
-            ledger: group.books(),
+            ledger: state.ledger.clone(),
             last_audit: state.audits.back().map_or(0, |(position, _)| *position),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
             archive: self.shipper.status(group),
@@ -223,7 +223,9 @@ impl Sequencer {
                     .label("replica", node);
             }
         }
-        state.ledger.report(metrics);
+        if group.is_serving() {
+            state.ledger.report(metrics);
+        }
         self.shipper.report(group, metrics);
         for (name, text) in self.alarms() {
             metrics.gauge("sequencer_alarm", "Whether an alarm is raised.", text.is_some().into()).label("alarm", name);

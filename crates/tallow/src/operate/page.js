@@ -28,7 +28,7 @@ function verdict(report) {
   if (report.nodes.some((node) => ["down", "degraded"].includes(node.health))) {
     return ["degraded", "Some nodes need attention. The bank would still survive losing any one zone."];
   }
-  if (report.paused.length || report.mints_held || report.frozen) {
+  if (report.paused?.length || report.mints_held || report.frozen) {
     return ["degraded", "Some money cannot move, as listed below. Other payments clear."];
   }
   if (!report.archive) {
@@ -90,7 +90,7 @@ function drawPlot({ field, name, unit = "", isBad }, points) {
 
 function draw(report) {
   const figures = {
-    Outstanding: `${money(report.outstanding, report)} ${report.unit}`,
+    Outstanding: report.unit ? `${money(report.outstanding, report)} ${report.unit}` : "not known yet",
     ...(report.payouts_owed ? { "To be paid out": `${money(report.payouts_owed, report)} ${report.unit}` } : {}),
     Leader: report.leader ?? "none",
     "Log position": number(report.position),

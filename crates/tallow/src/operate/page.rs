@@ -86,7 +86,7 @@ fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<St
         gateways().zip(pages).filter_map(|(node, page)| Some((node.name.clone(), page.filter(|it| it.0 == 200)?.1)));
     traffic.add(seconds, pages, report.as_ref().ok().and_then(|report| report.archive.as_ref()?.seconds_behind));
     let json = report.and_then(|report| {
-        let books = report.money.to_string().lines().map(String::from).collect();
+        let books = report.describe_money().lines().map(String::from).collect();
         Ok(serde_json::to_string(&Shown { report, books, traffic: &traffic.points })?)
     });
     json.map_err(|error| format!("{error:#}"))

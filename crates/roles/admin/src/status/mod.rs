@@ -120,18 +120,19 @@ impl Look<'_> {
         let zones: BTreeSet<&str> = view.members.iter().map(|member| member.zone.as_str()).collect();
         let members = view.members.iter().filter(|member| self.unlisted_address(member).is_none()).cloned().collect();
         let reachable = Look { view: &View { members, ..view.clone() }, ..*self };
+        let has_totals = !bank.are_books_provisional;
         StatusReport {
             name: view.terms.name.clone(),
             leader: bank.elected().map(|(id, _)| bank.name(id)),
             position: self.position,
             time: view.time,
-            money: Money::new(ledger),
+            money: has_totals.then(|| Money::new(ledger)),
             archive: self.archive(),
             ranges: view.placement.ranges.len(),
             ranges_moving: view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count(),
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
             zones: zones.into_iter().map(|zone| reachable.zone(zone)).collect(),
-            epochs: EpochStatus::all(ledger).filter(|epoch| !epoch.archived).collect(),
+            epochs: EpochStatus::all(ledger).filter(|epoch| has_totals && !epoch.archived).collect(),
             stoppages: self.stoppages(ledger),
             restart_risk: self.restart_risk(),
             alarms: self.alarms(),

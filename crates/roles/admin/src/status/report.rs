@@ -17,9 +17,9 @@ pub struct StatusReport {
     pub position: Position,
     /// Log time, in seconds since 1970.
     pub time: Timestamp,
-    /// What the bank owes.
+    /// What the bank owes. It is absent while a recovery is unfinished, since the next one may end in other books.
     #[serde(flatten)]
-    pub money: Money,
+    pub money: Option<Money>,
     /// Absent if the bank has no archive.
     pub archive: Option<ArchiveReport>,
     /// How many ranges the keys are cut into.
@@ -30,7 +30,7 @@ pub struct StatusReport {
     pub nodes: Vec<NodeStatus>,
     /// Every zone.
     pub zones: Vec<ZoneStatus>,
-    /// Every epoch that is not archived.
+    /// Every epoch that is not archived, unless `money` is absent.
     pub epochs: Vec<EpochStatus>,
     /// Every reason why no payment could clear. It is empty if one could.
     pub stoppages: Vec<String>,
@@ -120,6 +120,11 @@ pub struct ZoneStatus {
 }
 
 impl StatusReport {
+    /// The books in words: a line of totals, and then any notices.
+    pub fn describe_money(&self) -> String {
+        self.money.as_ref().map_or("no totals until the recovery has finished".into(), Money::to_string)
+    }
+
     /// Whether a payment could clear, every node that was asked is up, any one zone could be lost, and nothing is amiss.
     pub fn is_healthy(&self) -> bool {
         self.stoppages.is_empty()
@@ -133,7 +138,7 @@ impl fmt::Display for StatusReport {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let leader = self.leader.as_ref().map_or("NO LEADER".into(), |name| format!("led by {name}"));
         writeln!(f, "{}: {leader}, at position {}", self.name, self.position)?;
-        writeln!(f, "{}", self.money)?;
+        writeln!(f, "{}", self.describe_money())?;
         match &self.archive {
             Some(archive) => writeln!(f, "{archive}")?,
             None => writeln!(f, "There is no archive, so the bank would not survive the loss of all its machines")?,
@@ -162,7 +167,9 @@ impl fmt::Display for StatusReport {
         table::write(f, ["NODE", "ROLE", "ZONE", "HEALTH", "LAG", "DETAIL"], self.nodes.iter().map(row))?;
         writeln!(f)?;
         let headings = ["EPOCH", "STATE", "ISSUED", "SPENT", "EXPIRED", "OUTSTANDING"];
-        table::write(f, headings, self.epochs.iter().map(|epoch| epoch.cells(&self.money.unit)))?;
+        if let Some(money) = &self.money {
+            table::write(f, headings, self.epochs.iter().map(|epoch| epoch.cells(&money.unit)))?;
+        }
 
         if !self.stoppages.is_empty() {
             write!(f, "\nNO PAYMENT COULD CLEAR: {}.", self.stoppages.join("; "))?;

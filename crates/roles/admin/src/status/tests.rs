@@ -107,3 +107,20 @@ fn history_is_lost_if_the_longer_logs_lack_it_too() {
     let report = look(|_, answers| answers.iter_mut().for_each(|answer| stop(answer, 12, LOST)));
     assert!(says(&report.stoppages, "history lost") && says(&report.alarms, LOST), "{report}");
 }
+
+/// The books of an unfinished recovery may count a tail that the next recovery drops (loom-3).
+#[test]
+fn there_are_no_totals_until_a_recovery_has_committed() {
+    let shown = |has_committed: bool| {
+        let report = look(|_, answers| {
+            for answer in answers {
+                answer.ledger.view.generation.number = 1;
+                answer.ledger.totals.entry(1).or_default().issued = 4321;
+                answer.mark = has_committed.then(Default::default);
+            }
+        });
+        [report.to_string(), format!("{report:?}")].map(|text| text.contains("4321"))
+    };
+    assert_eq!(shown(true), [true; 2]);
+    assert_eq!(shown(false), [false; 2], "the books count a claim that has not committed");
+}

@@ -48,7 +48,7 @@ use raft::StateRole;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogId, Membership};
 use tallow_protocol::message::view::Stamp;
-use tallow_protocol::{Clocks, Generation, Incarnations, Ledger, Lineage, NodeId, Position, View};
+use tallow_protocol::{Clocks, Generation, Incarnations, Lineage, NodeId, Position, View};
 
 /// Past this backlog for its disk, a node takes no more entries.
 const UNWRITTEN_BYTES_MAX: usize = 64 << 20;
@@ -122,12 +122,6 @@ impl Group {
     /// As of the last entry known to be committed, whatever becomes of its generation.
     fn settled(&self) -> &State {
         self.generations.settled.as_ref().unwrap_or(&self.state)
-    }
-
-    /// The ledger, without the money of a tail that only an unfinished recovery has adopted.
-    pub fn books(&self) -> Ledger {
-        let Ledger { totals, fees, payouts, .. } = &self.settled().ledger;
-        Ledger { totals: totals.clone(), fees: *fees, payouts: payouts.clone(), ..self.state.ledger.clone() }
     }
 
     pub fn log(&self) -> &Log {

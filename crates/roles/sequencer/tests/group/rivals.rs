@@ -270,18 +270,18 @@ fn ask_for_the_books_during_a_recovery(sources: Option<Vec<tallow_protocol::Sour
     rig.run(ms(50));
     rig.recover_with(sources, &lineage(1, &[]), old, [old, old]);
     rig.run(ms(100));
-    assert_eq!(rig.status(old).ledger.totals, before.ledger.totals, "the books count a claim that has not committed");
+    let during = rig.status(old);
+    assert!(before.mark.is_some() && during.ledger.view.generation.number == 1);
+    assert!(during.mark.is_none(), "books that count a claim which has not committed pass for final");
 }
 
-/// loom-3
+/// `tallow status` shows no totals from a sequencer that gives no mark (loom-3).
 #[test]
-fn a_status_counts_no_claim_that_only_an_unfinished_recovery_has_adopted() {
+fn a_status_has_no_mark_while_a_recovery_is_unfinished() {
     ask_for_the_books_during_a_recovery(None);
 }
 
 #[test]
-#[ignore = "known bug: loom-3"]
-#[should_panic(expected = "the books count a claim that has not committed")]
-fn a_status_counts_no_claim_that_only_an_unfinished_recovery_from_the_stores_has_adopted() {
+fn a_status_has_no_mark_while_a_recovery_from_the_stores_is_unfinished() {
     ask_for_the_books_during_a_recovery(Some(Vec::new()));
 }

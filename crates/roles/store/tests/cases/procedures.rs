@@ -215,7 +215,7 @@ fn status_says_which_zones_the_bank_cannot_do_without() {
     rig.crash(11);
     rig.cut_off.insert(NodeId(2));
     let report = rig.operate(Status::new()).unwrap();
-    assert_eq!((report.leader.as_deref(), report.money.outstanding), (Some("sequencer-1"), 8));
+    assert_eq!((report.leader.as_deref(), report.money.as_ref().unwrap().outstanding), (Some("sequencer-1"), 8));
     let up: Vec<u32> = report.nodes.iter().filter(|node| node.health == Health::Up).map(|node| node.id).collect();
     assert_eq!(up, [1, 3, 12]);
     let lacks = |what: &str| report.zones.iter().map(|zone| zone.lacking.concat().contains(what)).collect::<Vec<_>>();
