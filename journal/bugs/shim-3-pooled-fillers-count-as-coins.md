@@ -1,6 +1,6 @@
 # shim-3: pooled fillers count as coins
 
-**Found by** a tester of the fix of [torn spends](../torn-spends.md) (a model), on real processes. That fix caused it, and no release has it. It is **open**.
+**Found by** a tester of the fix of [torn spends](../torn-spends.md) (a model), on real processes. That fix caused it, and release 0.6.0 has it. It is fixed.
 
 **Steps.** In a bank of three ranges, melt 48 coins of 64. Lose the logs and the middle range, accept the loss, copy the disks, and repeat the melts.
 Stop zone c, put back the others, and recover. Start zone c, and recover again.
@@ -9,6 +9,7 @@ Stop zone c, put back the others, and recover. Start zone c, and recover again.
 
 **Cause, by reading.** A recount raises each total by as much as the records exceed it. The books counted those inputs before the first loss, so the pooled ones only fill that gap. Their fillers exceed `issued`, and nothing pays for them.
 
-**Not tried.** A recount would have to count fillers apart, and raise `spent` with them, which changes what stores report. The fix of torn spends stays: this takes two losses, and overstates only the bank's debts.
+**Fix.** There are no fillers. A retry writes a repair claim, which only moves the books' [drift](../drift.md), so it fills the same gap whether it commits here or is pooled.
+Fillers that 0.6.0 wrote stay as plain outputs, since a store reports only sums.
 
-**Test.** `retries_that_are_lost_and_pooled_leave_the_books_as_they_were`, which is expected to fail.
+**Test.** `retries_that_are_lost_and_pooled_leave_the_books_as_they_were`.

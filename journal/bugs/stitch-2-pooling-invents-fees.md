@@ -1,6 +1,6 @@
 # stitch-2: pooling invents fees and a deficit
 
-**Found by** a tester of recovery (a model), on real processes. It is **open**.
+**Found by** a tester of recovery (a model), on real processes. It is fixed.
 
 **Steps.** Copy the disks, and melt a coin of 64 for 32 with change. Stop zone c, put back the others, and recover. Repeat the melt with a blank of the new keyset.
 Start zone c, and recover again.
@@ -9,6 +9,6 @@ Start zone c, and recover again.
 
 **Cause, by reading.** The fix of trail-9 caused it. A [stand-in](../displaced-records.md) counts the whole coin as honoured twice, though the two spends share the payout.
 
-**Not tried.** Pooling would have to count shared outputs, which name no spend. The fix stays, since a hidden deficit is worse than one that is too high.
+**Fix.** Only ordinary claims book fees, and the deficit is [what the books are out of balance](../drift.md). Stand-ins are shown apart, as `honoured_twice`, so fees still hide none of them.
 
-**Test.** `a_coin_that_paid_one_quote_in_two_histories_is_no_deficit`, which is expected to fail.
+**Tests.** `a_coin_that_paid_one_quote_in_two_histories_is_no_deficit` and `fees_hide_no_coin_that_was_honoured_twice`.

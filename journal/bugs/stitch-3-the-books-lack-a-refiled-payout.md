@@ -1,6 +1,6 @@
 # stitch-3: the books lack a refiled payout
 
-**Found by** a tester of recovery (a model), on real processes. It is **open**.
+**Found by** a tester of recovery (a model), on real processes. It is fixed.
 
 **Steps.** In a bank of three ranges, copy the disks and melt 32 coins of 64. Stop one store of the middle range, put back all else, and recover.
 Start that store, recover again, and repeat the melts.
@@ -11,6 +11,7 @@ Start that store, recover again, and repeat the melts.
 
 The same holds if a pooled tab is all that is left: its retry [moves no balance](../torn-spends.md), so the books overstate the coins and lack the payout.
 
-**Not built.** A retry would have to know whether the books count the melt. [torn-spends.md](../torn-spends.md) has the design that was weighed.
+**Fix.** A retry need not know whether the books count the melt. It writes the payout's value in a repair claim, and the books' [drift](../drift.md) either fills a gap or raises the payouts.
+What it raises them by is owed, up to what the pooled history owed.
 
-**Test.** `a_payout_that_is_filed_for_a_pooled_input_is_in_the_books`, which is expected to fail.
+**Tests.** `a_payout_that_is_filed_for_a_pooled_input_is_in_the_books` and `the_books_depend_on_which_records_there_are_and_not_on_how_they_came`.

@@ -183,3 +183,6 @@ impl Ledger {
         self.totals.get(&epoch).copied().unwrap_or_default()
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -47,8 +47,8 @@ pub struct Audit {
     recounts: bool,
 }
 
-/// Raises the books to the records that a recovery has pooled, if a recount is done in time. It yields the bank's deficit,
-/// or `None` if it has left the raise to the next audit.
+/// Raises the books to the records that a recovery has pooled, if a recount is done in time. It yields the bank's deficit
+/// or what it has honoured twice, whichever is more, or `None` if it has left the raise to the next audit.
 #[derive(Debug)]
 pub struct RaiseBooks {
     audit: Audit,
@@ -267,7 +267,7 @@ impl Procedure for RaiseBooks {
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Option<u128>>, Error> {
         if let Some((_, leader)) = bank.leader().filter(|(_, leader)| !leader.ledger.awaits_recount()) {
-            return Ok(Step::Done(Some(leader.ledger.deficit())));
+            return Ok(Step::Done(Some(leader.ledger.deficit().max(leader.ledger.honoured_twice()))));
         }
         let is_late = cx.now >= *self.ends_at.get_or_insert(cx.now + RAISE_WAIT);
         Ok(match self.audit.step(bank, cx)? {
