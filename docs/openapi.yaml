@@ -281,11 +281,11 @@ paths:
           application/json:
             schema:
               type: object
-              required: [amount, unit]
+              required: [amount, unit, pubkey]
               properties:
                 amount: { type: integer, minimum: 1 }
                 unit: { type: string }
-                pubkey: { $ref: "#/components/schemas/Point", description: Locks the quote (NUT-20). }
+                pubkey: { $ref: "#/components/schemas/Point", description: "Locks the quote (NUT-20). Without it the answer is code 20009." }
       responses:
         "200": { $ref: "#/components/responses/MintQuote" }
         "400": { $ref: "#/components/responses/Refused" }

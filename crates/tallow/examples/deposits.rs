@@ -22,7 +22,8 @@ fn main() -> Result<()> {
     let (client, folder) = (Client::new(&tallow::Cluster::read(&path)?.gateways, None)?, BankFolder::new(&path)?);
     let core = &CoreSystem { client: &client, key: &folder.treasury_key()?, bank: folder.receipt_key()? };
     let nonce = || Hex(*random().first_chunk().expect("there are 32 random bytes"));
-    let quote = || MintQuote { version: QuoteVersion::V2, amount: AMOUNT, nonce: nonce(), pubkey: None };
+    let pubkey = Some(Hex(core.key.public()));
+    let quote = || MintQuote { version: QuoteVersion::V2, amount: AMOUNT, nonce: nonce(), pubkey };
     let report = |_| core.deposit(quote().request(), &Hex(random()).to_string());
 
     println!("| Deposits | Recorded a second | Full page, median ms | Empty page, median ms |\n|--:|--:|--:|--:|");

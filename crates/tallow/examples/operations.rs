@@ -212,7 +212,7 @@ impl Bench {
     }
 
     fn mint_quote(&self, amount: usize) -> Result<MintQuote> {
-        let request = json!({"amount": amount, "unit": "sat"});
+        let request = json!({"amount": amount, "unit": "sat", "pubkey": Hex(self.treasury.public())});
         let mut reply: Value = self.client.post("/v1/mint/quote/treasury", &request).into_result()?;
         Ok(serde_json::from_value(reply["quote"].take())?)
     }
@@ -223,7 +223,7 @@ impl Bench {
 
     fn mint(&self, quote: &MintQuote) -> Result<Duration> {
         let swap = Swap::new(Vec::new(), self.outputs(quote.amount as usize, None)?);
-        let request = json!({"quote": quote, "outputs": swap.request().outputs});
+        let request = json!(swap.mint_request(*quote, Some(&self.treasury)));
         let (SwapResponse { signatures }, took) = self.send("/v1/mint/treasury", &request)?;
         swap.finish(&self.keyset, &signatures)?;
         Ok(took)

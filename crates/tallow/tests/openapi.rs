@@ -137,9 +137,10 @@ fn the_bank_does_what_its_description_says() {
     let signature = sign(Acknowledgement::digest(&pubkey, 1));
     api.post("/v1/treasury/acknowledge", json!(Acknowledgement { through: 1, signature }));
 
-    let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
-    let outputs = Swap::new(Vec::new(), Output::split(id, 2, random)).request().outputs;
-    let mint = json!({ "quote": quote["quote"], "outputs": outputs });
+    let asked = json!({ "amount": 2, "unit": "sat", "pubkey": Hex(treasury.public()) });
+    let quote = api.post("/v1/mint/quote/treasury", asked.clone());
+    let mint = Swap::new(Vec::new(), Output::split(id, 2, random));
+    let mint = json!(mint.mint_request(serde_json::from_value(quote["quote"].clone()).unwrap(), Some(&treasury)));
     api.call("/v1/mint/treasury", "", Some(mint.clone()), 503);
     let request = serde_json::from_value(quote["request"].clone()).unwrap();
     let signature = sign(Deposit::digest(&pubkey, &request, "1"));
@@ -166,7 +167,7 @@ fn the_bank_does_what_its_description_says() {
     }
     api.get("/v1/mint/quote/treasury/{quote}", quote["quote"].as_str().unwrap());
 
-    let quote = api.post("/v1/mint/quote/treasury", json!({ "amount": 2, "unit": "sat" }));
+    let quote = api.post("/v1/mint/quote/treasury", asked);
     let request = serde_json::from_value(quote["request"].clone()).unwrap();
     api.call(
         "/v1/treasury/cancel",

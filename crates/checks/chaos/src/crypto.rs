@@ -94,6 +94,16 @@ pub fn hash_to_curve(secret: &str) -> PublicKey {
     (0..).find_map(attempt).expect("half of all hashes are points")
 }
 
+/// What the owner of a locked quote signs to mint it (NUT-20). It covers the outputs' amounts and B_, in their order.
+pub fn mint_message(quote: &str, outputs: impl Iterator<Item = (u64, Point)>) -> Digest {
+    let mut parts = vec![quote.as_bytes().to_vec()];
+    for (amount, blinded) in outputs {
+        parts.extend([amount.to_be_bytes().into_iter().skip_while(|byte| *byte == 0).collect(), blinded.0.to_vec()]);
+    }
+    let framed = Vec::from_iter(parts.iter().flat_map(|part| [&(part.len() as u32).to_be_bytes(), &part[..]].concat()));
+    sha256(&[b"Cashu_MintQuoteSig_v1", &framed])
+}
+
 /// A key that the seed decides. It guards only a test's money.
 pub fn random_key() -> Keypair {
     let bytes = std::array::from_fn(|_| fastrand::u8(..));

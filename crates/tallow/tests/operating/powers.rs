@@ -85,10 +85,10 @@ fn a_feed_key_reads_the_feeds_and_does_nothing_else() {
     let bank = Bank::start(&[]);
     bank.run(&["rotate", "feed-key"]);
     let reader = copy_of(&bank, &["feeds"]);
-    let order = br#"{"amount": 8, "unit": "sat"}"#;
+    let order = crate::treasury::quote_request(8).to_string();
     let mut quote = Value::Null;
     until("a quote", || {
-        let reply = bank.client().attempt("/v1/mint/quote/treasury", Some(order), crate::bank::PATIENCE);
+        let reply = bank.client().attempt("/v1/mint/quote/treasury", Some(order.as_bytes()), crate::bank::PATIENCE);
         quote = serde_json::from_slice(&reply.unwrap().1).unwrap();
         quote["request"].is_string()
     });

@@ -16,9 +16,19 @@ use tallow_setup::BankFolder;
 use tallow_wallet::{Client, CoreSystem, Outcome, Output, Swap, random};
 use tempfile::TempDir;
 
+/// The key to which the tests lock their deposits.
+fn depositor() -> schnorr::SecretKey {
+    schnorr::SecretKey::new(&[7; 32]).unwrap()
+}
+
+/// The body that asks for a deposit's quote.
+pub fn quote_request(amount: u64) -> Value {
+    json!({ "amount": amount, "unit": "sat", "pubkey": Hex(depositor().public()) })
+}
+
 /// A new quote, as the bank describes it.
 pub fn quote(bank: &Bank, amount: u64) -> Value {
-    bank.client().post("/v1/mint/quote/treasury", &json!({ "amount": amount, "unit": "sat" })).into_result().unwrap()
+    bank.client().post("/v1/mint/quote/treasury", &quote_request(amount)).into_result().unwrap()
 }
 
 pub fn text(value: &Value) -> &str {
@@ -56,7 +66,8 @@ pub fn send_mint(bank: &Bank, quote: &Value, patience: Duration) -> Outcome<()> 
     let (client, amount) = (bank.client(), quote["amount"].as_u64().unwrap());
     let keyset = client.active_keyset().into_result().unwrap();
     let swap = Swap::new(Vec::new(), Output::split(keyset.info.id, amount, random));
-    let request = json!({ "quote": quote["quote"], "outputs": swap.request().outputs });
+    let quote: tallow_cashu::treasury::MintQuote = text(&quote["quote"]).parse().unwrap();
+    let request = swap.mint_request(quote, quote.pubkey.map(|_| depositor()).as_ref());
     let signed = client.with_patience(patience).post::<SwapResponse>("/v1/mint/treasury", &request);
     signed.map(|signed| _ = swap.finish(&keyset, &signed.signatures).unwrap())
 }

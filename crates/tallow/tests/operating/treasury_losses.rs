@@ -546,7 +546,7 @@ fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
         let core =
             CoreSystem { client: &client, key: &folder.treasury_key().unwrap(), bank: folder.receipt_key().unwrap() };
         let report_one = || {
-            let quote = client.post::<Value>("/v1/mint/quote/treasury", &json!({ "amount": 1, "unit": "sat" }));
+            let quote = client.post::<Value>("/v1/mint/quote/treasury", &crate::treasury::quote_request(1));
             quote.and_then(|quote| core.deposit(text(&quote["request"]).parse().unwrap(), text(&quote["quote"])))
         };
         let is_over = AtomicBool::new(false);

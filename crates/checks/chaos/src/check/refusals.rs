@@ -11,7 +11,9 @@ const RETIRED: u32 = 12002;
 const EXPIRED: u32 = 12003;
 
 pub fn check(history: &History, report: &mut Report) {
-    // When a client first learned that a keyset had stopped signing, or had expired.
+    // When a client first learned that a keyset had stopped signing, or had expired. A locked mint may use only the active
+    // keyset, so its refusal closes a keyset to mints alone.
+    let is_mint = |spend: &Spend| matches!(spend.terms.ticket, Some(Ticket::Mint(_)));
     let mut closed = HashMap::new();
     for spend in &history.spends {
         if let (Some(shown), Some(refusal)) = (spend.shown, spend.final_refusal()) {
@@ -24,13 +26,14 @@ pub fn check(history: &History, report: &mut Report) {
             }
             let oldest = side(spend, code).iter().filter_map(|item| history.keysets.get(&item.keyset));
             if let Some(keyset) = oldest.min_by_key(|keyset| keyset.final_expiry) {
-                let first = closed.entry((code, keyset.id)).or_insert(attempt.when);
+                let first = closed.entry((code, keyset.id, is_mint(spend))).or_insert(attempt.when);
                 *first = std::cmp::min_by_key(*first, attempt.when, |when| when.done);
             }
         }
     }
     for (spend, code) in history.spends.iter().flat_map(|spend| [(spend, RETIRED), (spend, EXPIRED)]) {
-        let mut closings = side(spend, code).iter().filter_map(|item| closed.get(&(code, item.keyset)));
+        let keys = side(spend, code).iter().flat_map(|item| [false, is_mint(spend)].map(|it| (code, item.keyset, it)));
+        let mut closings = keys.filter_map(|key| closed.get(&key));
         if let (Some(shown), Some(closing)) = (spend.shown, closings.find(|when| when.done < spend.first().when.sent)) {
             report.breach(Rule::Final, &[*closing, shown], format_args!("a keyset was used again after a {code}"));
         }

@@ -1,7 +1,8 @@
 //! Requests that move money, and the coins in them.
 
-use crate::crypto::{Blinding, Hex, Item, KeysetId, Point, hash_to_curve, sign};
+use crate::crypto::{Blinding, Hex, Item, KeysetId, Point, hash_to_curve, mint_message, sign};
 use secp256k1::Keypair;
+use serde::Deserialize;
 use serde_json::{Value, json};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -75,6 +76,8 @@ pub struct Deal {
     pub outputs: Vec<Blank>,
     /// The rest of the body.
     pub fields: Value,
+    /// The key to which a mint's quote is locked.
+    owner: Option<Keypair>,
     /// Whether it has had its last word.
     pub settled: AtomicBool,
     /// Whether it has had a 200.
@@ -83,11 +86,23 @@ pub struct Deal {
 
 impl Deal {
     pub fn new(path: &'static str, inputs: Vec<Coin>, outputs: Vec<Blank>, fields: Value) -> Self {
-        Self { path, inputs, outputs, fields, settled: AtomicBool::new(false), cleared: AtomicBool::new(false) }
+        Self {
+            path,
+            inputs,
+            outputs,
+            fields,
+            owner: None,
+            settled: AtomicBool::new(false),
+            cleared: AtomicBool::new(false),
+        }
     }
 
     pub fn swap(inputs: Vec<Coin>, outputs: Vec<Blank>) -> Self {
         Self::new(SWAP, inputs, outputs, json!({}))
+    }
+
+    pub fn mint(quote: &str, owner: Keypair, outputs: Vec<Blank>) -> Self {
+        Self { owner: Some(owner), ..Self::new(MINT, Vec::new(), outputs, json!({ "quote": quote })) }
     }
 
     pub fn body(&self) -> String {
@@ -145,6 +160,12 @@ impl Deal {
                 arrange(&mut list);
                 body[name] = list.into();
             }
+        }
+        // The signature covers the order of the outputs, so each arrangement needs its own.
+        if let Some(owner) = &self.owner {
+            let read = |it: &Value| Some((it["amount"].as_u64()?, Point::deserialize(&it["B_"]).ok()?));
+            let outputs = body["outputs"].as_array().into_iter().flatten().filter_map(read);
+            body["signature"] = json!(sign(owner, mint_message(body["quote"].as_str().unwrap_or_default(), outputs)));
         }
         body
     }

@@ -2,9 +2,9 @@
 
 use super::Shared;
 use super::client::Client;
-use super::deal::{CANCEL, DEPOSIT, Deal, MELT, MINT, random_text, split};
+use super::deal::{CANCEL, DEPOSIT, Deal, MELT, random_text, split};
 use super::wallet::Wallet;
-use crate::crypto::{Schnorr, sha256, sign};
+use crate::crypto::{Point, Schnorr, random_key, sha256, sign};
 use crate::record::SECOND;
 use serde::Deserialize;
 use serde_json::{Value, json};
@@ -47,14 +47,15 @@ impl Wallet {
     /// which sometimes race its cancellation.
     pub fn deposit(&mut self) {
         let (amount, shared) = (fastrand::u64(1..64), self.client.shared.clone());
-        let asked = json!({ "amount": amount, "unit": "sat" }).to_string();
+        let owner = random_key();
+        let asked = json!({ "amount": amount, "unit": "sat", "pubkey": Point::of(owner.public_key()) }).to_string();
         let quotes = [(); 2].map(|()| self.client.call("/v1/mint/quote/treasury", asked.clone()).parse());
         let [Some(Quote { quote, request }), Some(other)] = quotes else { return };
         let (one, two) = (random_text(), random_text());
         let reports = [(&request, &one), (&request, &two), (&other.request, &one), (&other.request, &two)];
         let reports = reports.map(|(request, payment)| shared.payment_of(request, amount, payment));
         let [Some(first), Some(second), Some(reused), Some(late)] = reports else { return };
-        let mint = || Deal::new(MINT, Vec::new(), self.blanks(amount, 1), json!({ "quote": quote }));
+        let mint = || Deal::mint(&quote, owner, self.blanks(amount, 1));
         let [first, second, mint, rival] = [first, second, mint(), mint()].map(|deal| shared.enter(deal));
         self.client.send(&mint);
         if shared.has_deposit_feed {

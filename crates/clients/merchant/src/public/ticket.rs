@@ -76,9 +76,7 @@ impl Ticket {
 
     /// The request for that mint, signed if the quote is locked.
     pub fn request(self, quote: MintQuote, mint: &Swap) -> MintRequest {
-        let request = MintRequest { quote, outputs: mint.request().outputs, signature: None };
-        let signature = quote.pubkey.map(|_| Hex(self.key(quote.nonce).sign(&request.digests()[1].0)));
-        MintRequest { signature, ..request }
+        mint.mint_request(quote, quote.pubkey.map(|_| self.key(quote.nonce)).as_ref())
     }
 
     /// The quote of a payout, and its refund. `first` is the token's coin with the least secret.
@@ -97,4 +95,19 @@ pub fn ticketless_payouts(first: &Coin, amount: u64, destination: &str) -> [(Mel
     let quote = MeltQuote::with_password(amount, destination.into(), password);
     let refund = quote.refund(password);
     [(quote, Some(refund)), (MeltQuote { amount, nonce: password, destination: destination.into() }, None)]
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_locked_quote_has_the_same_blinded_outputs_in_every_keyset() {
+        let ticket = Ticket(Hex([7; 32]));
+        let [signed, moved] = ["00aaaaaaaaaaaaaa", "00bbbbbbbbbbbbbb"].map(|keyset| {
+            let mint = ticket.mint(ticket.quote(21), keyset.parse().unwrap());
+            Vec::from_iter(mint.outputs.iter().map(|output| (output.message.amount, output.message.b)))
+        });
+        assert_eq!((signed.len(), &signed), (3, &moved));
+    }
 }

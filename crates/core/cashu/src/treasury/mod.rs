@@ -184,7 +184,7 @@ pub struct MintQuoteRequest {
     pub amount: u64,
     /// The bank's unit.
     pub unit: String,
-    /// If given, minting needs this key's signature.
+    /// Minting needs this key's signature. The bank gives no quote without one.
     #[serde(default)]
     pub pubkey: Option<Point>,
 }

@@ -40,6 +40,11 @@ impl Treasury {
                     return Err(Refusal::new(Code::PubkeyInvalid, "the public key is not on the curve").into());
                 }
                 known.view.allows(Service::Deposits, request.amount.into()).map_err(Doubt::from)?;
+                // This comes after the limits, since wallets up to 0.6.0 ask without a key only to hear of a limit or a pause.
+                if request.pubkey.is_none() {
+                    let detail = "a quote needs a `pubkey` (NUT-20), or whoever read it could take the deposit";
+                    return Err(Refusal::new(Code::PubkeyInvalid, detail).into());
+                }
                 let (version, nonce) = (QuoteVersion::V2, known.secrets.nonce(unique));
                 let quote = MintQuote { version, amount: request.amount, nonce, pubkey: request.pubkey };
                 reply(Answer::MintQuote(MintQuoteResponse::new(quote, unit, QuoteState::Unpaid)))

@@ -142,3 +142,15 @@ fn after_a_loss_each_report_that_is_sent_again_is_paid_and_listed_once() {
     breaks(Rule::Treasury, &lost, mend(None, &ITEMS[..2], "UNPAID", true));
     breaks(Rule::Treasury, &lost, mend(None, &ITEMS[..2], "PAID", false));
 }
+
+#[test]
+fn a_keyset_that_has_refused_a_mint_takes_no_other_mint_but_may_still_take_a_swap() {
+    let mint = |quote, coin: super::story::Coin| json!({ "quote": quote, "outputs": [coin.output()] });
+    let refused = allows(&deposited(), |it| {
+        it.list(Hex([8; 33]), super::story::EXPIRY + 1);
+        call(it, "/v1/mint/treasury", mint("a", C), Some(12002));
+    });
+    let signed = json!({ "signatures": signatures(&[super::D]) });
+    breaks(Rule::Final, &refused, |it| _ = it.ok("/v1/mint/treasury", mint("b", super::D), signed));
+    allows(&refused, |it| _ = it.swap(&[super::A.note("treasury")], &[super::D]));
+}

@@ -105,24 +105,42 @@ fn a_thief_of_the_first_keys_cannot_guess_a_new_deposits_quote() {
     assert_ne!(stolen.nonce([1, 2]), Rig::new().tools.secrets.nonce([1, 2]));
 }
 
-#[test]
-#[ignore = "known bug: kb-25"]
-#[should_panic(expected = "what a robbed signer knew minted a deposit")]
-fn a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it() {
-    let mut rig = Rig::new();
-    // The thief has the keys, and the numbers that the signer gave its tasks.
-    let nonce = rig.tools.secrets.nonce([1, 2]);
-    let quote = MintQuote { version: api::QuoteVersion::V2, amount: 8, nonce, pubkey: None };
-    let asked = api::MintQuoteRequest { amount: 8, unit: rig.view.charter.unit.clone(), pubkey: None };
-    let Outcome::Treasury(answer) = rig.run(deposits::call(Call::NewMintQuote(asked))) else { panic!("no quote") };
-    let api::Answer::MintQuote(owners) = *answer else { panic!("no quote") };
-    let writes = traces::money(&owners.request, &rig.known()).collect();
+/// Whether a thief who has read this quote mints its deposit after a revocation.
+fn is_minted_by_thief(mut rig: Rig, quote: MintQuote) -> bool {
+    let writes = traces::money(&quote.request(), &rig.known()).collect();
     rig.records.extend(Claim { writes, ..Claim::blank() }.into_records());
     rig.reseed();
     rig.revoke();
     let outputs = vec![BlindedMessage { id: rig.keyset(rig.view.active_epoch().number), ..rig.output("loot", 8) }];
-    let minted = rig.run(deposits::call(Call::Mint(api::MintRequest { quote, outputs, signature: None })));
-    assert!(!matches!(minted, Outcome::Swapped(_)), "what a robbed signer knew minted a deposit");
+    [quote, MintQuote { pubkey: None, ..quote }].into_iter().any(|quote| {
+        let mint = api::MintRequest { quote, outputs: outputs.clone(), signature: None };
+        matches!(rig.run(deposits::call(Call::Mint(mint))), Outcome::Swapped(_))
+    })
+}
+
+/// No quote that a signer gives, whatever it is asked, is of use to its thief (kb-25).
+#[test]
+fn a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it() {
+    let quotes = [None, Some(Hex(Rig::new().treasury.public()))].map(|pubkey| {
+        let asked = api::MintQuoteRequest { amount: 8, unit: Rig::new().view.charter.unit, pubkey };
+        match Rig::new().run(deposits::call(Call::NewMintQuote(asked))) {
+            Outcome::Treasury(ref answer) if let api::Answer::MintQuote(given) = &**answer => Some(given.quote),
+            _ => None,
+        }
+    });
+    assert!(quotes[1].is_some());
+    assert!(!quotes.into_iter().flatten().any(|quote| is_minted_by_thief(Rig::new(), quote)));
+}
+
+#[test]
+#[ignore = "known bug: kb-25"]
+#[should_panic(expected = "what a robbed signer knew minted a deposit")]
+fn a_revocation_keeps_an_unlocked_deposit_of_an_earlier_release_from_the_thief() {
+    let rig = Rig::new();
+    // The thief has the keys, and the numbers that the signer gave its tasks.
+    let quote =
+        MintQuote { version: api::QuoteVersion::V2, amount: 8, nonce: rig.tools.secrets.nonce([1, 2]), pubkey: None };
+    assert!(!is_minted_by_thief(rig, quote), "what a robbed signer knew minted a deposit");
 }
 
 #[test]

@@ -53,6 +53,13 @@ fn a_quote_cannot_be_locked_to_a_point_that_is_off_the_curve() {
     assert_eq!(code(Rig::new().run(call(Call::NewMintQuote(request)))), Code::PubkeyInvalid);
 }
 
+/// A quote is seen by the signer that makes it and by whoever reads a URL, so it must collect nothing alone (quote-1, kb-25).
+#[test]
+fn a_deposit_gets_no_quote_without_a_key() {
+    let request = api::MintQuoteRequest { amount: 1, unit: "sat".into(), pubkey: None };
+    assert_eq!(code(Rig::new().run(call(Call::NewMintQuote(request)))), Code::PubkeyInvalid);
+}
+
 #[test]
 fn a_melt_owes_one_payout_however_often_it_is_sent() {
     let mut rig = Rig::new();
