@@ -40,7 +40,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Cheap elections, and leaving a slow leader](cheap-elections.md)
 - [A bank that is restored whole](restored-whole.md)
 - [Log time](log-time.md)
-- [Measuring time by uptime](measured-time.md)
+- [Measuring time by uptime](measured-time.md), and [a second opinion on an outage](independent-clock.md)
 - [When an operator's command is stale](stale-proposals.md)
 - [Trimming the log, and which snapshot to send](log-trimming.md)
 - [Replacing a voter](replacing-a-voter.md)

@@ -33,6 +33,8 @@ follows by 500 ppm, which is the most that NTP slews. A fixed tolerance for each
 
 ## When all three have rebooted
 
+Since 0.7.0 the clocks alone are believed for only a minute: see [a second opinion on an outage](independent-clock.md). The rest of this still holds.
+
 Nothing measures that outage, and clocks that all boot 8 hours ahead look exactly like 8 hours without power. Always asking an
 operator would be safe, but every power cut would then leave locks late until somebody noticed. (Past ten minutes it must
 [ask about the disks](restored-whole.md) anyway, which says nothing of the clocks.) So the bank believes the clocks if:

@@ -15,5 +15,5 @@ The note is an entry of a new kind, because old logs have rewinds whose effect m
 
 **Cost.** While wrong clocks hold time back, an order that expires before the time once reached cannot be paid. An operator who confirms the earlier time, or a restore, still makes a refused name good again.
 
-**Tests.** `a_sale_that_has_expired_stays_unpayable_when_log_time_goes_back_until_that_time_is_confirmed`, and `an_offer_stays_unpayable_when_the_banks_time_goes_back` against the wallet tests' model of the bank.
-The confirmed time is the open bug kb-16, and `a_sale_that_was_too_late_stays_so_when_an_operator_sets_time_back` is expected to fail. The bank cannot tell which of the two times was true.
+**Tests.** `a_sale_that_was_too_late_stays_so_when_an_operator_sets_time_back`, and `an_offer_stays_unpayable_when_the_banks_time_goes_back` against the wallet tests' model of the bank.
+That an operator could lower the note was [kb-16](kb-16-a-confirmed-time-revived-a-late-sale.md), and is fixed.

@@ -194,6 +194,12 @@ impl Setup {
         if self.has_time_server { Duration::from_secs(8) } else { SKEW_MAX }
     }
 
+    /// How many seconds ahead the archive's server is, if its clock is independent. It is never ahead with the bank's time server.
+    pub(crate) fn archive_clock_error(&self) -> Option<i64> {
+        let errors = [None, Some(0), Some(0), Some(0), Some(-30), Some(-8 * 3600), Some(30), Some(8 * 3600)];
+        Rng::with_seed(self.seed).pick(&errors).map(|error| if self.has_time_server { error.min(0) } else { error })
+    }
+
     /// What a signer holds once it has been given the first `seeds` seeds.
     pub(crate) fn secrets(&self, seeds: u64) -> Secrets {
         Secrets::new(self.secret(1, 0), self.secret(2, 0), (0..seeds).map(|index| self.coin_seed(index)).collect())

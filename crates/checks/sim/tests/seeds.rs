@@ -50,6 +50,17 @@ fn the_core_system_waits_for_an_archive_that_has_faults() {
 }
 
 #[test]
+fn the_archives_clock_confirms_a_long_outage() {
+    let setup = |seed| Setup { disaster: Some(Disaster::LongOutage), ..Setup::new(seed).archived() };
+    let confirms = |seed| {
+        let report = run_with(setup(seed), Crowd::new);
+        assert_eq!(report.violation, None, "seed {seed} with --archive --disaster long-outage");
+        report.coverage.0.contains_key("log: the archive's clock confirms an outage")
+    };
+    assert!((0..40).any(confirms));
+}
+
+#[test]
 fn payers_and_payees_agree_with_the_bank() {
     for seed in 0..2 {
         assert_eq!(run_with(Market::setup(seed), Market::new).violation, None, "seed {seed} with --market");

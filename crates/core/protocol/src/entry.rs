@@ -70,7 +70,7 @@ pub enum Command {
     /// Retires every issuing epoch, and opens new ones under the seed with this fingerprint. Their numbers
     /// [jump](crate::View::number_after_reseed).
     Reseed(Fingerprint),
-    /// Replaces [`Ledger::furthest_time`](crate::Ledger::furthest_time). The view stays as it is.
+    /// Replaces [`Ledger::furthest_time`](crate::Ledger::furthest_time). Only old logs lower it. The view stays as it is.
     FurthestTime(Timestamp),
     /// From here on, log time closes the days that it passes. Old logs passed midnights too, and nodes replay those from
     /// different checkpoints. The view stays as it is.
@@ -126,6 +126,8 @@ pub enum Command {
     /// Notes that the entry before has removed a member. A list of members does not show that by itself, and a removal is
     /// a [remedy](Self::is_remedy). The view stays as it is.
     Removed,
+    /// Opens the day of this time again, if clocks that were ahead have closed it. The view stays as it is.
+    ReopenDays(Timestamp),
 }
 
 impl Command {

@@ -198,6 +198,7 @@ impl View {
             | Command::TimeRegained
             | Command::Timekeeping(_)
             | Command::FurthestTime(_)
+            | Command::ReopenDays(_)
             | Command::RaiseLoss(_)
             | Command::Overdrawn(_)
             | Command::Recount(_)

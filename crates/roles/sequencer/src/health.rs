@@ -1,5 +1,6 @@
 //! What a sequencer says about itself: its status, alarms and metrics.
 
+use crate::archive_clock::ArchiveClock;
 use crate::books_alarm::{self, BooksAlarm};
 use crate::group::{Group, Obstacle, Standing, Stoppage, membership};
 use crate::leader::time;
@@ -33,7 +34,13 @@ impl Vitals {
         self.stranger.replace((node, self.watch_at)).is_none_or(|(last, _)| last != node)
     }
 
-    pub fn watch(&mut self, group: &Group, objections: impl Iterator<Item = (NodeId, Objection)>, cx: &Context) {
+    pub fn watch(
+        &mut self,
+        group: &Group,
+        clock: &ArchiveClock,
+        objections: impl Iterator<Item = (NodeId, Objection)>,
+        cx: &Context,
+    ) {
         self.books.allow(group.state().ledger.losses_accepted());
         for (signer, objection) in objections {
             if objection == Objection::MintsHeld {
@@ -47,7 +54,7 @@ impl Vitals {
             self.watch_at = cx.now + WATCH_PERIOD;
             self.books.expire(cx.now);
             self.stranger.take_if(|(_, at)| cx.now >= *at + books_alarm::MEMORY);
-            self.time = time::Report::new(group, cx);
+            self.time = time::Report::new(clock, group, cx);
         }
         self.is_disk_stuck = group.is_disk_stuck(cx.now);
     }
@@ -198,6 +205,10 @@ impl Sequencer {
         for (name, help, value) in gauges {
             metrics.gauge(name, help, value as f64);
         }
+        let help =
+            "The length of an outage on which the voters agree, until an operator or an independent clock confirms it.";
+        let unconfirmed = if group.leads() { vitals.time.unconfirmed_seconds } else { 0 };
+        metrics.gauge("sequencer_unconfirmed_outage_seconds", help, unconfirmed as f64);
         let help = "How long a leader may be silent before this sequencer stands.";
         metrics.gauge("sequencer_election_timeout_seconds", help, group.election_timeout().as_secs_f64());
         let counters = [

@@ -1,10 +1,12 @@
 //! The work that a sequencer hands to other threads.
 
 use crate::Error;
+use crate::archive_clock;
 use crate::leader::Table;
 use crate::log::{Load, Loaded, Tail, Tidied, Tidy, Write};
 use crate::shipper;
 use std::time::Duration;
+use tallow_archive::Archive;
 use tallow_protocol::Pool;
 
 /// Some slow work. At most one write, one tidying and a few loads are under way at once.
@@ -21,6 +23,8 @@ pub(crate) enum Work {
     Load(Load),
     Tidy(Tidy),
     Archive(Box<shipper::Task>),
+    /// Asks the archive's server for the time.
+    Time(Archive),
     /// Prepares a table of recent writes of this many bytes.
     Table(usize),
 }
@@ -31,6 +35,7 @@ pub(crate) enum Finished {
     Load(Loaded),
     Tidy(Tidied),
     Archive(shipper::Done),
+    Time(archive_clock::Answer),
     Table(Table),
 }
 
@@ -40,13 +45,17 @@ impl tallow_protocol::Job for Job {
     fn pool(&self) -> Pool {
         match self.0 {
             Work::Write(_) => Pool::Disk,
-            Work::Archive(_) => Pool::Remote,
+            Work::Archive(_) | Work::Time(_) => Pool::Remote,
             Work::Load(_) | Work::Tidy(_) | Work::Table(_) => Pool::Background,
         }
     }
 
     fn cost(&self) -> Option<Duration> {
-        if let Work::Archive(task) = &self.0 { task.archive.latency() } else { None }
+        match &self.0 {
+            Work::Archive(task) => task.archive.latency(),
+            Work::Time(archive) => archive.latency(),
+            _ => None,
+        }
     }
 
     fn run(self) -> Done {
@@ -55,6 +64,7 @@ impl tallow_protocol::Job for Job {
             Work::Load(load) => Finished::Load(load.run()),
             Work::Tidy(tidy) => Finished::Tidy(tidy.run()),
             Work::Archive(task) => Finished::Archive(task.run()),
+            Work::Time(archive) => Finished::Time(archive.time()),
             Work::Table(bytes) => Finished::Table(Table::resident(bytes)),
         })
     }

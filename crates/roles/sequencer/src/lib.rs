@@ -16,6 +16,7 @@
 //! | `holdings` | What the log has to give to a recovery |
 //! | `orders` | What operators can ask |
 
+mod archive_clock;
 mod attribution;
 mod books_alarm;
 mod config;

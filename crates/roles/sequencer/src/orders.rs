@@ -10,7 +10,7 @@ use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
 use tallow_protocol::{
     Attribution, Changes, Command, Edition, Mark, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp,
-    View, consent_digest,
+    View, consent_digest, day_of,
 };
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
@@ -106,9 +106,10 @@ pub(crate) fn confirm_time(
         Some(Err(reason)) => Some(Outcome::Refused(reason)),
         Some(Ok(command)) => {
             tracing::warn!(time, "an operator confirmed the time");
-            // The clocks were ahead, perhaps by years, and no sale that expires within those could be paid.
-            if time < leader.furthest_time() {
-                leader.command(Command::FurthestTime(time), None, group);
+            // Clocks that were ahead may have closed days early. The furthest time stays as it is, since a refusal is final.
+            let now = time.max(leader.view().time);
+            if leader.ledger().statement_days().end > day_of(now) + 1 {
+                leader.command(Command::ReopenDays(now), None, group);
             }
             append(
                 Some(format!("confirmed the time {}", tallow_protocol::format_time(time))),
@@ -130,6 +131,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::FurthestTime(_)
         | Command::Timekeeping(_)
         | Command::TimeRegained
+        | Command::ReopenDays(_)
         | Command::OpenDaybook => Err("only the voters' clocks move log time".into()),
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::RevokeKeepingFreezes(..) => Err("a revocation must end the freezes of its keysets".into()),

@@ -1,5 +1,6 @@
 //! The machine: sorts events to the parts, and runs them in order at the end of each turn.
 
+use crate::archive_clock::ArchiveClock;
 use crate::deputy::Deputy;
 use crate::feed::Feed;
 use crate::group::Group;
@@ -42,6 +43,7 @@ pub struct Sequencer {
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
     pub(crate) shipper: Shipper,
+    archive_clock: ArchiveClock,
     pub(crate) relays: Relays,
     /// The last poll of each signer. A new leader answers it again, which spares the signer half a round trip and a wait.
     polls: BTreeMap<NodeId, (Peer, ViewQuery)>,
@@ -91,6 +93,7 @@ impl Sequencer {
             deputy: Deputy::default(),
             feed: Feed::default(),
             trimmer: Trimmer::default(),
+            archive_clock: ArchiveClock::default(),
             relays: Relays::default(),
             polls: BTreeMap::new(),
             vitals: Default::default(),
@@ -253,9 +256,10 @@ impl Sequencer {
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
         let ship_at = self.shipper.flush(&mut self.group, cx);
+        self.archive_clock.poll(self.leader.as_ref().map(Leader::ledger), self.shipper.archive(), cx);
         self.group.start_loads(cx);
         self.trimmer.run(&self.config, self.shipper.shipped(&self.group), &mut self.group, cx);
-        self.vitals.watch(&self.group, self.outbox.objections.drain(..), cx);
+        self.vitals.watch(&self.group, &self.archive_clock, self.outbox.objections.drain(..), cx);
         self.stop_if_done(cx);
         self.relays.wrap_replies(cx);
         Ok(if has_more { cx.now } else { self.group.deadline(cx.now).min(ship_at) })
@@ -275,7 +279,7 @@ impl Sequencer {
             self.leader = Some(Leader::new(&self.config, table, group, cx));
             self.vitals.terms_led += 1;
             // The last report may rest on an empty or old log.
-            self.vitals.time = time::Report::new(group, cx);
+            self.vitals.time = time::Report::new(&self.archive_clock, group, cx);
             for (from, query) in std::mem::take(&mut self.polls).into_values() {
                 let holds = query.seen.marks.iter().all(|mark| group.holds(mark));
                 if holds && query.seen.lineage.generation == group.generation() {
@@ -294,7 +298,7 @@ impl Sequencer {
         let unpooled = std::mem::take(&mut self.unpooled);
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
-                leader.tick(&mut self.group, cx);
+                leader.tick(&mut self.archive_clock, &mut self.group, cx);
                 if !std::mem::replace(&mut leader.has_listed_words, true) {
                     orders::list_words(leader, &mut self.group);
                 }
@@ -447,6 +451,7 @@ impl Machine for Sequencer {
             Event::Done(Done(Finished::Load(loaded))) => self.group.handle_loaded(loaded, cx),
             Event::Done(Done(Finished::Tidy(tidied))) => self.group.files().1.handle_tidied(tidied, cx),
             Event::Done(Done(Finished::Archive(done))) => self.shipper.handle_done(done, &mut self.group, cx.now),
+            Event::Done(Done(Finished::Time(answer))) => self.archive_clock.handle_answer(answer),
             Event::Done(Done(Finished::Table(table))) => self.table = Some(table),
             Event::Stop => {
                 let wait = if self.group.hand_over() { STOP_WAIT } else { Duration::ZERO };

@@ -136,6 +136,9 @@ async fn supervise(folder: BankFolder, options: Options) -> Result<()> {
         if announced && changed {
             Cluster::of(folder.path(), &supervisor).write(folder.path())?;
         } else if !announced && answers(&supervisor, began) {
+            if let Err(error) = outage::tell_time(&folder, &supervisor) {
+                eprintln!("Wallets make no locks until you run `tallow confirm-time`: {error}");
+            }
             let cluster = Cluster::of(folder.path(), &supervisor);
             cluster.write(folder.path())?;
             let (gateways, dir) = (cluster.gateways.join(" "), folder.path().display());

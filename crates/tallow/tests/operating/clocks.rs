@@ -160,22 +160,37 @@ fn after_a_reboot_a_long_outage_is_believed_only_on_an_operators_word() {
     let clocks = Clocks::new();
     let mut bank = clocks.start(&[]);
     let shut = lock(&bank, 3600);
-    for (outage, alarm) in [(12 * HOUR, "catches up by itself"), (30 * DAY, "too long to take on trust")] {
+    for (outage, alarm) in
+        [(12 * HOUR, "no independent clock has confirmed that"), (30 * DAY, "too long to take on trust")]
+    {
         bank.stop();
         clocks.reboot();
         clocks.set(&SEQUENCERS, outage);
         bank.restart(&[]);
         await_alarm(&bank, alarm);
         assert!(!opens(&bank, &shut));
-        let lag = || bank.client().call::<serde_json::Value>("/v1/time", None).into_result().unwrap()["lag"].as_i64();
-        until("wallets to be told of the lag", || {
-            lag().map(|lag| (lag + HOUR / 2) / HOUR) == (outage < DAY).then_some(12)
-        });
+        let time = || bank.client().call::<serde_json::Value>("/v1/time", None).into_result().unwrap();
+        until("wallets to be told of the doubt", || time()["current"] == false && time()["lag"].is_null());
     }
     let in_days = |days: u32| tallow_time::format_millis(SystemTime::now() + days * Duration::from_hours(24));
     fail(bank.dir(), &["confirm-time", &in_days(0)], "30 days ahead of that time");
     bank.run(&["confirm-time", &in_days(30)]);
     until("the lock to open", || opens(&bank, &shut));
+    bank.await_health();
+}
+
+#[test]
+fn a_dev_bank_that_was_off_overnight_knows_the_time_at_once() {
+    let clocks = Clocks::new();
+    let mut bank = clocks.start(&[]);
+    let (brief, long) = (lock(&bank, 3600), lock(&bank, DAY as u64));
+    let names: Vec<_> = bank.nodes().into_iter().map(|node| node.name).chain(["dev".into()]).collect();
+    bank.stop();
+    clocks.reboot();
+    clocks.set(&names, 12 * HOUR);
+    bank.restart(&[]);
+    until("the lock to open", || opens(&bank, &brief));
+    assert!(!opens(&bank, &long));
     bank.await_health();
 }
 

@@ -36,6 +36,8 @@ pub(super) struct Timeteller {
     command: Option<NodeId>,
     rests_until: Duration,
     looks_at: Duration,
+    /// Whether it has given the archive's clock its chance to confirm the long outage.
+    has_waited: bool,
 }
 
 impl Timeteller {
@@ -50,11 +52,18 @@ impl Timeteller {
             world.observer.outage.wants_time &= conclusion.is_err();
             (self.command, self.rests_until) = (None, world.now() + world.random.millis(100, 2000));
         }
+        let has_clock = world.archive.is_some() && world.setup.archive_clock_error().is_some();
+        let is_logged = world.observer.outage.has_struck && world.log().ledger().timekeeping.outage.is_some();
+        if has_clock && is_logged && !std::mem::replace(&mut self.has_waited, true) {
+            self.rests_until = world.now() + world.random.millis(0, 6000);
+        }
+        // A bank whose clocks had jumped before the outage logs none.
+        let is_ready = !has_clock || self.has_waited || world.log().ledger().timekeeping.is_disputed;
         let is_due = self.command.is_none() && world.now() >= self.rests_until;
         let dates = &world.observer.dates;
         let is_undated = !dates.is_given && dates.may_rest_on_fast_timer();
         let outage = &world.observer.outage;
-        if is_due && (is_undated || outage.wants_time || outage.has_struck && world.is_log_time_behind()) {
+        if is_due && (is_undated || outage.wants_time || outage.has_struck && is_ready && world.is_log_time_behind()) {
             self.command = Some(world.administer(ConfirmTime::new(world.wall_clock().as_secs())));
         }
     }

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Claim, Record, Term, Timestamp};
+use tallow_protocol::{Claim, Ledger, Record, Term, Timestamp};
 use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
@@ -101,11 +101,16 @@ impl Tree {
         all.any(|it| matches!(it.entry, Some(Entry::Command(Command::TreasuryKeys(_)))) && !self.log().holds(it.mark))
     }
 
-    /// Whether log time came back to this second or before, by a rewind or because the bank went on without a later step.
+    /// Whether log time came back to this second or before, because the bank went on without a later step, or by a rewind in a
+    /// bank that had no coin yet or had never measured its time. After any other rewind a late sale must stay unpaid.
     pub fn has_gone_back_to(&self, second: u64) -> bool {
         let (branches, log) = (&self.branches, self.log());
-        branches.iter().flat_map(|branch| branch.entries(0, branch.position())).any(|logged| match logged.entry {
-            Some(Entry::Command(Command::Rewind(time))) => time <= second,
+        let is_new = |ledger: Ledger| ledger.totals.is_empty() || ledger.timekeeping.anchors.is_empty();
+        let mut entries = branches.iter().flat_map(|it| it.entries(0, it.position()).iter().map(move |one| (it, one)));
+        entries.any(|(branch, logged)| match logged.entry {
+            Some(Entry::Command(Command::Rewind(time))) => {
+                time <= second && is_new(branch.ledger_at(logged.mark.position))
+            }
             Some(Entry::Command(Command::Time(time))) if time > second => {
                 !log.holds(logged.mark) || branches.iter().any(|it| !it.holds(logged.mark) && it.grew_at() >= logged.at)
             }

@@ -5,6 +5,7 @@ use crate::Violation;
 use crate::observer::{Inquiry, Rows, Shelved};
 use crate::report::require;
 use std::sync::Arc;
+use std::time::Duration;
 use tallow_admin::Recover;
 use tallow_archive::{Archive, ArchiveDonor, Catalogue, Condition, SimBucket};
 use tallow_cashu::treasury::Answer;
@@ -35,6 +36,14 @@ impl Archived {
 }
 
 impl World {
+    pub(super) fn set_archives_clock(&self) {
+        if let Some(archived) = &self.archive
+            && let Some(error) = self.setup.archive_clock_error()
+        {
+            archived.bucket.set_time(Duration::from_secs(self.wall_clock().as_secs().saturating_add_signed(error)));
+        }
+    }
+
     /// Takes note of how far the archive has got.
     pub(crate) fn look_at_archive(&mut self) {
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));

@@ -150,6 +150,7 @@ impl World {
             return None;
         };
         self.now = at;
+        self.set_archives_clock();
         let _span = self.span();
         match *action {
             Action::Start(id) => self.start(id),

@@ -101,11 +101,20 @@ fn unpack(rest: &mut &[u8]) -> Option<i128> {
 impl Ledger {
     /// Its daybook, or the one that [`Command::OpenDaybook`](crate::Command::OpenDaybook) would give it now.
     pub(crate) fn daybook_or_new(&self) -> Daybook {
-        self.daybook.clone().unwrap_or_else(|| {
-            let (open, created) = (self.furthest_day(), self.view.epochs.iter().map(|it| it.starts_at).min());
-            let began_empty = Some(open) <= created.map(day_of);
-            Daybook { first: open + Day::from(!began_empty), open, closings: Vec::new() }
-        })
+        self.daybook.clone().unwrap_or_else(|| self.new_daybook(self.furthest_day()))
+    }
+
+    fn new_daybook(&self, open: Day) -> Daybook {
+        let began_empty = Some(open) <= self.view.epochs.iter().map(|it| day_of(it.starts_at)).min();
+        Daybook { first: open + Day::from(!began_empty), open, closings: Vec::new() }
+    }
+
+    /// Books entries in `today` again. A bank without a daybook gets one now, or it would wait until its furthest time.
+    pub(crate) fn reopen_days(&mut self, today: Day) {
+        match &mut self.daybook {
+            Some(book) => book.reopen(today),
+            None => self.daybook = Some(self.new_daybook(today)),
+        }
     }
 
     /// Whether the leader must open the daybook before log time moves to `time`.
@@ -211,7 +220,10 @@ mod tests {
     fn confirm_earlier(ledger: &mut Ledger, day: Day) {
         ledger.apply_command(1, &Command::FurthestTime(ledger.view.time));
         go_to(ledger, day);
-        ledger.apply_command(1, &Command::FurthestTime(ledger.view.time));
+        let mut old = ledger.clone();
+        old.apply_command(1, &Command::FurthestTime(ledger.view.time));
+        ledger.apply_command(1, &Command::ReopenDays(ledger.view.time));
+        assert_eq!(all(ledger), all(&old), "the entry of release 0.6.0 has the same effect on the days");
     }
 
     fn all(ledger: &Ledger) -> Vec<Statement> {
@@ -263,6 +275,16 @@ mod tests {
         assert_eq!((ledger.statement_days(), all(&ledger)[0].opening), (FIRST + 6..FIRST + 7, 8));
         confirm_earlier(&mut ledger, 2);
         assert_eq!((ledger.statement_days(), all(&ledger)[0].opening), (FIRST + 3..FIRST + 4, 8));
+    }
+
+    #[test]
+    fn true_days_close_in_a_bank_that_was_ahead_before_it_had_a_daybook() {
+        let mut ledger = bank();
+        ledger.apply_command(1, &Command::Time(START + 9 * SECONDS));
+        issue(&mut ledger, 8);
+        confirm_earlier(&mut ledger, 0);
+        go_to(&mut ledger, 1);
+        assert_eq!((issues(&ledger), ledger.furthest_time), (vec![8, 0], START + 9 * SECONDS));
     }
 
     #[test]

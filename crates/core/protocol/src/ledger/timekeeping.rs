@@ -1,6 +1,14 @@
 //! What the ledger says of log time.
 
-use crate::{Claim, Epoch, Ledger, OutageEstimate, Timestamp, format_time};
+use crate::{Claim, Epoch, Ledger, OutageEstimate, Timestamp, format_time, is_sales};
+
+impl Claim {
+    /// Whether its request is refused for good at this time. A treasury's order that has expired only needs signing again,
+    /// but a sale is late whoever pays for it.
+    pub fn is_refused_as_late(&self, time: Timestamp) -> bool {
+        self.is_late(time) && (!self.is_by_treasury() || self.writes.iter().any(|write| is_sales(write.epoch)))
+    }
+}
 
 impl Ledger {
     /// Whether a history that is lost may have reached a later log time than this one has.
@@ -11,7 +19,7 @@ impl Ledger {
     /// Whether the request behind this claim would be refused for good, if log time were this late.
     pub fn would_refuse_at(&self, time: Timestamp, claim: &Claim) -> bool {
         let aged = |it: &Epoch| Epoch { state: it.state_due(self.view.terms.schedule.retry_window, time), ..*it };
-        claim.is_late(time) && !claim.is_by_treasury()
+        claim.is_refused_as_late(time)
             || claim
                 .writes
                 .iter()

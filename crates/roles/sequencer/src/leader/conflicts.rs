@@ -24,6 +24,7 @@ impl Subject {
             | Command::FurthestTime(_)
             | Command::Timekeeping(_)
             | Command::OpenDaybook
+            | Command::ReopenDays(_)
             | Command::InheritFreezes
             | Command::TimeRegained
             | Command::Audit => None,

@@ -18,6 +18,7 @@ pub(crate) use barriers::barrier_reply;
 pub(crate) use recent::Table;
 pub(crate) use verdicts::Outbox;
 
+use crate::archive_clock::ArchiveClock;
 use crate::group::Group;
 use crate::packed::Batch;
 use crate::{Config, Context, encode};
@@ -32,7 +33,7 @@ use std::vec::Drain;
 use tallow_protocol::message::claim::{Barrier, ClaimChain, Claims, Verdict, VerdictRun};
 use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
-use tallow_protocol::{Claim, Command, Entry, Ledger, NodeId, Objection, Peer, Position, Timestamp, View};
+use tallow_protocol::{Claim, Command, Entry, Ledger, NodeId, Objection, Peer, Position, View};
 use time::Pace;
 
 /// An entry is closed once it is this large, so that followers and stores work on one while the next is sent.
@@ -131,10 +132,6 @@ impl Leader {
         self.ledger.unpooled.contains(&node)
     }
 
-    pub fn furthest_time(&self) -> Timestamp {
-        self.ledger.furthest_time
-    }
-
     /// Whether the log has no spend yet, and says nothing of an archive.
     pub fn is_bank_new(&self) -> bool {
         self.ledger.archive.is_none() && self.ledger.at_risk.is_none() && self.ledger.spent() == 0
@@ -179,7 +176,7 @@ impl Leader {
                     let verdict = self.judge(read_at, claim, bytes.len(), last, committed_max);
                     // A copy of a late claim's request may have been refused, and a refusal is final.
                     let is_late = claim.is_late(self.view().time);
-                    let had_expired = claim.is_late(self.furthest_time()) && !claim.is_by_treasury()
+                    let had_expired = claim.is_refused_as_late(self.ledger.furthest_time)
                         || lost_time.is_some_and(|time| self.ledger.would_refuse_at(time, claim));
                     let verdict = match verdict {
                         _ if is_late && verdict != Verdict::NotLeader => Verdict::ReadAgain(last),
@@ -300,8 +297,8 @@ impl Leader {
     }
 
     /// Moves log time on if that is due.
-    pub fn tick(&mut self, group: &mut Group, cx: &Context) {
-        for command in self.pace.tick(&self.ledger, group, cx) {
+    pub fn tick(&mut self, clock: &mut ArchiveClock, group: &mut Group, cx: &Context) {
+        for command in self.pace.tick(&self.ledger, clock, group, cx) {
             self.command(command, None, group);
         }
     }

@@ -1,10 +1,13 @@
 //! Moves log time, which opens locks and expires keysets, as far as the [`timekeeper`] allows.
 
-use super::timekeeper::{self, Doubt, Judgement, NOISE, OUTAGE_MAX, Reading, Readings, SECOND, TOLERANCE, signed};
+use super::timekeeper::{
+    self, CONFIRMATION_GAP_MAX, Doubt, Judgement, OUTAGE_MAX, Reading, Readings, SECOND, TOLERANCE, signed,
+};
 use crate::Context;
+use crate::archive_clock::ArchiveClock;
 use crate::group::{Group, membership};
 use std::time::Duration;
-use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp, View};
+use tallow_protocol::{Command, Ledger, Timekeeping, Timestamp, View, format_time};
 
 /// The log grows at least this often, so that every position that anyone waits for is passed in the end.
 const TICK: Duration = Duration::from_secs(1);
@@ -61,12 +64,13 @@ impl Pace {
     }
 
     /// The commands to append now to a log that ends in this state.
-    pub fn tick(&mut self, ledger: &Ledger, group: &Group, cx: &Context) -> Vec<Command> {
+    pub fn tick(&mut self, ledger: &Ledger, clock: &mut ArchiveClock, group: &Group, cx: &Context) -> Vec<Command> {
         let (mut commands, time, waited) = (Vec::new(), ledger.view.time, cx.now - self.ticked_at);
         if cx.now >= self.look_at
-            && let Some(readings) = read(group, cx)
+            && let Some(mut readings) = read(group, cx)
         {
             self.look_at = cx.now + LOOK_PERIOD;
+            readings.independent = clock.take_time(cx.now).map(millis);
             let Judgement { timekeeping, limit, .. } = judge(ledger, &readings);
             // Locks are dated from the present, not from log time, so one slow clock only opens them late.
             let limit = limit.min(readings.wall_earliest());
@@ -81,7 +85,8 @@ impl Pace {
             if millis(time) > readings.wall_max() + lead_max {
                 tracing::warn!(from = time, to = seconds(readings.wall_max()), "log time is ahead of the clocks");
                 commands.insert(0, Command::Rewind(seconds(readings.wall_max())));
-                if !ledger.timekeeping.anchors.is_empty() && time > ledger.furthest_time {
+                // The note lasts for ever, so it is not made of a time that was never measured, or at which no coin existed.
+                if !ledger.timekeeping.anchors.is_empty() && !ledger.totals.is_empty() && time > ledger.furthest_time {
                     commands.insert(0, Command::FurthestTime(time));
                 }
             } else if next > time && waited >= STEP_PERIOD {
@@ -113,7 +118,7 @@ fn step_end(view: &View) -> Timestamp {
 pub(crate) fn confirm(time: Timestamp, view: &View, group: &Group, cx: &Context) -> Option<Result<Command, String>> {
     let readings = read(group, cx)?;
     let gap = readings.wall - millis(time);
-    if gap.abs() > TOLERANCE - NOISE {
+    if gap.abs() > CONFIRMATION_GAP_MAX {
         let side = if gap > 0 { "ahead of" } else { "behind" };
         return Some(Err(format!(
             "the sequencers' clocks are {} {side} that time; give the present time in UTC, or mend the clocks",
@@ -148,10 +153,12 @@ pub(crate) struct Report {
     pub log_time: Option<String>,
     /// The bank cannot tell what time it is until the clocks are mended or confirmed.
     pub time_in_doubt: Option<String>,
+    /// The length of an outage that only lacks the word of an independent clock, or else zero.
+    pub unconfirmed_seconds: u64,
 }
 
 impl Report {
-    pub fn new(group: &Group, cx: &Context) -> Self {
+    pub fn new(clock: &ArchiveClock, group: &Group, cx: &Context) -> Self {
         const ADVICE: &str = "Mend the clocks, or if they are right, run `tallow confirm-time`";
         let (Some(readings), ledger) = (read(group, cx), &group.state().ledger) else { return Self::default() };
         let apart = |time: i64, what| {
@@ -178,13 +185,22 @@ impl Report {
                          Start any that is down. {ADVICE}"
                     )
                 });
-                report.log_time = apart(millis(ledger.view.time), "log time");
+                report.log_time = apart(millis(ledger.view.time), "log time").or_else(|| {
+                    (millis(ledger.furthest_time) > readings.wall + TOLERANCE).then(|| {
+                        let furthest = format_time(ledger.furthest_time);
+                        format!("log time has gone back from {furthest}, so no sale clears that expires before then")
+                    })
+                });
                 return report;
             }
             Some(Doubt::Outage(gap)) if gap > OUTAGE_MAX => {
                 format!("the clocks say that the bank was down for {}, too long to take on trust", span(gap))
             }
             Some(Doubt::Outage(gap)) => format!("not every clock confirms that the bank was down for {}", span(gap)),
+            Some(Doubt::Unconfirmed(gap)) => {
+                report.unconfirmed_seconds = seconds(gap);
+                format!("the clocks say that the bank was down for {}, but {}", span(gap), clock.describe())
+            }
             Some(Doubt::JumpedAhead(gap)) => format!("the clocks are {} ahead of the measured time", span(gap)),
             Some(Doubt::JumpedBack(gap)) => format!("the clocks are {} behind the measured time", span(gap)),
         };
