@@ -138,8 +138,6 @@ fn a_signature_is_no_evidence_for_a_twin_that_the_payer_took_back() {
     assert_eq!(shop.receive(&mut bank, &token).unwrap(), cleared(64));
     let paid = receipt(&mut bank, &token.coins[0]).unwrap();
 
-    // The real bank looks for no twin of a lock that names its coin.
-    bank.allows_locked_twins = true;
     bank.now += 61;
     bank.rotate();
     let twin = bank.issue_with(&[(64, &secret)]).coins.remove(0);
@@ -147,9 +145,12 @@ fn a_signature_is_no_evidence_for_a_twin_that_the_payer_took_back() {
     lock::sign(&mut inputs, &[], None, &[&key], None).unwrap();
     let first = |witness: &Option<String>| Witness::parse(witness.as_deref()).unwrap().signatures[0];
     let signatures = vec![first(&inputs[0].witness), first(&paid.receipt.witness)];
-    let twin = [Coin { witness: Some(Witness { preimage: None, signatures }.to_json()), ..twin }];
-    assert!(matches!(spend(&mut bank, &twin), Outcome::Cleared(_)));
-    let coins = vec![paid, receipt(&mut bank, &twin[0]).unwrap()];
+    // Such a twin has no refund any more, but release 0.6.0 cleared this one, and its receipts last.
+    let witness = Some(Witness { preimage: None, signatures }.to_json());
+    let mut taken = tallow_cashu::Receipt { id: twin.id, witness, spent_by: Hex(random()), ..paid.receipt.clone() };
+    let banks_key = tallow_curve::schnorr::SecretKey::new(&[1; 32]).unwrap();
+    taken.signature = Hex(banks_key.sign(&taken.digest().0));
+    let coins = vec![paid, SpentCoin { secret, receipt: taken }];
     let shown = Evidence { invoice: Some(Box::new(invoice)), coins, keysets: Vec::new() };
     assert_eq!(shown.verify(&bank.key()), Ok(Finding { to_payee: 64, to_other: 64, ..Finding::default() }));
 }
