@@ -557,6 +557,53 @@ paths:
         "403": { $ref: "#/components/responses/Unauthorized" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/treasury/redeem:
+    post:
+      operationId: redeem
+      summary: For the treasury, swap coins that expired unspent, without a fee.
+      description: The same inputs and outputs always get the same signatures, so it is safe to send again.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [inputs, outputs]
+              properties:
+                inputs: { $ref: "#/components/schemas/Swap/properties/inputs" }
+                outputs: { $ref: "#/components/schemas/Swap/properties/outputs" }
+                signature: { $ref: "#/components/schemas/Schnorr" }
+      responses:
+        "200": { $ref: "#/components/responses/Signed" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "403": { $ref: "#/components/responses/Unauthorized" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
+  /v1/keysets/expired:
+    get:
+      operationId: expiredKeysets
+      summary: List the keysets whose coins can only be redeemed, including archived ones.
+      responses:
+        "200":
+          description: The keysets, oldest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keysets]
+                additionalProperties: false
+                properties:
+                  keysets:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, revoked]
+                      additionalProperties: false
+                      properties:
+                        id: { $ref: "#/components/schemas/KeysetId" }
+                        revoked: { type: boolean, description: Its coins cannot be redeemed. }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/treasury/acknowledge:
     post:
       operationId: acknowledge

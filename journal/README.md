@@ -131,7 +131,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The archive](archive.md), [limiting what is at risk](at-risk.md), and [why every real bank has an archive](archive-required.md)
 - [Payouts on file](payouts-on-file.md), [their tabs](tabs.md), [torn spends](torn-spends.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
 - [One signed drift in the books](drift.md)
-- [Sales that expire](sales-that-expire.md)
+- [Sales that expire](sales-that-expire.md), and [redeeming coins that have](redemption.md)
 - The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
 - [The merchant server](merchant-server.md), and [the wallet's core under it](wallet-core-for-a-server.md)
 - [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)

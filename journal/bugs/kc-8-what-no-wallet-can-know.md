@@ -10,7 +10,7 @@ its underpaid fee: Nutshell and cdk-cli each paid eight amounts from one coin at
 |---|---|---|
 | kc-8 | The words pay again an invoice that 0.3.0 paid, and miss a locked token of 0.4.0 | That swap had no name or note. A seed that paid this invoice and one that paid another of its amount left the same records. |
 | kc-9 | A restored shop lacks a sale's evidence and excess, and its orders | Receipts are filed under the token's coins, which only the lost folder and the payer knew. A record that led from the shop to them would link its sales. Shown the token, the shop learns both. |
-| kc-11 | Coins expire in a wallet that is not run | Only the holder can renew a coin, and stock wallets do not. Expiry is what bounds the bank's records and a stolen key's worth. |
+| kc-11 | Coins expire in a wallet that is not run | This was wrong, and is [fixed](kc-11-an-expired-coin-is-lost.md). |
 | kc-12 | A copy takes other terms for an unpaid invoice, and counts a spent coin | Writing an invoice sends the bank nothing, so the copy's world is that in which none was written. A snapshot could ask about every coin at each `balance`, which would tie them together at the bank. |
 | kc-15 | Nobody learns who spent an archived coin, or one of a payer of 0.3.0 | A tombstone has no spend id or mark, and that release made no mark. |
 | kc-18 | Past payees know counters of a 0.1.0 wallet, and old tokens hold a password | Those bytes are in other hands. One old phrase in a million has today's mark by chance, and the words are all that a restore has. |

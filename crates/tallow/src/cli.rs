@@ -39,7 +39,7 @@ enum Command {
         #[arg(long, conflicts_with = "amount")]
         uncollected: bool,
     },
-    /// Act as the core system: report and cancel deposits, and collect payouts
+    /// Act as the core system: report and cancel deposits, collect payouts, and redeem expired coins
     ///
     /// Exit status: 0 done, 1 error, 3 refused for good, 4 not known yet, 5 a payment id was used before. After 4, run
     /// the same command again.

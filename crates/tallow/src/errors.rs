@@ -23,10 +23,10 @@ pub fn main() -> ExitCode {
     };
     // Only these take free text. Anywhere else a secret would become a path or an address, and could reach any log.
     let wallet_command = matches.subcommand_matches("wallet").and_then(|wallet| wallet.subcommand_name());
-    let is_deposit = matches.subcommand_matches("treasury").and_then(|it| it.subcommand_name()) == Some("deposit");
+    let treasury_command = matches.subcommand_matches("treasury").and_then(|it| it.subcommand_name());
     let is_setting = matches.subcommand_matches("merchant").and_then(|it| it.subcommand_name()) == Some("configure");
     if has_secret
-        && !is_deposit
+        && !matches!(treasury_command, Some("deposit" | "redeem"))
         && !is_setting
         && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice" | "withdraw"))
     {

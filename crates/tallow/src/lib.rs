@@ -17,6 +17,7 @@ mod terminal;
 mod treasury;
 mod treasury_mark;
 mod treasury_payouts;
+mod treasury_redeem;
 
 pub use cli::Cli;
 pub use dev::{Cluster, ClusterNode, LocalBank, Process};

@@ -108,6 +108,10 @@ fn the_bank_does_what_its_description_says() {
     assert_eq!(api.call("/v1/swap", "", named(&sales[2]), 400)["code"], 90003);
     assert_eq!(api.post("/v1/sales", json!({ "sales": sales }))["states"], json!(["USED", "UNUSED", "TOO_OLD"]));
 
+    assert_eq!(api.get("/v1/keysets/expired", "")["keysets"], json!([]));
+    let early = json!(Swap::exchange(&coins, id, 8, random).request());
+    assert_eq!(api.call("/v1/treasury/redeem", "", Some(early), 503)["reason"], "early");
+
     let quote = api.post("/v1/melt/quote/treasury", json!({ "unit": "sat", "request": "payout1-8-an account" }));
     let inputs = Swap::exchange(&coins, id, 8, random).request().inputs;
     api.post("/v1/melt/treasury", json!({ "quote": quote["quote"], "inputs": inputs }));

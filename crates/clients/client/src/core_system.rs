@@ -13,6 +13,8 @@ use tallow_cashu::treasury::{Call, FreshMark, Rejected, Rejection, SignedMark, S
 use tallow_cashu::treasury::{
     DoubtfulPage, FreshPayoutPage, MarkQuery, MeltQuote, PayoutList, PayoutPage, PayoutQuery,
 };
+use tallow_cashu::treasury::{ExpiredKeyset, ExpiredKeysets, Redemption};
+use tallow_cashu::{BlindedMessage, Proof, SwapResponse, side_digest};
 use tallow_cashu::{Code, Digest, Hex, Point, Reason, Signature, Unanswered};
 use tallow_curve::schnorr;
 
@@ -143,6 +145,27 @@ impl CoreSystem<'_> {
             _ => None,
         };
         self.post_attested("/v1/treasury/reject", &order, Form::Sound, needs).map(|rejected| rejected.request)
+    }
+
+    /// Lets expired coins buy these outputs, and returns their signatures. The holder checks those as it does a swap's.
+    ///
+    /// Like a swap's, the refusal is not signed. So keep the outputs' secrets even after one.
+    pub fn redeem(&self, inputs: &[Proof], outputs: &[BlindedMessage]) -> Outcome<SwapResponse> {
+        let ys = crate::serials(inputs.iter().map(|input| &input.secret));
+        let coins = side_digest(inputs.iter().zip(ys).map(|(input, y)| (input.id, input.amount, y)));
+        let spend = Redemption::spend_id(&coins, &side_digest(outputs.iter().map(|it| (it.id, it.amount, it.b))));
+        let signature = self.sign(Redemption::digest(&self.bank, &spend));
+        let redemption = Redemption { inputs: inputs.into(), outputs: outputs.into(), signature };
+        self.post("/v1/treasury/redeem", &redemption, Form::Doubtful)
+    }
+
+    /// The keysets whose coins can only be redeemed.
+    pub fn expired_keysets(&self) -> Outcome<Vec<ExpiredKeyset>> {
+        match self.client.call("/v1/keysets/expired", None) {
+            // The bank never refuses this call.
+            Outcome::Refused(refused) => Outcome::Unknown(refused.to_string()),
+            listed => listed.map(|ExpiredKeysets { keysets }| keysets),
+        }
     }
 
     /// Says that every payout up to a number is taken over. They stay in the feed.

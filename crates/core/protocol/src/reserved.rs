@@ -36,6 +36,20 @@ pub(crate) const FIRST_SALE_PERIOD: EpochNumber = 1 << 31;
 /// How many numbers are set aside for periods: a million years' worth.
 pub(crate) const SALE_PERIODS: EpochNumber = 1 << 20;
 
+/// The numbers that are set aside for redemptions: one for each number that a keyset can have.
+const REDEMPTIONS: std::ops::Range<EpochNumber> = 2_200_000_000..4_250_000_000;
+
+/// Where the coins of an expired keyset are filed once they are redeemed. That epoch has no keys and is never archived.
+pub fn redemptions_of(keyset: EpochNumber) -> EpochNumber {
+    REDEMPTIONS.start + keyset
+}
+
+/// Undoes [`redemptions_of`], if this is such an epoch.
+#[inline]
+pub fn redeemed_keyset(epoch: EpochNumber) -> Option<EpochNumber> {
+    REDEMPTIONS.contains(&epoch).then(|| epoch - REDEMPTIONS.start)
+}
+
 /// Whether the epoch holds the names of sales.
 #[inline]
 pub fn is_sales(epoch: EpochNumber) -> bool {
@@ -44,7 +58,7 @@ pub fn is_sales(epoch: EpochNumber) -> bool {
 
 /// Whether the epoch has no keyset. The bank files its own records there, and never archives them.
 pub fn is_keyless(epoch: EpochNumber) -> bool {
-    matches!(epoch, BOOKS | CANCELLED) || !is_money(epoch)
+    matches!(epoch, BOOKS | CANCELLED) || !is_money(epoch) || redeemed_keyset(epoch).is_some()
 }
 
 /// Whether the epoch's totals are amounts of money. The others only count records.

@@ -19,6 +19,8 @@ pub struct Money {
     pub frozen: u128,
     /// The value of all coins that expired unspent.
     pub expired: u128,
+    /// How much of that the treasury has redeemed.
+    pub redeemed: u128,
     /// Deposits that are paid and not yet minted.
     pub deposits_owed: u128,
     /// Deposits that the treasury has cancelled.
@@ -66,6 +68,7 @@ impl Money {
             outstanding: EpochStatus::all(ledger).map(|epoch| epoch.outstanding).sum(),
             frozen: EpochStatus::all(ledger).filter(|epoch| epoch.frozen).map(|epoch| epoch.outstanding).sum(),
             expired: EpochStatus::all(ledger).map(|epoch| epoch.expired).sum(),
+            redeemed: ledger.redeemed(),
             deposits_owed: ledger.deposits_owed(),
             deposits_cancelled: deposits.cancelled,
             payouts_owed: payouts.owed_value(),
@@ -93,6 +96,7 @@ impl fmt::Display for Money {
         write!(f, "{} outstanding", show(self.outstanding, &self.unit))?;
         let rest = [
             (self.expired, "expired"),
+            (self.redeemed, "of that redeemed"),
             (self.deposits_owed, "deposited and not minted"),
             (self.deposits_cancelled, "deposited and cancelled"),
             (self.payouts_owed, "to be paid out"),

@@ -32,6 +32,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/time" => ("GET", Route::Page(Page::Time)),
         "/v1/keys" => ("GET", Route::Page(Page::ActiveKeys)),
         "/v1/keysets" => ("GET", Route::Page(Page::Keysets)),
+        "/v1/keysets/expired" => ("GET", Route::Query(Call::ExpiredKeysets.into())),
         "/v1/mint/quote/treasury" => ("POST", Route::Call(treasury::mint_quote)),
         "/v1/mint/treasury" => ("POST", Route::Call(treasury::mint)),
         "/v1/melt/quote/treasury" => ("POST", Route::Call(treasury::melt_quote)),
@@ -43,6 +44,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/treasury/payouts" => ("POST", Route::Call(|body| treasury::plain(body, Call::Payouts))),
         "/v1/treasury/doubtful" => ("POST", Route::Call(|body| treasury::plain(body, Call::Doubtful))),
         "/v1/treasury/reject" => ("POST", Route::Call(|body| treasury::plain(body, Call::Reject))),
+        "/v1/treasury/redeem" => ("POST", Route::Call(treasury::redeem)),
         "/v1/treasury/mark" => ("POST", Route::Call(|body| treasury::plain(body, Call::Mark))),
         "/v1/treasury/acknowledge" => ("POST", Route::Call(|body| treasury::plain(body, Call::Acknowledge))),
         _ => match path.rsplit_once('/') {

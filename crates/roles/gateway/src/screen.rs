@@ -39,6 +39,7 @@ impl Screen {
             Operation::Treasury(call) => match &**call {
                 Call::Mint(mint) => (&[], &mint.outputs),
                 Call::Melt(melt) => (&melt.inputs, &[]),
+                Call::Redeem(it) => (&it.inputs, &it.outputs),
                 _ => return None,
             },
             Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) | Operation::CatchUp => return None,

@@ -13,7 +13,14 @@ pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
         // A healthy bank gives these 503s too, and any client can earn them, so they must not look like failing payments.
         _ if matches!(
             outcome,
-            Outcome::Unknown(Doubt::NotYet(_) | Doubt::NotPaid | Doubt::TooOld | Doubt::Behind | Doubt::NotActive)
+            Outcome::Unknown(
+                Doubt::NotYet(_)
+                    | Doubt::NotPaid
+                    | Doubt::TooOld
+                    | Doubt::Behind
+                    | Doubt::NotActive
+                    | Doubt::NotExpired
+            )
         ) =>
         {
             "untimely"

@@ -67,6 +67,7 @@ fn describe(day: &Statement) -> String {
         ("+ issues", day.issues),
         ("+ deposits", day.deposits),
         ("+ refunds", day.refunds),
+        ("+ redemptions", day.redemptions),
         ("+ losses", day.losses),
         ("- cancellations", day.cancellations),
         ("- payouts", day.payouts),
@@ -168,9 +169,9 @@ mod tests {
     #[test]
     fn a_statement_of_release_0_5_0_verifies() {
         let (day, key) = (signed(1, 0, 5, 5), schnorr::SecretKey::new(&[7; 32]).unwrap());
-        let line = day.to_csv().replace(&format!(",{}", day.signature), "");
+        let line = day.to_csv().replace(&format!(",0,{}", day.signature), "");
         let digest = <sha2::Sha256 as sha2::Digest>::digest(format!("Tallow_Statement_v1{line}"));
-        let header = Statement::CSV_HEADER.replace("successors,", "");
+        let header = Statement::CSV_HEADER.replace("successors,redemptions,", "");
         let days = read(format!("{header}\n{line}{}", Hex(key.sign(&digest.into()))).as_bytes()).unwrap();
         check(&days, &[day.bank]).unwrap();
     }

@@ -9,6 +9,7 @@ mod commands;
 mod files;
 mod link;
 mod orders;
+mod redemptions;
 mod repeats;
 mod requests;
 mod routes;

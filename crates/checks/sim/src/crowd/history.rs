@@ -35,7 +35,7 @@ pub(super) struct Spend {
     pub outputs: Vec<Output>,
     pub sale: Option<Sale>,
     pub standing: Standing,
-    /// For the mint of a locked quote. It covers the order of the outputs.
+    /// The treasury's on a redemption, or that on the mint of a locked quote, which covers the order of the outputs.
     pub signature: Option<Signature>,
     /// Whether it has had a final answer.
     pub settled: bool,
@@ -43,10 +43,11 @@ pub(super) struct Spend {
     pub collected: bool,
 }
 
-/// What kind of spend it is. Only swaps and melts have coins for inputs, and only swaps and mints have outputs.
+/// What kind of spend it is. Swaps, redemptions and melts have coins for inputs. Mints have outputs too.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) enum Form {
     Swap,
+    Redemption,
     /// `digest` is what the treasury signed.
     Deposit {
         quote: MintQuote,
@@ -138,6 +139,8 @@ pub(super) enum Answer {
     Sales(Vec<SaleState>),
     Refused(Refused),
     TooOld,
+    /// A redemption has come early. Nobody insists on it, since its coins may outlast the run.
+    NotExpired,
 }
 
 /// A question that got an answer. Timeouts and other doubts say nothing, so they are not kept.
@@ -183,7 +186,7 @@ impl Form {
 
     pub fn booking(&self) -> Option<Booking> {
         match self {
-            Self::Swap => None,
+            Self::Swap | Self::Redemption => None,
             Self::Deposit { quote, .. } | Self::Reject { refund: quote, .. } => {
                 Some(Booking::Paid(quote.request().digest()))
             }
@@ -199,6 +202,7 @@ impl Spend {
         let blinded = side_digest(outputs.iter().map(|Output { message, .. }| (message.id, message.amount, message.b)));
         let id = match &form {
             Form::Swap => SpendId::new(&coins, &blinded),
+            Form::Redemption => tallow_cashu::treasury::Redemption::spend_id(&coins, &blinded),
             Form::Deposit { quote, digest, .. } => SpendId::new(&quote.request().digest(), digest),
             Form::Mint(quote) => SpendId::new(&quote.request().digest(), &blinded),
             Form::Reject { order, .. } => Rejection::spend_id(&order.quote),

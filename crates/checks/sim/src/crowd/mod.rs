@@ -7,13 +7,14 @@ mod history;
 mod judge;
 mod keysets;
 mod moves;
+mod redemption;
 mod thief;
 mod treasury;
 mod wire;
 
 use crate::report::require;
 use crate::{Call, CallId, ClientEvent, Dice, Phase, Scenario, Violation, World};
-use history::{Answer, Exchange, Input, Question, Spend};
+use history::{Answer, Exchange, Form, Input, Question, Spend};
 use keysets::Keysets;
 use moves::Move;
 use std::collections::BTreeMap;
@@ -155,6 +156,7 @@ impl Crowd {
         match &answer {
             Answer::Refused(refused) => world.coverage.hit(&format!("answer: refused {}", refused.code)),
             Answer::TooOld => world.coverage.hit("answer: too old to tell"),
+            Answer::NotExpired => world.coverage.hit("answer: not expired yet"),
             Answer::Payouts(page) => self.take_payouts(world, page, open.insist),
             Answer::Cleared(_) if let Question::Spend { spend, .. } = open.question => {
                 response.iter().try_for_each(|it| self.keep_refund(world, spend, &it.body))?
@@ -174,6 +176,7 @@ impl Crowd {
                         let place = self.spends[*spend].outputs.iter().position(|output| output.message == *message);
                         self.purse.extend(place.map(|place| (*spend, place, *signature)));
                     }
+                    world.coverage.add("answer: redeemed", (self.spends[*spend].form == Form::Redemption).into());
                     self.follow_up(world, *spend);
                 }
                 Answer::Cleared(_) if self.phase == Phase::Healed && self.spends[*spend].form.report().is_some() => {

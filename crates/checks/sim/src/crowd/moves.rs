@@ -66,6 +66,10 @@ impl Crowd {
         if self.play(chosen, world).is_none() {
             self.play(Move::Issue, world);
         }
+        // Few runs see an expiry. As one move of the mix, redemptions would be too rare to meet a fault.
+        if world.log().view().epochs[0].expires_at <= world.log().view().time + 1 && world.random.percent(40) {
+            self.redeem(world);
+        }
     }
 
     /// What often comes right after a spend has cleared, while some replica may still be behind.
@@ -219,14 +223,18 @@ impl Crowd {
         let keyset = self.choose_keyset(world)?;
         let standing = self.spends[earlier].standing;
         let mut inputs = vec![world.random.choice(&self.spends[earlier].inputs)?.clone()];
+        let is_redemption = self.spends[earlier].form == Form::Redemption;
         match standing {
             Standing::Fraud(_) => return None,
+            _ if is_redemption && world.random.percent(70) => return self.redeem_coins(world, inputs),
             Standing::Note(_) => {}
             _ => inputs.extend(world.random.bool().then(|| self.take_coin(world)).flatten()),
         }
         let outputs = self.change(&inputs, keyset, world)?;
         match standing {
-            Standing::Note(_) => self.submit(world, Spend::new(Form::Swap, inputs, outputs, standing)),
+            Standing::Note(_) if !is_redemption => {
+                self.submit(world, Spend::new(Form::Swap, inputs, outputs, standing))
+            }
             _ => self.pay(world, Form::Swap, inputs, outputs),
         }
         Some(())
@@ -281,7 +289,7 @@ impl Crowd {
 
     fn query_status(&mut self, world: &mut World, spend: usize) {
         let mut inputs: Vec<_> = self.spends[spend].inputs.iter().map(Input::name).collect();
-        if self.spends[spend].form != Form::Swap && (inputs.is_empty() || world.random.bool()) {
+        if self.spends[spend].form.booking().is_some() && (inputs.is_empty() || world.random.bool()) {
             return self.ask(world, Question::Quote(spend), false);
         }
         if let Some(sale) = self.spends[spend].sale.filter(|_| world.random.bool()) {
@@ -398,6 +406,6 @@ fn new_note(key: &SecretKey, keyset: KeysetId, world: &mut World) -> Input {
     Input { y: serial(&proof.secret), proof }
 }
 
-fn witness(input: &Input, key: &SecretKey) -> String {
+pub(super) fn witness(input: &Input, key: &SecretKey) -> String {
     Witness::new(&lock::secret_digest(&input.proof.secret), &[key], None).to_json()
 }

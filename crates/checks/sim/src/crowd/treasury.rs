@@ -273,7 +273,7 @@ pub(super) fn quote_call(form: &Form) -> Call {
         | Form::Mint(quote)
         | Form::Cancel(quote, _) => Call::get(format!("/v1/mint/quote/treasury/{quote}")),
         Form::Melt(quote) => Call::get(format!("/v1/melt/quote/treasury/{quote}")),
-        Form::Swap => unreachable!("a swap has no quote"),
+        Form::Swap | Form::Redemption => unreachable!("a swap has no quote"),
     }
 }
 

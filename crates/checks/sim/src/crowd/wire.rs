@@ -6,7 +6,7 @@ use crate::report::require;
 use crate::{Call, Dice, Violation, World};
 use serde::Deserialize;
 use serde::de::IgnoredAny;
-use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState};
+use tallow_cashu::treasury::{MeltRequest, MintRequest, QuoteState, Redemption};
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Proof, RestoreRequest, Spent, SwapRequest, lock};
 use tallow_cashu::{Hex, Sale, SalesRequest, SalesResponse};
 use tallow_gateway::Response;
@@ -66,6 +66,10 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
     };
     match spend.form.clone() {
         Form::Swap => swap_call(&SwapRequest { inputs, outputs, sale: sale.map(Into::into) }),
+        Form::Redemption => {
+            let signature = spend.signature.expect("a redemption is signed");
+            Call::post("/v1/treasury/redeem", &Redemption { inputs, outputs, signature })
+        }
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),
         Form::Reject { order, .. } => Call::post("/v1/treasury/reject", &order),
@@ -160,6 +164,7 @@ pub(super) fn answer(question: &Question, response: &Response) -> Result<Option<
             Some(Answer::Refused(why))
         }
         Outcome::Unknown(_) if *response == Doubt::TooOld.into() => Some(Answer::TooOld),
+        Outcome::Unknown(_) if *response == Doubt::NotExpired.into() => Some(Answer::NotExpired),
         Outcome::Unknown(_) if *response == Doubt::NotPaid.into() => Some(Answer::Quote(QuoteState::Unpaid)),
         Outcome::Unknown(reason) => {
             require!(status == 503, WrongAnswer, "{reason}");

@@ -34,7 +34,7 @@ pub fn reason(reason: &Reason) -> String {
         Reason::TooLate => "the order has expired unpaid, and a token for it stays its payer's".into(),
         Reason::InvoiceLapsed => "the invoice has lapsed, and the token stays its payer's; write a new invoice".into(),
         Reason::OtherTerms => "this order's id has been used with other terms".into(),
-        Reason::Expired => "the coins have expired".into(),
+        Reason::Expired => "the coins have expired, and only the bank's operator can redeem them".into(),
         Reason::Minted => {
             "its quote has been minted already, by a copy of this wallet or by somebody else who knew it".into()
         }

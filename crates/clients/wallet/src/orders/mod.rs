@@ -21,6 +21,7 @@ mod deposits;
 mod door;
 mod error;
 mod events;
+mod expired;
 mod facts;
 mod import;
 mod keysets;

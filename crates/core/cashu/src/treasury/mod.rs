@@ -14,6 +14,7 @@ mod deposits;
 mod mark;
 mod payouts;
 mod quote;
+mod redemption;
 mod refund;
 mod rejection;
 mod request;
@@ -27,6 +28,7 @@ pub use deposits::{
 pub use mark::{FreshMark, MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion};
+pub use redemption::{ExpiredKeyset, ExpiredKeysets, Redemption};
 pub use refund::PasswordSource;
 pub use rejection::{RefundQuery, Rejected, Rejection};
 pub use request::DepositRequest;
@@ -87,9 +89,13 @@ pub enum Call {
     Refund(RefundQuery),
     /// Asks for the statements of some days, which are counted from 1970. Like [`Call::SumDeposits`], it has no path.
     Statements(std::ops::Range<u64>),
+    /// `POST /v1/treasury/redeem`
+    Redeem(Redemption),
+    /// `GET /v1/keysets/expired`
+    ExpiredKeysets,
 }
 
-/// The answer to a [`Call`] other than a mint, which is answered like a swap. As JSON it is the body of the reply.
+/// The answer to a [`Call`] other than a mint or a redemption, which are answered like a swap. As JSON it is the body of the reply.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize)]
 #[serde(untagged)]
 pub enum Answer {
@@ -134,6 +140,8 @@ pub enum Answer {
         /// Whether the bank may have deposits of release 0.1.0, which are in no feed.
         has_unlisted: bool,
     },
+    /// The keysets whose coins can only be redeemed.
+    ExpiredKeysets(ExpiredKeysets),
 }
 
 /// The bank's word for an answer on which the core system acts, and which a gateway could otherwise make up.

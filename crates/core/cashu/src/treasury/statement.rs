@@ -71,14 +71,17 @@ statement! {
     /// The keys that have replaced the bank's first, as [`Statement::write_successors`] spells them.
     #[serde(default)]
     successors: String,
+    /// Added as the treasury redeemed expired coins.
+    #[serde(default)]
+    redemptions: i128,
 }
 
 impl Statement {
-    /// What the bank signs. Without successors it lacks their column, as all that release 0.5.0 signed does.
+    /// What the bank signs. It lacks the last columns while they say nothing, so what earlier releases signed still verifies.
     pub fn digest(&self) -> Digest {
         let mut text = self.signed_text();
-        if self.successors.is_empty() {
-            text.pop();
+        if self.redemptions == 0 {
+            text.truncate(text.len() - "0,".len() - usize::from(self.successors.is_empty()));
         }
         Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(text).finalize().into())
     }
@@ -104,8 +107,8 @@ impl Statement {
 
     /// Whether the movements lead from the opening to the closing.
     pub fn adds_up(&self) -> bool {
-        let sum = |amounts: [i128; 5]| amounts.into_iter().try_fold(0, i128::checked_add);
-        let added = sum([self.opening, self.issues, self.deposits, self.refunds, self.losses]);
-        added.is_some() && added == sum([self.cancellations, self.payouts, self.fees, self.expiries, self.closing])
+        let sum = |amounts: &[i128]| amounts.iter().copied().try_fold(0, i128::checked_add);
+        let added = sum(&[self.opening, self.issues, self.deposits, self.refunds, self.redemptions, self.losses]);
+        added.is_some() && added == sum(&[self.cancellations, self.payouts, self.fees, self.expiries, self.closing])
     }
 }

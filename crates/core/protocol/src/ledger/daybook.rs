@@ -47,11 +47,23 @@ impl Daybook {
         self.closings.len()
     }
 
+    /// Converts one whose closings have only the first `count` figures, as an earlier format's do.
+    pub(crate) fn widened(mut self, count: usize) -> Self {
+        let (closings, mut last) = (self.narrow_closings(count), Default::default());
+        self.closings.clear();
+        closings.into_iter().for_each(|next| self.push(std::mem::replace(&mut last, next), next));
+        self
+    }
+
     fn closings(&self) -> Vec<(Day, Figures)> {
+        self.narrow_closings(Figure::ALL.len())
+    }
+
+    fn narrow_closings(&self, count: usize) -> Vec<(Day, Figures)> {
         let (mut rest, mut day, mut figures) = (&self.closings[..], 0u64, Figures::default());
         let next = || {
             day = day.wrapping_add(unpack(&mut rest)? as Day);
-            for figure in &mut figures.0 {
+            for figure in &mut figures.0[..count] {
                 *figure = figure.wrapping_add(unpack(&mut rest)?);
             }
             Some((day, figures))
@@ -176,6 +188,7 @@ impl Ledger {
                 payouts: moved(Figure::Payouts),
                 fees: moved(Figure::Fees),
                 expiries: moved(Figure::Expiries),
+                redemptions: moved(Figure::Redemptions),
                 closing: closing[Figure::Liabilities],
                 deposits_owed: closing[Figure::DepositsOwed],
                 payouts_owed: closing[Figure::PayoutsOwed],
@@ -235,6 +248,16 @@ mod tests {
 
     fn issues(ledger: &Ledger) -> Vec<i128> {
         all(ledger).iter().map(|it| it.issues).collect()
+    }
+
+    #[test]
+    fn a_daybook_of_format_6_keeps_its_days_and_has_no_redemptions() {
+        let mut closings = Vec::new();
+        [[7; 13], [1; 13]].as_flattened().iter().for_each(|number| pack(*number, &mut closings));
+        let bytes = borsh::to_vec(&Some(Daybook { first: 7, open: 9, closings })).unwrap();
+        let book = crate::old::v5::whole(&bytes, crate::old::v6::daybook).unwrap().unwrap();
+        let figures = |value| Figures(Figure::ALL.map(|(it, _)| if it == Figure::Redemptions { 0 } else { value }));
+        assert_eq!(book.closings(), [(7, figures(7)), (8, figures(8))]);
     }
 
     #[test]

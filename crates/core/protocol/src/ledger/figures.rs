@@ -24,11 +24,12 @@ pub enum Figure {
     Fees,
     Expiries,
     UnknownLosses,
+    Redemptions,
 }
 
 impl Figure {
-    /// Each with its name, in order. All but the last are amounts.
-    pub const ALL: [(Self, &str); 12] = [
+    /// Each with its name, in order. All but `unknown_losses` are amounts.
+    pub const ALL: [(Self, &str); 13] = [
         (Self::Liabilities, "liabilities"),
         (Self::DepositsOwed, "deposits_owed"),
         (Self::PayoutsOwed, "payouts_owed"),
@@ -41,6 +42,7 @@ impl Figure {
         (Self::Fees, "fees"),
         (Self::Expiries, "expiries"),
         (Self::UnknownLosses, "unknown_losses"),
+        (Self::Redemptions, "redemptions"),
     ];
 }
 
@@ -93,6 +95,7 @@ impl Ledger {
             Figure::Payouts => self.payouts.total_value().cast_signed(),
             Figure::Fees => self.fees.cast_signed(),
             Figure::Expiries => expired.clone().sum::<u128>().cast_signed(),
+            Figure::Redemptions => self.redeemed().cast_signed(),
             Figure::UnknownLosses => self.losses.iter().filter(|loss| loss.bound.is_none()).count() as i128,
         }))
     }

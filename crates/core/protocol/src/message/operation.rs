@@ -134,7 +134,7 @@ pub enum Doubt {
     #[error("not yet: the quote is not paid")]
     NotPaid,
     /// The records that would tell are archived.
-    #[error("too old to tell: the keyset is archived; use restore")]
+    #[error("too old to tell: the keyset is archived; use restore, or ask the bank to redeem its coins")]
     TooOld,
     /// An operator has frozen a keyset.
     #[error("the keyset is frozen")]
@@ -154,6 +154,9 @@ pub enum Doubt {
     /// Log time is behind a time that the bank may once have reached, and by which the sale or keyset had ended.
     #[error("the bank cannot answer now: the sale or keyset may have ended, and the bank's time is still catching up")]
     CatchingUp,
+    /// The redemption will be allowed once its coins have expired.
+    #[error("not yet: an input's keyset has not expired, so swap it instead")]
+    NotExpired,
 }
 
 impl From<Objection> for Doubt {
@@ -171,7 +174,7 @@ impl From<Doubt> for Unanswered {
         let reason = match doubt {
             Doubt::Busy => Reason::Overloaded,
             Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived => Reason::Unavailable,
-            Doubt::NotActive | Doubt::CatchingUp => Reason::Early,
+            Doubt::NotActive | Doubt::CatchingUp | Doubt::NotExpired => Reason::Early,
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,
             Doubt::TooOld => Reason::Archived,

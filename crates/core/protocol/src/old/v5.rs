@@ -55,7 +55,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         archive_since: Default::default(),
         at_risk: read(reader)?,
         changes: read(reader)?,
-        daybook: read(reader)?,
+        daybook: super::v6::daybook(reader)?,
         time_regained_in: Default::default(),
         drift: Default::default(),
     })

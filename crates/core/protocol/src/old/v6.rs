@@ -35,10 +35,15 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         archive_since: read(reader)?,
         at_risk: read(reader)?,
         changes: read(reader)?,
-        daybook: read(reader)?,
+        daybook: daybook(reader)?,
         time_regained_in: read(reader)?,
         drift: BTreeMap::new(),
     })
+}
+
+/// Reads the closed days, which had twelve figures, since nothing was redeemed.
+pub(crate) fn daybook(reader: &mut impl Read) -> io::Result<Option<crate::Daybook>> {
+    Ok(read::<Option<crate::Daybook>>(reader)?.map(|book| book.widened(12)))
 }
 
 /// Reads the fees, and passes over the deficit that came after them. The totals and the fees imply it.

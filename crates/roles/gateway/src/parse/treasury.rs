@@ -3,8 +3,8 @@
 use super::{Amount, Input, Items, Output, Parsed, Text, at_most, json, malformed};
 use tallow_cashu::limits::{MARK_BYTES_MAX, UNIT_BYTES_MAX};
 use tallow_cashu::treasury::{Call, MeltQuote, MeltQuoteRequest, MeltRequest, MintQuote, MintQuoteRequest};
-use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MintRequest, PAYMENT_BYTES_MAX, Unreadable};
-use tallow_cashu::{Code, Refusal};
+use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MintRequest, PAYMENT_BYTES_MAX, Redemption, Unreadable};
+use tallow_cashu::{Code, Hex, Refusal};
 use tallow_protocol::message::operation::Operation;
 
 /// Reads a body that is just the fields of a call.
@@ -79,6 +79,23 @@ pub(crate) fn melt(body: &[u8]) -> Result<Parsed, Refusal> {
     Ok(Call::Melt(MeltRequest { quote, inputs, outputs: outputs.map(|items| items.outputs()).transpose()? }).into())
 }
 
+/// Reads the body of `POST /v1/treasury/redeem`.
+pub(crate) fn redeem(body: &[u8]) -> Result<Parsed, Refusal> {
+    #[derive(serde::Deserialize)]
+    #[serde(bound = "'de: 'a", expecting = "an object with inputs and outputs")]
+    struct Body<'a> {
+        inputs: Items<Input<'a>>,
+        outputs: Items<Output<'a, Amount>>,
+        signature: Option<Text<'a>>,
+    }
+
+    let Body { inputs, outputs, signature } = json(body)?;
+    let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
+    // A signature that is missing or cannot be read gets the answer for bad credentials, since zeros verify under no key.
+    let signature = signature.and_then(|text| text.0.parse().ok()).unwrap_or(Hex([0; 64]));
+    Ok(Call::Redeem(Redemption { inputs, outputs: outputs.outputs()?, signature }).into())
+}
+
 /// Refuses a call whose text is longer than any that a signer would take.
 ///
 /// Release 0.1.0 took payment ids of any length. So if it may have created the bank, a long one may be a retry.
@@ -95,6 +112,7 @@ pub(crate) fn check_lengths(call: &Call, may_be_v1_bank: bool) -> Result<(), Ref
         Call::Deposit(_) if may_be_v1_bank => Ok(()),
         Call::Deposit(report) => at_most(&report.payment, PAYMENT_BYTES_MAX, "payment id"),
         Call::Mark(query) => query.seen.iter().try_for_each(|seen| at_most(&seen.mark, MARK_BYTES_MAX, "mark")),
+        Call::Redeem(_) | Call::ExpiredKeysets => Ok(()),
         Call::MintQuote(_) | Call::Mint(_) | Call::Cancel(_) | Call::Acknowledge(_) => Ok(()),
         Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) | Call::SumDeposits { .. } | Call::Statements(_) => {
             Ok(())

@@ -74,5 +74,5 @@ fn moves_outside_money(operation: &Operation) -> bool {
     let Operation::Treasury(call) = operation else { return false };
     let is_quote =
         matches!(**call, Call::NewMintQuote(_) | Call::NewMeltQuote(_) | Call::MintQuote(_) | Call::MeltQuote(_));
-    !is_quote && !matches!(**call, Call::Mint(_) | Call::Melt(_) | Call::Mark(_))
+    !is_quote && !matches!(**call, Call::Mint(_) | Call::Melt(_) | Call::Mark(_) | Call::ExpiredKeysets)
 }

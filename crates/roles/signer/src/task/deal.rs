@@ -1,10 +1,11 @@
-//! The three kinds of spend, reduced to one shape: inputs for outputs, some of which may be in the books.
+//! The four kinds of spend, reduced to one shape: inputs for outputs, some of which may be in the books.
 //!
 //! | Deal | Inputs | Outputs |
 //! |---|---|---|
 //! | swap | coins or notes | blinded |
 //! | mint | the deposit, in the books | blinded |
 //! | melt | coins | the payout, in the books, and any [change](super::allotment) |
+//! | redemption | [expired coins](super::redemption) | blinded |
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
@@ -12,7 +13,7 @@ use super::refund::{self, CoinsHash, Holder};
 use super::{Known, Stop};
 use crate::work::Check;
 use tallow_cashu::treasury::{
-    Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState,
+    Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState, Redemption,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
@@ -25,6 +26,7 @@ pub(crate) enum Deal<'a> {
     Swap(&'a SwapRequest),
     Mint(&'a MintRequest),
     Melt(&'a MeltRequest),
+    Redemption(&'a Redemption),
 }
 
 /// An amount in the books.
@@ -86,6 +88,7 @@ impl<'a> Deal<'a> {
             Operation::Treasury(call) => match &**call {
                 Call::Mint(mint) => Some(Self::Mint(mint)),
                 Call::Melt(melt) => Some(Self::Melt(melt)),
+                Call::Redeem(redemption) => Some(Self::Redemption(redemption)),
                 _ => None,
             },
             Operation::Status(_) | Operation::Restore(_) | Operation::Sales(_) | Operation::CatchUp => None,
@@ -100,14 +103,20 @@ impl<'a> Deal<'a> {
     pub fn inputs(self) -> &'a [Proof] {
         match self {
             Self::Swap(SwapRequest { inputs, .. }) | Self::Melt(MeltRequest { inputs, .. }) => inputs,
+            Self::Redemption(redemption) => &redemption.inputs,
             Self::Mint(_) => &[],
         }
+    }
+
+    pub(super) fn is_redemption(self) -> bool {
+        matches!(self, Self::Redemption(_))
     }
 
     /// The outputs to sign, apart from change.
     pub(super) fn outputs(self) -> &'a [BlindedMessage] {
         match self {
             Self::Swap(SwapRequest { outputs, .. }) | Self::Mint(MintRequest { outputs, .. }) => outputs,
+            Self::Redemption(redemption) => &redemption.outputs,
             Self::Melt(_) => &[],
         }
     }
@@ -170,12 +179,12 @@ impl<'a> Deal<'a> {
     }
 
     pub(super) fn id(self, inputs: Digest, has_change: bool) -> SpendId {
+        let blinded = || side_digest(self.outputs().iter().map(|each| (each.id, each.amount, each.b)));
         let outputs = match self {
             Self::Melt(melt) if has_change => melt.quote.digest_with_change(self.blanks()),
             Self::Melt(melt) => melt.quote.digest(),
-            Self::Swap(_) | Self::Mint(_) => {
-                side_digest(self.outputs().iter().map(|each| (each.id, each.amount, each.b)))
-            }
+            Self::Swap(_) | Self::Mint(_) => blinded(),
+            Self::Redemption(_) => return Redemption::spend_id(&inputs, &blinded()),
         };
         SpendId::new(&inputs, &outputs)
     }
@@ -190,9 +199,9 @@ impl<'a> Deal<'a> {
         Some(Check::Signature { keys, digests: digests.collect(), signature: mint.signature })
     }
 
-    /// Whether a signature covers its outputs. None of Cashu's messages covers their keysets.
+    /// Whether a signature covers its outputs. None of Cashu's messages covers their keysets, but the treasury's does.
     pub(super) fn signs_outputs(self, locks: &lock::Locks) -> bool {
-        locks.has_sig_all() || matches!(self, Self::Mint(mint) if mint.quote.pubkey.is_some())
+        locks.has_sig_all() && !self.is_redemption() || matches!(self, Self::Mint(mint) if mint.quote.pubkey.is_some())
     }
 
     pub(super) fn lock_attempts(self, locks: &lock::Locks) -> Result<Vec<lock::Attempt>, lock::Error> {
@@ -205,14 +214,16 @@ impl<'a> Deal<'a> {
 
     pub(super) fn forged(self) -> Refusal {
         match self {
-            Self::Swap(_) | Self::Melt(_) => Refusal::new(Code::ProofInvalid, "an input's signature is not valid"),
             Self::Mint(_) => Refusal::new(Code::SignatureInvalid, "the signature is not valid"),
+            _ => Refusal::new(Code::ProofInvalid, "an input's signature is not valid"),
         }
     }
 
     pub(super) fn input_taken(self) -> Refusal {
         match self {
-            Self::Swap(_) | Self::Melt(_) => Refusal::new(Code::AlreadySpent, "an input is already spent"),
+            Self::Swap(_) | Self::Melt(_) | Self::Redemption(_) => {
+                Refusal::new(Code::AlreadySpent, "an input is already spent")
+            }
             Self::Mint(_) => Refusal::new(
                 Code::QuoteIssued,
                 "the quote has been minted to other outputs, or its deposit was cancelled",
@@ -240,7 +251,9 @@ impl<'a> Deal<'a> {
         known: &Known,
     ) -> Result<Outcome, Stop> {
         Ok(Outcome::Treasury(Box::new(match self {
-            Self::Swap(_) | Self::Mint(_) => return Ok(Outcome::Swapped(SwapResponse { signatures })),
+            Self::Swap(_) | Self::Mint(_) | Self::Redemption(_) => {
+                return Ok(Outcome::Swapped(SwapResponse { signatures }));
+            }
             Self::Melt(melt) => Answer::MeltQuote(MeltQuoteResponse {
                 change: signatures,
                 refund: refund::quote(&melt.quote, holder, coins, known)?,

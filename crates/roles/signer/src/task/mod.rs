@@ -16,6 +16,7 @@ mod paging;
 mod payout_feed;
 mod payout_search;
 mod recoup;
+mod redemption;
 mod refund;
 mod reject;
 mod restore;
@@ -323,6 +324,8 @@ impl Task {
                 Call::NewMintQuote(_) | Call::NewMeltQuote(_) if self.refreshed.is_none() => {
                     (State::Refreshing, Need::Refresh)
                 }
+                Call::ExpiredKeysets if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
+                Call::ExpiredKeysets => return Ok(redemption::list_keysets(known)),
                 Call::Deposit(report) => {
                     deposit::Deposit::start(report, &setting).map(|(task, need)| (State::Deposit(task), need))?
                 }

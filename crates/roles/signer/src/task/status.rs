@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use tallow_cashu::{Code, Hex, Point, Receipt, Spent, StatusRequest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table, witness};
+use tallow_protocol::{EpochNumber, EpochState, Key, Record, Shelf, Table, redeemed_keyset, redemptions_of, witness};
 
 pub(super) struct Status {
     /// Whether the serials that have no record are known to be on the curve.
@@ -16,6 +16,8 @@ pub(super) struct Status {
     /// What the survey needs next, while that is being checked.
     deferred: Option<Box<Need>>,
     survey: Survey,
+    /// The keyset that the query names, while the survey does not look among its redeemed coins.
+    unsearched: Option<EpochNumber>,
     /// The keys of the records that hold witnesses for those found, in order, and the look-up of them.
     holders: Option<(Vec<(EpochNumber, Key)>, Survey)>,
     states: Vec<Option<Spent>>,
@@ -25,14 +27,17 @@ impl Status {
     pub fn start(request: &StatusRequest, setting: &Setting) -> Result<(Self, Need), Stop> {
         let known = setting.known;
         within_limit(request.ys.len(), Code::TooManyInputs, "serials")?;
-        let scope = match &request.keyset {
-            Some(id) => Scope::Shelf(Shelf { epoch: known.epoch_of(id)?, table: Table::Serials }),
-            None => Scope::AllSerials,
+        let keyset = request.keyset.as_ref().map(|id| known.epoch_of(id)).transpose()?;
+        let redemptions = keyset.filter(|keyset| has_expired(*keyset, known)).map(redemptions_of);
+        let serials = |epoch| Scope::Shelf(Shelf { epoch, table: Table::Serials });
+        let lookups_in = |scope| {
+            request.ys.iter().map(move |y| Lookup { key: known.secrets.key_of_encoding(Table::Serials, y), scope })
         };
-        let lookups =
-            request.ys.iter().map(|y| Lookup { key: known.secrets.key_of_encoding(Table::Serials, y), scope });
-        let (survey, need) = Survey::start(lookups.collect(), setting.refreshed);
-        Ok((Self { is_checked: false, deferred: None, survey, holders: None, states: Vec::new() }, need))
+        let mut lookups = Vec::from_iter(lookups_in(keyset.map_or(Scope::AllSerials, serials)));
+        lookups.extend(redemptions.into_iter().flat_map(|epoch| lookups_in(serials(epoch))));
+        let (survey, need) = Survey::start(lookups, setting.refreshed);
+        let unsearched = keyset.filter(|_| redemptions.is_none());
+        Ok((Self { is_checked: false, deferred: None, survey, unsearched, holders: None, states: Vec::new() }, need))
     }
 
     pub fn advance(&mut self, progress: Progress, request: &StatusRequest, setting: &Setting) -> Result<Need, Stop> {
@@ -47,7 +52,15 @@ impl Status {
             progress => {
                 let need = match progress {
                     Progress::Decoded(decoded) => on_curve(decoded).map(|_| self.deferred.take().map(|need| *need))?,
-                    progress => self.read(progress),
+                    // The keyset has expired since the task began, so its coins may have been redeemed.
+                    Progress::Refreshed(position)
+                        if self.unsearched.is_some_and(|it| has_expired(it, setting.known)) =>
+                    {
+                        let need;
+                        (*self, need) = Self::start(request, &Setting { refreshed: Some(position), ..*setting })?;
+                        return Ok(need);
+                    }
+                    progress => self.read(progress, request.ys.len()),
                 };
                 if let Some(check) = self.check_unrecorded(request) {
                     self.deferred = need.map(Box::new);
@@ -59,7 +72,7 @@ impl Status {
                 let state = |(answer, y): (&Answer, &Point)| match answer {
                     Answer::Found(record) => spent(record, y, request.receipts, setting.known).map(Some),
                     Answer::Tombstone => Ok(Some(Spent::default())),
-                    // An archived epoch takes no more spends, so a serial without a tombstone stays unspent.
+                    // An archived epoch takes no more spends, so a serial without a tombstone is unspent unless redeemed.
                     Answer::Absent | Answer::Archived => Ok(None),
                     Answer::Unavailable => Err(Doubt::Unavailable.into()),
                 };
@@ -89,10 +102,15 @@ impl Status {
     }
 
     /// Reads the coins' records, and then any witnesses that those only refer to.
-    fn read(&mut self, progress: Progress) -> Option<Need> {
+    fn read(&mut self, progress: Progress, count: usize) -> Option<Need> {
         let Some((keys, holders)) = &mut self.holders else {
             if let Some(need) = self.survey.advance(progress) {
                 return Some(need);
+            }
+            for (index, redeemed) in self.survey.answers.split_off(count).into_iter().enumerate() {
+                if redeemed != Answer::Absent && !matches!(self.survey.answers[index], Answer::Found(_)) {
+                    self.survey.answers[index] = redeemed;
+                }
             }
             let found = self.survey.answers.iter().filter_map(|answer| match answer {
                 Answer::Found(record) => Some((record.epoch, witnesses::holder(record)?)),
@@ -127,13 +145,17 @@ impl Status {
     }
 }
 
+fn has_expired(keyset: EpochNumber, known: &Known) -> bool {
+    known.view.epoch(keyset).is_some_and(|it| it.state >= EpochState::Expired)
+}
+
 /// What a record says of a coin. Its receipt is still to be signed.
 fn spent(record: &Record, y: &Point, with_receipt: bool, known: &Known) -> Result<Spent, Stop> {
     let spent_by = record.spend.ok_or(Doubt::Unavailable)?.spent_by(y);
     let witness =
         record.witness.as_deref().map(|stored| witness::unpack(stored).ok_or(Doubt::Unavailable)).transpose()?;
     // The store may have heard of an epoch before we have. Only a receipt is worth asking the leader about that.
-    let keyset = known.keyring.id_of(record.epoch);
+    let keyset = known.keyring.id_of(redeemed_keyset(record.epoch).unwrap_or(record.epoch));
     let mut receipt = None;
     if with_receipt {
         let id = keyset.ok_or(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)))?;

@@ -14,6 +14,7 @@ use tallow_protocol::EpochNumber;
 pub(super) fn key_names(deal: Deal, change: u64, known: &Known) -> Result<Few<KeyName>, Stop> {
     within_limits(deal)?;
     distinct(deal)?;
+    super::redemption::check_inputs(deal)?;
     let inputs = deal.inputs().iter().map(|input| (&input.id, input.amount));
     let name = |(id, amount): (&KeysetId, u64)| {
         let denomination = Denomination::of(amount)
@@ -100,8 +101,11 @@ pub(super) fn excess(deal: Deal, fee: u128) -> Option<u64> {
     inputs.checked_sub(outputs)?.checked_sub(fee.try_into().ok()?)
 }
 
-/// What its coins pay, given the epoch of each input. Notes pay nothing.
+/// What its coins pay, given the epoch of each input. Notes and redemptions pay nothing.
 pub(super) fn fee_of(deal: Deal, epochs: impl IntoIterator<Item = EpochNumber>, known: &Known) -> u128 {
+    if deal.is_redemption() {
+        return 0;
+    }
     let coins = deal.inputs().iter().zip(epochs).filter(|(input, _)| input.backing.coin().is_some());
     fee(coins.filter_map(|(_, epoch)| known.view.epoch(epoch)).map(|epoch| epoch.fee_ppk))
 }

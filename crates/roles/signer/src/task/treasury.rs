@@ -180,10 +180,11 @@ fn check_expiry(expiry: Timestamp, view: &View) -> Result<(), Stop> {
 
 /// Takes the result of [`Check::treasury`] on a call of the core system.
 pub(super) fn authorized(results: &[Checked]) -> Result<(), Stop> {
-    if results != [Checked::Holds] {
-        return Err(Stop::Unsure(Outcome::Unauthorized("the signature is not by the treasury's present key".into())));
-    }
-    Ok(())
+    if results == [Checked::Holds] { Ok(()) } else { Err(unauthorized()) }
+}
+
+pub(super) fn unauthorized() -> Stop {
+    Stop::Unsure(Outcome::Unauthorized("the signature is not by the treasury's present key".into()))
 }
 
 pub(super) fn reply(answer: Answer) -> Need {

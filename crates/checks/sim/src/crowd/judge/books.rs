@@ -124,7 +124,7 @@ impl Judge<'_> {
         for &index in &self.committed {
             given += self.spend(index).inputs.iter().map(|input| input.proof.amount).sum::<u64>();
             match &self.spend(index).form {
-                Form::Swap | Form::Mint(_) | Form::Cancel(..) => {}
+                Form::Swap | Form::Redemption | Form::Mint(_) | Form::Cancel(..) => {}
                 Form::Deposit { quote, .. } | Form::Reject { refund: quote, .. } => deposited += quote.amount,
                 Form::Melt(quote) => {
                     let is_excused = self.lost.reuses_numbers || self.lost.touches(self.spend(index));
@@ -158,7 +158,7 @@ impl Judge<'_> {
         let coins: u64 = spend.inputs.iter().map(|input| input.proof.amount).sum();
         let outputs: u64 = spend.outputs.iter().map(|output| output.message.amount).sum();
         let (taken, issued) = match &spend.form {
-            Form::Swap => (coins, outputs),
+            Form::Swap | Form::Redemption => (coins, outputs),
             Form::Deposit { quote, .. } | Form::Reject { refund: quote, .. } | Form::Cancel(quote, _) => {
                 (quote.amount, quote.amount)
             }

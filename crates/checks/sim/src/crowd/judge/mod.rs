@@ -8,10 +8,11 @@ mod deposits;
 mod lost;
 mod marks;
 mod mending;
+mod redemptions;
 mod sales;
 
 use super::Crowd;
-use super::history::{Answer, Booking, Exchange, Input, Name, Question, Spend, Standing};
+use super::history::{Answer, Booking, Exchange, Form, Input, Name, Question, Spend, Standing};
 use crate::report::require;
 use crate::world::true_wall_clock;
 use crate::{Breach, Committed, Violation, World};
@@ -78,6 +79,7 @@ pub(super) fn judge(crowd: &Crowd, world: &World, complete: bool) -> Result<(), 
         deposits: Default::default(),
     };
     judge.find_owners(complete)?;
+    judge.check_redemptions()?;
     judge.find_bookings()?;
     judge.find_deposits(complete)?;
     for exchange in &crowd.exchanges {
@@ -229,7 +231,8 @@ impl Judge<'_> {
                 denied.extend(self.funded_by_payment_of(*spend).filter(|_| refused.is(Code::QuotePaid)));
                 shown.extend(self.check_refusal(*spend, *spoiled, refused, exchange)?);
             }
-            (Question::Spend { spend, .. }, Answer::TooOld) => {
+            (Question::Spend { spend, .. }, Answer::NotExpired) if self.spend(*spend).form == Form::Redemption => {}
+            (Question::Spend { spend, .. }, Answer::TooOld) if self.spend(*spend).form != Form::Redemption => {
                 self.check_too_old(self.spend(*spend).inputs.iter().map(|input| input.proof.id), exchange)?;
             }
             (Question::Restore(outputs), Answer::TooOld) => {
@@ -311,8 +314,9 @@ impl Judge<'_> {
         let spend = self.spend(index);
         // An input of another kind changes the fee.
         let has_fee = |input: &Input| self.crowd.keysets.get(&input.proof.id).info.input_fee_ppk > 0;
-        let is_for_spoiling =
-            refused.is(Code::ProofInvalid) || refused.is(Code::Unbalanced) && spend.inputs.iter().any(has_fee);
+        let is_for_spoiling = refused.is(Code::ProofInvalid)
+            || refused.is(Code::Unbalanced) && spend.inputs.iter().any(has_fee)
+            || refused.is(Code::Malformed) && spend.form == Form::Redemption;
         if spoiled && is_for_spoiling || matches!(spend.standing, Standing::Fraud(_)) {
             return Ok(None);
         }
@@ -342,6 +346,8 @@ impl Judge<'_> {
         let mut rivals = BTreeSet::<&usize>::new();
         let has_grounds = if refused.is(Code::AlreadySpent) {
             rivals.extend(spend.inputs.iter().filter_map(|input| self.serials.get(&input.y)?.get(&input.proof.id)));
+            let redeemed = spend.inputs.iter().filter(|_| spend.form == Form::Redemption);
+            rivals.extend(redeemed.flat_map(|input| self.shared_tombstones(input, exchange)));
             !rivals.is_empty()
         } else if refused.is(Code::AlreadySigned) {
             rivals.extend(spend.outputs.iter().filter_map(|output| Some(&self.outputs.get(&output.name())?.0)));
@@ -355,13 +361,19 @@ impl Judge<'_> {
         } else if refused.is(Code::PaymentReused) {
             rivals.extend(self.funded_by_payment_of(index));
             !rivals.is_empty()
-        } else if refused.is(Code::KeysetExpired) {
+        } else if refused.is(Code::KeysetExpired) && spend.form != Form::Redemption {
             spend.inputs.iter().any(|input| has_come(self.world, self.expiry(&input.proof.id), exchange))
         } else if refused.is(Code::KeysetInactive) {
             let retires_at = |id| {
                 let epochs = view.epochs.iter().filter(|epoch| epoch.expires_at == self.expiry(id));
                 // A locked mint may use only the active keyset.
-                let overlap = |epoch: &Epoch| if spend.signature.is_some() { 0 } else { epoch.schedule(0).overlap() };
+                let overlap = |epoch: &Epoch| {
+                    if spend.signature.is_some() && spend.form != Form::Redemption {
+                        0
+                    } else {
+                        epoch.schedule(0).overlap()
+                    }
+                };
                 epochs.map(|epoch| epoch.ends_at + overlap(epoch)).min().unwrap_or(u64::MAX)
             };
             let reseeded = view.active_epoch().seed != view.epochs[0].seed;

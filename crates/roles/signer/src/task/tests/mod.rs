@@ -6,6 +6,7 @@ mod losses;
 mod payouts;
 mod queries;
 mod recoups;
+mod redemptions;
 mod refunds;
 mod sales;
 mod signed_outputs;

@@ -1,0 +1,37 @@
+//! Expired coins, which only the bank's treasury can turn into new ones.
+
+use super::purse::key_of;
+use super::{Error, EventKind, Order, Shop, Task};
+use tallow_cashu::lock::{self, is_condition};
+use tallow_cashu::token::Coin;
+
+/// How many events are read at a time.
+const PAGE: usize = 1000;
+
+impl Shop<'_> {
+    /// The coins that the treasury can redeem. A locked one is of a payment that nobody collected, and has its refund's witness.
+    pub fn expired_coins(&mut self) -> Result<Vec<Coin>, Error> {
+        let is_redeemable = |coin: &Coin| self.keysets()[coin.id].info.expired && !self.keysets()[coin.id].info.revoked;
+        let mut coins = Vec::from_iter(self.coins().into_iter().filter(is_redeemable));
+        let mut after = None;
+        while coins.iter().any(|coin| is_condition(&coin.secret) && coin.witness.is_none())
+            && let events @ [.., last] = &self.events(after, PAGE)?[..]
+        {
+            after = Some(last.cursor);
+            for key in events.iter().filter(|event| event.kind == EventKind::Sent).map(|event| event.key) {
+                let Some(Order { task: Task::Pay(payment), .. }) = self.order(key)? else { continue };
+                for coin in coins.iter_mut().filter(|coin| payment.token.contains(coin)) {
+                    let (mut input, keys) = ([coin.to_input()], self.seed().refund_keys(key.id(), payment.amount));
+                    lock::sign(&mut input, &[], None, &keys.each_ref(), None)?;
+                    coin.witness = input[0].witness.take();
+                }
+            }
+        }
+        Ok(coins)
+    }
+
+    /// Drops an expired coin that the bank calls spent.
+    pub fn drop_redeemed(&mut self, coin: &Coin) {
+        self.memory.purse.remove(&key_of(coin));
+    }
+}

@@ -1,0 +1,94 @@
+//! The books of expired coins that the treasury has redeemed.
+//!
+//! An expired keyset's own records and totals never change again, and archiving deletes the records. So a redeemed coin is
+//! filed in the keyset's [epoch of redemptions](crate::redemptions_of), which is kept for ever. That epoch issues nothing.
+//! It may spend what its keyset had outstanding at its expiry.
+
+use crate::{Epoch, EpochState, Kind, Ledger, Objection, Write, redeemed_keyset};
+
+impl Epoch {
+    /// Whether its coins may be redeemed, unless it is frozen. Anyone who has a revoked keyset's keys could forge them.
+    pub fn is_redeemable(&self) -> bool {
+        self.state >= EpochState::Expired && !self.revoked
+    }
+}
+
+impl Ledger {
+    /// Checks a write that neither the books nor a live keyset allow. Only a coin that is being redeemed passes.
+    #[cold]
+    pub(super) fn check_redeemed(&self, write: &Write) -> Result<(), Objection> {
+        let keyset = redeemed_keyset(write.epoch).and_then(|number| self.view.epoch(number));
+        if write.kind != Kind::Coin || !keyset.is_some_and(|it| it.is_redeemable() && !it.frozen) {
+            return Err(Objection::Epoch(write.epoch));
+        }
+        // The loss may have taken the record that this coin was spent or redeemed.
+        if self.mint_hold.is_some() { Err(Objection::MintsHeld) } else { Ok(()) }
+    }
+
+    /// The value of all coins that were redeemed.
+    pub fn redeemed(&self) -> u128 {
+        self.all_books().filter(|(epoch, _)| redeemed_keyset(*epoch).is_some()).map(|(_, totals)| totals.spent).sum()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crate::Kind::*;
+    use crate::fixture::{self, claim, write};
+    use crate::{Claim, Command, Figure, Ledger, Objection, redemptions_of};
+    use tallow_cashu::Hex;
+
+    /// Keyset 1 has 8 outstanding, and log time is this long after its expiry.
+    fn ledger(seconds: i64) -> Ledger {
+        let mut ledger = Ledger::new(fixture::view(1));
+        ledger.apply_claim(&claim([write(Note, 1, 1, 8), write(Output, 1, 2, 8)]));
+        ledger.apply_claim(&claim([write(Coin, 1, 3, 4), write(Output, 1, 4, 4)]));
+        ledger.apply_command(1, &Command::Time(ledger.view.epochs[0].expires_at.saturating_add_signed(seconds)));
+        ledger
+    }
+
+    fn redeem(amount: u64, ledger: &Ledger) -> Claim {
+        claim([write(Coin, redemptions_of(1), 5, amount), write(Output, ledger.view.active_epoch().number, 6, amount)])
+    }
+
+    #[test]
+    fn redemptions_take_back_what_expired_and_no_more() {
+        for seconds in [0, fixture::view(1).terms.schedule.retry_window.cast_signed()] {
+            let mut ledger = ledger(seconds);
+            for amount in [4, 4] {
+                assert_eq!(ledger.check(&redeem(16, &ledger)), Err(Objection::Overdraft(1)));
+                assert_eq!(ledger.check(&redeem(amount, &ledger)), Ok(()));
+                ledger.apply_claim(&redeem(amount, &ledger));
+            }
+            assert_eq!(ledger.check(&redeem(1, &ledger)), Err(Objection::Overdraft(1)));
+            let figures = [Figure::Expiries, Figure::Redemptions, Figure::Liabilities, Figure::Losses, Figure::Issues];
+            assert_eq!(figures.map(|figure| ledger.figures()[figure]), [8, 8, 8, 0, 8]);
+            assert!(ledger.is_balanced() && ledger.overdraft() == 0);
+        }
+    }
+
+    #[test]
+    fn only_a_keyset_that_is_expired_and_neither_frozen_nor_revoked_is_redeemed() {
+        let (keep, receipt_key) = (Hex([9; 16]), Hex([3; 33]));
+        let [early, mut frozen, mut revoked] = [-1, 0, 0].map(ledger);
+        frozen.apply_command(2, &Command::Freeze { epoch: 1, frozen: true });
+        revoked.apply_command(2, &Command::Reseed(keep));
+        revoked.apply_command(3, &Command::Revoke { keep, receipt_key });
+        for ledger in [early, frozen, revoked] {
+            assert_eq!(ledger.check(&redeem(4, &ledger)), Err(Objection::Epoch(redemptions_of(1))));
+        }
+        let into_it = claim([write(Note, redemptions_of(1), 5, 4), write(Output, redemptions_of(1), 6, 4)]);
+        assert_eq!(ledger(0).check(&into_it), Err(Objection::Epoch(redemptions_of(1))));
+    }
+
+    #[test]
+    fn after_an_accepted_loss_redemptions_wait_for_an_operator_and_exceed_the_cap_by_that_loss_at_most() {
+        let (mut ledger, hold) = (ledger(0), Hex([1; 8]));
+        ledger.apply_command(2, &Command::AcceptLoss { sum: 8, hold });
+        assert_eq!(ledger.check(&redeem(4, &ledger)), Err(Objection::MintsHeld));
+        ledger.apply_command(3, &Command::ResumeMints(hold));
+        assert_eq!(ledger.check(&redeem(16, &ledger)), Ok(()));
+        ledger.apply_claim(&redeem(16, &ledger));
+        assert_eq!((ledger.overdraft(), ledger.check(&redeem(1, &ledger))), (8, Err(Objection::Overdraft(1))));
+    }
+}

@@ -1,0 +1,135 @@
+//! Coins that have expired come back through the treasury, once (kc-11).
+
+use crate::town::Town;
+use crate::user::{PROGRAM, Reply};
+use serde_json::{Value, json};
+use std::process::Command;
+use std::time::{Duration, Instant};
+use tallow_cashu::token::Token;
+use tallow_cashu::{KeysetId, StatusRequest, SwapResponse};
+use tallow_wallet::{Client, Swap, random, serial};
+
+/// A bank whose coins of today end soon, and whose later ones last.
+struct Ageing {
+    town: Town,
+    client: Client,
+    old: Vec<KeysetId>,
+}
+
+impl Ageing {
+    /// `earn` runs while the first keysets are live, which is for 40 seconds at least.
+    fn start<T>(retry_window: &str, earn: impl FnOnce(&Town) -> T) -> (Self, T) {
+        let town = Town::start(&["--epoch=10s", "--spendable=40s", "--fee-ppk=100", retry_window]);
+        let (client, earned) = (Client::new(std::slice::from_ref(&town.url), None).unwrap(), earn(&town));
+        let listed = client.keysets().into_result().unwrap();
+        let old = listed[..=listed.iter().position(|it| it.active).unwrap()].iter().map(|it| it.id).collect();
+        let plan = std::fs::read_to_string(town.path("bank/bank.toml")).unwrap();
+        assert!(plan.contains("\"40s\""), "{plan}");
+        std::fs::write(town.path("bank/bank.toml"), plan.replace("\"40s\"", "\"1h\"")).unwrap();
+        town.operate(&["apply", "--overwrite"]);
+        (Self { town, client, old }, earned)
+    }
+
+    /// Waits until no keyset of the first coins is listed, or with `or_expired` until none is live.
+    fn await_end(&self, or_expired: bool) {
+        let began = Instant::now();
+        let is_left = |it: &tallow_wallet::KeysetInfo| self.old.contains(&it.id) && !(or_expired && it.expired);
+        while self.client.keysets().into_result().unwrap().iter().any(is_left) {
+            assert!(began.elapsed() < Duration::from_secs(300), "the coins do not expire");
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn redeem(&self, token: &str) -> Reply {
+        let mut command = Command::new(PROGRAM);
+        command.args(["treasury", "redeem", token]).current_dir(self.town.path("bank")).output().unwrap().into()
+    }
+
+    fn money(&self) -> Value {
+        self.town.operate(&["audit", "--json"]).parse::<Value>().unwrap()["money"].take()
+    }
+}
+
+#[test]
+fn a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived() {
+    let (bank, (ann, held)) = Ageing::start("--retry-window=1s", |town| {
+        let (ann, shop) = (town.user("ann"), crate::user::User::new(town.path("shop")));
+        shop.init(&town.url);
+        // Nobody collects this locked token, so its coins need the refund's key.
+        ann.ok(&["pay", &shop.ok(&["invoice", "21", "--lock=8s"])]);
+        let held = ann.coins().iter().map(|coin| coin.amount).sum::<u64>() + 22;
+        (ann, held)
+    });
+    bank.await_end(false);
+    let balance = ann.once(&["balance"]);
+    assert!(balance.out.contains(&format!("{held} sat expired")) && balance.remarks.contains("redeem"), "{balance:?}");
+
+    let old = ann.ok(&["expired"]);
+    let first_day = bank.town.operate(&["statement"])[.."2027-01-05".len()].to_owned();
+    let replies =
+        std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(|| bank.redeem(&old))).map(|it| it.join().unwrap()));
+    assert!(replies.iter().all(|it| it.status == 0 && it.out == replies[0].out), "{replies:?}");
+    ann.ok(&["receive", &replies[0].out]);
+    assert_eq!(ann.ok(&["balance"]), format!("{} sat", held - 1));
+    assert_eq!((ann.once(&["expired"]).status, &bank.redeem(&old).out), (1, &replies[0].out));
+
+    // The bank itself refuses a second redemption, to a folder that knows nothing of the first.
+    std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
+    assert_eq!(bank.redeem(&old).status, 3);
+    let money = bank.money();
+    assert_eq!([&money["expired"], &money["redeemed"], &money["outstanding"]], [held, held, held - 1]);
+    let days = bank.town.operate(&["statement", "--from", &first_day, "--json"]).parse::<Value>().unwrap();
+    assert_eq!(days.as_array().unwrap().iter().map(|day| day["redemptions"].as_u64().unwrap()).sum::<u64>(), held);
+}
+
+#[test]
+fn a_token_of_mixed_coins_gives_back_each_that_is_good() {
+    let (bank, [mixed, shared, own]) = Ageing::start("--retry-window=1h", |town| {
+        let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
+        let mut tokens = [14, 48, 64].map(|amount| town.issue(amount).parse::<Token>().unwrap());
+        let known = Vec::from_iter(client.keysets().into_result().unwrap().iter().map(|it| it.id));
+        tokens.iter_mut().for_each(|token| token.resolve(&known).unwrap());
+        let keyset = client.active_keyset().into_result().unwrap();
+        client.swap(&Swap::exchange(&tokens[0].coins[..1], keyset.info.id, 1, random), &keyset).into_result().unwrap();
+        tokens
+    });
+    bank.await_end(true);
+    let live: Token = bank.town.issue(128).parse().unwrap();
+    assert_eq!(bank.redeem(&live.to_string()).status, 1);
+    let coins = [&mixed.coins[..], &live.coins, &mixed.coins].concat();
+    let reply = bank.redeem(&Token { coins, ..live.clone() }.to_string());
+    let amounts = Vec::from_iter(reply.out.lines().map(|line| line.parse::<Token>().unwrap().amount()));
+    assert!(reply.status == 0 && amounts == [12, 128] && reply.remarks.contains("2 sat is spent"), "{reply:?}");
+    for keyset in [None, Some(mixed.coins[0].id)] {
+        let request = StatusRequest { ys: vec![serial(&mixed.coins[1].secret)], keyset, receipts: false };
+        assert!(bank.client.status(&request).into_result().unwrap()[0].is_some(), "a redeemed coin is unspent");
+    }
+
+    // A forgery spoils its own token alone, and a part of a token does not buy the whole.
+    let mut forged = shared.clone();
+    forged.coins[0].amount = 1;
+    let part = Token { coins: shared.coins[..1].into(), ..shared.clone() };
+    assert_eq!([forged, shared, part].map(|token| bank.redeem(&token.to_string()).status), [3, 0, 3]);
+
+    // With the holder's own outputs, the treasury never learns the new coins.
+    let keyset = bank.client.active_keyset().into_result().unwrap();
+    let swap = Swap::exchange(&own.coins, keyset.info.id, 64, random);
+    let [first, again] = [(); 2].map(|()| bank.redeem(&json!(swap.request()).to_string()).out);
+    let signed: SwapResponse = serde_json::from_str(&first).unwrap();
+    assert!(first == again && swap.finish(&keyset, &signed.signatures).is_ok());
+    assert_eq!((bank.redeem(&own.to_string()).status, &bank.money()["redeemed"]), (3, &json!(12 + 48 + 64)));
+}
+
+#[test]
+fn a_redemption_whose_answer_was_lost_is_found_by_the_next_run() {
+    let (bank, token) = Ageing::start("--retry-window=1h", |town| town.issue(21));
+    bank.await_end(true);
+    let path = bank.town.path("bank/treasury/redeemed");
+    let first = bank.redeem(&token).out;
+    // This is all that a run has left if it got no answer, or a false one.
+    let file = std::fs::read_dir(path).unwrap().next().unwrap().unwrap().path();
+    let mut saved: Value = std::fs::read_to_string(&file).unwrap().parse().unwrap();
+    saved["coins"].take();
+    std::fs::write(file, saved.to_string()).unwrap();
+    assert_eq!((bank.redeem(&token).out, &bank.money()["redeemed"]), (first, &json!(21)));
+}
