@@ -30,6 +30,9 @@ The length ends at the earlier of the server's time and the voters'. So a server
 - **The cap of 7 days, the probation and the slow catch-up stay.** They cover a plan that was wrong about the server.
 - **The server resolves no other doubt.** Clocks that jump while uptime runs are contradicted by a measurement, and still need an operator.
 
+At first we logged nothing until the length was confirmed. After a second power cut the bank then could not say when its newest entry was written, which brought [log-2](bugs/log-2-a-hold-gives-a-false-time.md) back.
+So the voters' own figure is logged too, marked as unconfirmed, and moves nothing.
+
 A restore onto other machines is an outage like any other, from the archive's last entry.
 
 ## A dev bank

@@ -37,16 +37,25 @@ pub struct Outage {
     pub estimate: Option<OutageEstimate>,
 }
 
-/// The length of an outage according to the wall clocks. A later jump of the clocks adds nothing to it.
+/// The length of an outage according to the wall clocks. Once it is accepted, a jump of the clocks adds nothing to it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct OutageEstimate {
     /// The length.
     pub length_millis: u64,
-    /// The time, by the anchors, from which log time may make up for it.
+    /// The time, by the anchors, from which log time may make up for it. It may be [`Self::UNCONFIRMED`].
     pub trusted_from_millis: u64,
 }
 
+impl Outage {
+    /// The estimate, if log time may act on it.
+    pub fn accepted(&self) -> Option<OutageEstimate> {
+        self.estimate.filter(|estimate| estimate.trusted_from_millis != OutageEstimate::UNCONFIRMED)
+    }
+}
+
 impl OutageEstimate {
+    /// Marks a length that awaits a second opinion. It only dates the log's entries for an operator, and follows the clocks.
+    pub const UNCONFIRMED: u64 = u64::MAX;
     /// How many seconds of an outage are made up for in each second. It leaves time to answer the alarm.
     pub const CATCH_UP_RATE: u64 = 9;
 }

@@ -32,7 +32,7 @@ impl ArchiveClock {
     /// Asks, if the end of the leader's log has an outage of no known length. A sequencer that does not lead has no such `ledger`.
     pub fn poll(&mut self, ledger: Option<&Ledger>, archive: Option<&Archive>, cx: &mut Context) {
         let outage = ledger.and_then(|ledger| ledger.timekeeping.outage.as_ref());
-        let Some(archive) = archive.filter(|_| outage.is_some_and(|outage| outage.estimate.is_none())) else {
+        let Some(archive) = archive.filter(|_| outage.is_some_and(|outage| outage.accepted().is_none())) else {
             (self.unused, self.last) = (None, None);
             return;
         };

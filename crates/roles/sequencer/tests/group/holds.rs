@@ -143,9 +143,9 @@ fn a_sequencer_that_knows_more_ends_a_hold_and_repairs_the_others() {
 /// log-2: it gave log time, which was still behind by the first cut.
 #[test]
 fn a_hold_after_two_power_cuts_gives_the_time_of_the_second() {
-    // Log time begins to catch up after 300 s.
-    for seconds_between in [20, 330] {
-        let mut rig = used(7);
+    // If the archive confirms the outage, log time begins to catch up after 300 s.
+    for (seconds_between, is_confirmed) in [(20, false), (330, false), (20, true), (330, true)] {
+        let mut rig = if is_confirmed { crate::clocks::archived(7, 0) } else { used(7) };
         end_all(&mut rig, Rig::cut_power);
         assert!(is_held_after(&mut rig, 540));
         rig.confirm_disks();
