@@ -2,6 +2,7 @@
 
 use crate::rig::*;
 use std::collections::BTreeSet;
+use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{Command, Member, Message, NodeId};
@@ -160,4 +161,25 @@ fn a_member_that_gets_no_log_does_not_call_the_newest_commits_lost() {
         let stoppage = rig.status(NEW).stoppage;
         assert!(stoppage.as_ref().is_none_or(|it| !it.starts_with("history lost")), "{stoppage:?}");
     }
+}
+
+/// A log keeps its entries for a recovery up to the last claim or remedy. A new address must not count as one (gusset-1).
+#[test]
+fn a_removal_is_a_remedy_and_no_other_change_of_members_is() {
+    let mut rig = Rig::new(15);
+    let (leader, mut members) = (rig.leader(), rig.genesis.members.clone());
+    let mut is_kept = |members: &[Member]| {
+        let Outcome::Committed(position) = rig.propose(Command::Members(members.into())) else { panic!("it failed") };
+        rig.post(CLIENT, leader, Inspect { id: 77, fence: None, marks: Vec::new(), wants_tail: false });
+        rig.receive(ms(100), |message| match message {
+            Message::Inspected(Inspected { holdings: Holdings::Log(log), .. }) => {
+                Some(log.written.position >= position)
+            }
+            _ => None,
+        })
+    };
+    members[0].address = "elsewhere:1".into();
+    assert_eq!(is_kept(&members), Some(false));
+    members.retain(|member| member.id != NodeId(7));
+    assert_eq!(is_kept(&members), Some(true), "a zone that remembers a removal rejoins unread");
 }
