@@ -46,8 +46,8 @@ most single flips there still pass. The sum found each of the 160 single flips o
 
 We blamed the merges first. The profile showed calls that were not inlined, in the hash's path for 17 to 128 bytes and in the parity.
 
-**What is left.** A key that changes in a memtable gives "absent" until the next checkpoint, within 10 s: a look-up never meets the changed record, so no
-checksum can help it. Also not covered are two bits in one filter line until the scrub, a sequencer's copy of an entry before it is read for a store, a
+**What is left.** A key that changed in a memtable gave "absent" until the next checkpoint, which is [kb-29](kb-29-a-bit-flips-in-a-memtable.md) and is now fixed.
+Still not covered are two bits in one filter line until the scrub, a sequencer's copy of an entry before it is read for a store, a
 block in a merge, a run's index, the locator's rows, and any bit in a signer, which decides alone. Taking "absent" from two replicas would cover those at the
 stores, for twice the look-ups and a round trip between zones before every claim, and not while only one is up. `docs/stores.md` states the limit.
 

@@ -1,4 +1,4 @@
-# kc-13, kb-25, kb-26, kb-27, kb-29: what the bank cannot tell apart
+# kc-13, kb-25, kb-26, kb-27: what the bank cannot tell apart
 
 **Found by** the project's own work, which listed them as limits. They are **open**, and each has a marked test.
 
@@ -10,7 +10,6 @@
 | kb-25 | After `revoke`, a signer's thief mints a deposit that has no `pubkey`. | Its owner does. The quote is all that either has, and that signer made it. | `a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it` |
 | kb-26 | After `revoke`, an honest coin without its blinding factor is refused. | The coin is forged. Blinding hides perfectly, so every output on record fits both equally. | `an_honest_coin_outlives_a_revocation_without_its_blinding_factor` |
 | kb-27 | A gateway gives a swap of plain coins its own outputs. | The owner chose those outputs. Cashu signs nothing in such a swap. | `a_gateway_that_lies_cannot_give_a_swap_its_own_outputs` |
-| kb-29 | A key changes in a store's memory before any checksum covers it. | Another coin was spent. See [fork-known-4](fork-known-4-a-changed-record-with-a-good-checksum.md), which also has the measures that were tried. | `a_key_that_has_just_changed_in_memory_frees_no_coin` |
 
 ## Their other cases
 
@@ -27,4 +26,3 @@ These could be narrowed, at a price that we have not paid. None was tried.
 |---|---|---|
 | A store, sequencer or signer lies (kb-27). | Agreement and signing by a threshold | A fourth zone, since three nodes cannot outvote a liar while one may be down |
 | Secrets are plain files, certificates last, and metrics are open (kb-27). | A key store, expiry and passwords | New features. With expiry, a wrong clock stops the bank. |
-| A key changes in a memtable, which is kb-29's test. | A second copy of each memtable | Twice its memory and look-ups. Signers and sequencers would stay exposed. |
