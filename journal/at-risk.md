@@ -14,9 +14,9 @@ Only the chosen options were built.
 | What waits? | Each verdict, barrier and feed, on every sequencer. The leader's commit position. | The position. Everything else already follows it, so no new path can forget to wait. |
 | How, since raft-rs has no such limit? | Delay the followers' acknowledgements, which also stalls their windows. Undo the commit after each call, before a message shows it. | Undo it. The entries are committed in Raft's sense, so the archive still holds only what every later leader has. |
 | What does 0 hold? | Entries that spend. Every entry. | Every entry. Log time and sales decide answers too. |
-| Which leaders must write before they serve? | Those that the archive vouched for. All. | All, since a leader cannot know why its peers vouch. The price is that a change of leader while the bucket is down stops payments before N is used up. |
+| Which leaders must write before they serve? | Those that the archive vouched for. All. | All, since a leader cannot know why its peers vouch. The price is that a change of leader while the bucket is down stops payments before N is used up. A leader can now [inherit](bugs/kb-39-a-dead-bucket-stops-a-new-leader.md) an object that it saw written. |
 | Which archive releases a commit? | The one that the log names. The one in the leader's bundle, unless it is abandoned. | The bundle's. Otherwise a bucket that is gone could never be replaced, since that takes a commit. |
-| And if only the leader cannot reach the bucket? | Wait. Hand over. | Hand over after 3 s. |
+| And if only the leader cannot reach the bucket? | Wait. Hand over. | Hand over after 3 s, and now only [to a follower that can](leading-where-the-archive-works.md). |
 
 ## What the simulator found
 

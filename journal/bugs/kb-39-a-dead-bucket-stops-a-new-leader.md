@@ -1,8 +1,11 @@
-# kb-39: with a dead bucket, a new leader clears nothing (open)
+# kb-39: with a dead bucket, a new leader cleared nothing
 
 - **Found by** a reader (a model) of what the manual of 0.5.0 admits.
 - **How it shows.** Under `at_risk = N`, payments stop at a change of leader even below N, and the limit cannot be lifted. With any archive, the core system waits.
 - **Why the last two cannot be fixed.** The archive's last object promises N to any restore, and only a later object can take that back. A payout that the core system has seen and the archive lacks would be paid twice after a restore.
-- **Why the first is open.** A new leader must archive one entry first, or one backup could be started again and again, and spend N each time (`one_backup_of_every_disk_cannot_be_started_twice`).
-  A leader that has followed the last one without a restart could perhaps inherit the rest of N. That was not tried: it costs no money to wait, and an error there would.
-- **Test.** `a_new_leader_clears_up_to_the_limit_while_the_bucket_is_down`, which is expected to fail.
+- **Cause of the first.** A new leader had to archive one entry first, or one backup could be started again and again, and spend N each time (`one_backup_of_every_disk_cannot_be_started_twice`).
+- **Fix.** A leader's hellos say where its own writes have brought the archive. A process that sees that end advance keeps it in memory, and counts from there if it is elected. A process that starts from a backup has seen nothing, so each start still needs a new object.
+- **A trap.** The limit may go from N to 0 and back to N, with the last change not archived. That entry looks allowed by the inherited end, while the archive says 0. So nothing is inherited while a change is uncommitted.
+- **Not chosen.** A follower's own look at the bucket. It is up to 10 s old, which is more than N for a busy bank, and does not show when its object was written.
+- **What cannot be fixed.** A process that has started since the last object cannot tell its first start from the tenth start of one backup, so it must write first. The same holds for a leader that dies within a second of setting the limit.
+- **Tests.** `a_new_leader_clears_up_to_the_limit_while_the_bucket_is_down`, `a_process_inherits_no_object_from_before_its_start`, `an_heir_does_not_commit_the_return_to_the_limit_that_it_inherits`. In the simulator, a leader counted on another's object in 71 of 150 seeds of `--at-risk`.

@@ -127,6 +127,12 @@ impl<S: Scenario> Run<S> {
         let reached = self.world.log().head();
         self.until(PATIENCE, |run| run.world.archive_lacks(reached))?;
         self.world.check_archive()?;
+        if let Some(end) = self.world.archive_end() {
+            // The zone stays cut off, so another zone's sequencer must lead and archive from here on.
+            self.world.cut_leader_off_from_archive();
+            let is_stuck = |run: &mut Self| run.world.archive_end() == Some(end);
+            self.until(PATIENCE, |run| is_stuck(run).then(|| "a leader that cannot archive keeps the lead".into()))?;
+        }
         self.nemesis.operator.order_last_audit();
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
         self.world.ids(|_| true).into_iter().for_each(|id| self.world.collect_counters(id));

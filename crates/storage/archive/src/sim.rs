@@ -17,6 +17,8 @@ pub enum Condition {
     Down,
     /// Nothing can be created.
     Full,
+    /// A name that is taken is refused as usual, and no other can be created.
+    OverQuota,
     /// Objects are created, and the caller gets an error.
     LosesReplies,
     /// It replaces an object that it is told to create.
@@ -27,7 +29,7 @@ pub enum Condition {
 
 /// Its clones share its objects.
 #[derive(Clone, Debug, Default)]
-pub struct SimBucket(Arc<Mutex<State>>, &'static str);
+pub struct SimBucket(Arc<Mutex<State>>, &'static str, u32);
 
 #[derive(Debug, Default)]
 struct State {
@@ -38,6 +40,7 @@ struct State {
     originals: BTreeMap<String, Bytes>,
     /// The objects that it says it cannot read.
     unreadable: BTreeSet<String>,
+    cut_off: BTreeSet<u32>,
     writes: u64,
     calls: u64,
     condition: Condition,
@@ -53,7 +56,17 @@ impl SimBucket {
 
     /// The same objects, under the name of this server.
     pub fn on(self, server: &'static str) -> Self {
-        Self(self.0, server)
+        Self(self.0, server, self.2)
+    }
+
+    /// The same bucket, as the machine with this number reaches it.
+    pub fn reached_from(&self, machine: u32) -> Self {
+        Self(self.0.clone(), self.1, machine)
+    }
+
+    /// Has every call from these machines fail, and from no others.
+    pub fn cut_off(&self, machines: impl IntoIterator<Item = u32>) {
+        self.lock().cut_off = machines.into_iter().collect();
     }
 
     /// An archive in it, under a fixed key.
@@ -72,7 +85,7 @@ impl SimBucket {
         let original = |(name, bytes): (&String, &Bytes)| (name.clone(), originals.get(name).unwrap_or(bytes).clone());
         let state =
             State { objects: objects.iter().map(original).collect(), created: created.clone(), ..State::default() };
-        Self(Arc::new(Mutex::new(state)), self.1)
+        Self(Arc::new(Mutex::new(state)), self.1, 0)
     }
 
     /// Sets how it answers from now on.
@@ -142,7 +155,9 @@ impl SimBucket {
 
     fn reach(&self) -> io::Result<MutexGuard<'_, State>> {
         self.lock().calls += 1;
-        Some(self.lock()).filter(|it| it.condition != Condition::Down).ok_or(io::ErrorKind::HostUnreachable.into())
+        Some(self.lock())
+            .filter(|it| it.condition != Condition::Down && !it.cut_off.contains(&self.2))
+            .ok_or(io::ErrorKind::HostUnreachable.into())
     }
 }
 
@@ -157,7 +172,9 @@ impl Bucket for SimBucket {
 
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool> {
         let state = &mut *self.reach()?;
-        if state.condition == Condition::Full {
+        if state.condition == Condition::Full
+            || state.condition == Condition::OverQuota && !state.objects.contains_key(name)
+        {
             return Err(io::ErrorKind::StorageFull.into());
         }
         let is_free = !state.objects.contains_key(name) || state.condition == Condition::Overwrites;

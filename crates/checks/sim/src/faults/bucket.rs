@@ -1,4 +1,4 @@
-//! Makes the archive's bucket slow, down, full or forgetful, beside the faults of the nodes.
+//! Makes the archive's bucket slow, down, full, forgetful or out of one zone's reach, beside the faults of the nodes.
 
 use crate::{Dice, World};
 use std::time::Duration;
@@ -8,6 +8,8 @@ use tallow_archive::Condition;
 enum Fault {
     Slow,
     Failing(Condition),
+    /// The leader's zone cannot reach it, for long enough that the lead may move.
+    CutOff,
     /// A bit flips in one of the last objects of the log.
     Damage,
     /// A bit flips in any object. Only a scrub or a restore finds that.
@@ -28,6 +30,7 @@ impl BucketFaults {
         let Some(bucket) = world.archive.as_ref().map(|archive| archive.bucket.clone()) else { return };
         if self.is_faulty && (!are_faults_on || world.now() >= self.next_at) {
             bucket.set_condition(Condition::Sound);
+            bucket.cut_off([]);
             bucket.set_latency(world.random.millis(0, 10));
             if bucket.writes() > 0 && bucket.archive().tip().expect("the bucket is sound").number == 0 {
                 // The bank does not refill a bucket that has lost everything until an operator says so.
@@ -41,10 +44,10 @@ impl BucketFaults {
         let [down, full, lossy] = [Condition::Down, Condition::Full, Condition::LosesReplies].map(Fault::Failing);
         // What an archive has lost cannot be restored, so a run that must restore everything has no roll-back. It has damage
         // until the operator, who keeps sound copies, first turns to the archive.
-        let faults = [Fault::Slow, down, full, lossy, Fault::Damage, Fault::Rot, Fault::RollBack];
+        let faults = [Fault::Slow, Fault::CutOff, down, full, lossy, Fault::Damage, Fault::Rot, Fault::RollBack];
         let was_offered = world.archive.as_ref().is_some_and(|archive| archive.was_offered);
         let fault = world.random.pick(match world.setup.disaster {
-            Some(_) => &faults[..if was_offered { 4 } else { 6 }],
+            Some(_) => &faults[..if was_offered { 5 } else { 7 }],
             None => &faults,
         });
         tracing::info!("the bucket meets {fault:?} at {:?}", world.now());
@@ -53,6 +56,7 @@ impl BucketFaults {
         match fault {
             Fault::Slow => bucket.set_latency(world.random.millis(20, 400)),
             Fault::Failing(condition) => bucket.set_condition(condition),
+            Fault::CutOff => world.cut_leader_off_from_archive(),
             Fault::Damage => {
                 let last = Vec::from_iter(bucket.names().into_iter().rev().filter(|it| it.contains("/log/")).take(2));
                 world.random.choice(last).into_iter().for_each(|name| bucket.damage(&name, world.random.usize(12..24)));
@@ -66,6 +70,7 @@ impl BucketFaults {
             }
             Fault::RollBack => bucket.roll_back(world.random.usize(1..12)),
         }
-        (self.is_faulty, self.next_at) = (true, world.now() + world.random.millis(100, 3000));
+        let millis_max = if matches!(fault, Fault::CutOff) { 8000 } else { 3000 };
+        (self.is_faulty, self.next_at) = (true, world.now() + world.random.millis(100, millis_max));
     }
 }

@@ -134,8 +134,18 @@ impl Voters {
         Ok(())
     }
 
+    /// Names the process that a machine runs now, or will run next.
+    pub fn process(&self, node: NodeId) -> (NodeId, u32) {
+        (node, self.ends.get(&node).copied().unwrap_or_default())
+    }
+
+    /// The process that led the latest term with this number.
+    pub fn leader_of(&self, number: u64) -> Option<(NodeId, u32)> {
+        self.leaders.iter().rfind(|((_, it), _)| *it == number).map(|(_, process)| *process)
+    }
+
     pub(super) fn lead(&mut self, node: NodeId, term: Term, coverage: &mut Coverage) -> Result<(), Violation> {
-        let process = (node, self.ends.get(&node).copied().unwrap_or_default());
+        let process = self.process(node);
         let leader = *self.leaders.entry(term).or_insert_with(|| {
             tracing::info!("node {node} leads term {term:?}");
             coverage.hit("log: new leader");

@@ -66,6 +66,7 @@ impl World {
     pub(super) fn offer_archive(&mut self, recover: &mut Recover, inquiry: &mut Inquiry) {
         let Some(bucket) = self.archive.as_ref().map(|archived| archived.bucket.clone()) else { return };
         bucket.set_condition(Condition::Sound);
+        bucket.cut_off([]);
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
         // Damage that verifying calls harmless stays, and the judge then demands every record in spite of it.
         let found = bucket.archive().verify(|_| true, drop).expect("the bucket is sound");
@@ -109,6 +110,18 @@ impl World {
             require!(is_archived, NotSaved, "the core system got {answer:?}, and the archive ends at {furthest:?}");
         }
         Ok(())
+    }
+
+    /// Has every call to the bucket fail that comes from the zone of the latest leader.
+    pub(crate) fn cut_leader_off_from_archive(&mut self) {
+        let zone = self.observer.leader().map(|leader| &self.nodes[&leader].member.zone);
+        let machines = self.ids(|member| Some(&member.zone) == zone);
+        self.archive.iter().for_each(|archived| archived.bucket.cut_off(machines.iter().map(|id| id.0)));
+    }
+
+    /// The last entry that the archive holds, if the bank has one.
+    pub(crate) fn archive_end(&self) -> Option<Mark> {
+        Some(self.archive.as_ref()?.snapshot().tip().expect("a copy has no faults").state.mark)
     }
 
     /// What the archive still lacks of a bank that has healed, whose log had reached this entry.

@@ -3,7 +3,7 @@
 use super::World;
 use crate::Violation;
 use crate::report::require;
-use tallow_protocol::{Mark, Role};
+use tallow_protocol::{Mark, NodeId, Role};
 
 #[derive(Default)]
 pub(crate) struct RiskWatch {
@@ -11,6 +11,8 @@ pub(crate) struct RiskWatch {
     writes: u64,
     /// The furthest entry that the archive has held, and the limit that its object stated.
     end: (Mark, Option<u64>),
+    /// The sequencers' processes that were running when the archive came to end there.
+    witnesses: Vec<(NodeId, u32)>,
     /// The last commit that was checked.
     checked: Mark,
 }
@@ -28,6 +30,10 @@ impl World {
         }
         let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
         let sequencers = self.nodes.iter().filter(|(_, node)| node.member.role == Role::Sequencer);
+        if end.mark > before {
+            let running = sequencers.clone().filter(|(_, node)| node.running.is_some());
+            archived.risk.witnesses = running.map(|(id, _)| self.observer.voters.process(*id)).collect();
+        }
         for id in Vec::from_iter(sequencers.map(|(id, _)| *id)) {
             self.observer.commit_if_acknowledged(id, end.mark, self.now, &mut self.coverage)?;
         }
@@ -60,7 +66,13 @@ impl World {
             NotSaved,
             "{head:?} is committed {unarchived} past the archive's {end:?}, and at_risk is {limit}"
         );
-        require!(head.term == end.term, NotSaved, "{head:?} is committed, and its leader has archived nothing");
+        if head.term != end.term {
+            // A process that started later may be on a backup, which could be started again and again.
+            let leader = self.observer.voters.leader_of(head.term.number);
+            let is_heir = leader.is_some_and(|process| archived.risk.witnesses.contains(&process));
+            require!(is_heir, NotSaved, "{head:?} is committed, and nothing was archived since its leader started");
+            self.coverage.hit("at_risk: a leader counts on another's object");
+        }
         Ok(())
     }
 }

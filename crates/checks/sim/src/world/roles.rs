@@ -48,7 +48,7 @@ impl World {
             Role::Sequencer if self.setup.disaster.is_some_and(Disaster::needs_process_image) => {
                 let start = (self.random.u64(..), node.clock.wall(self.now), node.clock.uptime(self.now));
                 let (config, node) = (self.sequencer_config(id), &self.nodes[&id]);
-                let bucket = self.archive.as_ref().map(|archived| archived.bucket.clone());
+                let bucket = self.archive.as_ref().map(|archived| archived.bucket.reached_from(id.0));
                 Image::new(config, &node.disk, &node.memory, start)
                     .with_bucket(bucket)
                     .record(&node.disk, &node.memory)?
@@ -67,7 +67,7 @@ impl World {
 
     fn sequencer_config(&mut self, id: NodeId) -> tallow_sequencer::Config {
         let mut config = tallow_sequencer::Config::new(self.nodes[&id].member.id, self.genesis.clone());
-        config.archive = self.archive.as_ref().map(|it| it.bucket.archive());
+        config.archive = self.archive.as_ref().map(|it| it.bucket.reached_from(id.0).archive());
         (config.segment_bytes, config.recent_bytes) = (256 << 10, 64 << 10);
         if self.setup.is_timed {
             (config.segment_bytes, config.recent_bytes) = (4 << 20, 1 << 20);
@@ -98,7 +98,8 @@ impl World {
         config.engine.memtable_bytes = self.random.pick(&[512, 2048, 2048, 16 << 10]);
         config.engine.page_bytes = self.random.pick(&[64, 256, 4096]);
         config.engine.memory_bytes = self.random.pick(&[config.engine.memory_bytes, 1 << 20]);
-        config.archive = self.archive.as_ref().map(|it| (it.bucket.archive(), self.random.pick(&[2, 4, 1000])));
+        config.archive =
+            self.archive.as_ref().map(|it| (it.bucket.reached_from(id.0).archive(), self.random.pick(&[2, 4, 1000])));
         config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
         config.fetch_bytes_max = 2 * config.chunk_bytes;

@@ -45,12 +45,42 @@ pub struct Hello {
     pub echo: Option<u64>,
     /// For how many milliseconds the sender has run without a sign of each voter.
     pub silences: Vec<(NodeId, u64)>,
+    /// How the sender fares with the archive.
+    pub archiving: Archiving,
     /// What the sender holds.
     pub report: Report,
     /// Of the newest view that it knows of.
     pub edition: Edition,
     /// That view, for a receiver whose own is too old to know who the bank's nodes are.
     pub view: Option<Box<View>>,
+}
+
+/// What sequencers tell each other about the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Archiving {
+    /// There is nothing to tell.
+    #[default]
+    Quiet,
+    /// The sender leads.
+    Leading {
+        /// The end of the archive, if `at_risk` is set and the sender wrote that in this term.
+        end: Option<ArchiveEnd>,
+        /// Whether it has ceased to archive, so that its followers should try the archive.
+        is_stuck: bool,
+    },
+    /// The sender's leader is stuck. The sender has just tried the archive with success, and could take over.
+    Able,
+}
+
+/// The last entry that the archive holds, and what the object that holds it says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ArchiveEnd {
+    /// The entry.
+    pub mark: Mark,
+    /// The value of all inputs ever spent.
+    pub spent: u128,
+    /// The most that later commits may spend.
+    pub at_risk: Option<u64>,
 }
 
 /// What a sequencer holds, synced or not.

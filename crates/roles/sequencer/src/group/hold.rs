@@ -1,12 +1,12 @@
 //! Applies the [hold](super::parts::hold) to the leader's commit position.
 
 use super::Group;
-use super::parts::hold::{Exposure, Hold};
+use super::parts::hold::Hold;
 use crate::Error;
 use crate::packed::command;
 use crate::state::State;
-use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{Command, Fingerprint, Mark, Position};
+use tallow_protocol::message::peer::{ArchiveEnd, Payload};
+use tallow_protocol::{Command, Fingerprint, Position};
 
 impl Group {
     /// The position past which nothing may commit, if this is a leader under a hold. Within a term it never falls.
@@ -14,7 +14,7 @@ impl Group {
         self.node.commit_limit()
     }
 
-    fn hold(&self) -> Option<&Hold> {
+    pub(super) fn hold(&self) -> Option<&Hold> {
         self.commit_limit().and(self.hold.as_ref())
     }
 
@@ -45,11 +45,23 @@ impl Group {
     }
 
     /// Takes note of the entry of our log at which the archive ends, and of what its last object says.
-    pub fn note_archived(&mut self, mark: &Mark, spent: u128, at_risk: Option<u64>) {
-        let is_own = self.may_ship() && mark.term == self.replicated().mark().term;
-        if let Some(hold) = &mut self.hold {
-            hold.archived = is_own.then_some(Exposure { position: mark.position, spent, at_risk });
-        }
+    pub fn note_archived(&mut self, end: ArchiveEnd) {
+        let is_own = self.may_ship() && end.mark.term == self.replicated().mark().term;
+        self.hold.iter_mut().for_each(|hold| hold.note_written(is_own.then_some(end)));
+        self.witness(self.hold().and_then(Hold::written));
+    }
+
+    pub(super) fn witness(&mut self, end: Option<ArchiveEnd>) {
+        self.witnessed_end = self.witnessed_end.into_iter().chain(end).max_by_key(|end| end.mark);
+    }
+
+    /// The end of the archive from which a new leader may count, before it has written any object itself.
+    ///
+    /// A change of `at_risk` in the uncommitted entries must wait for the archive, even one that sets this end's limit again.
+    fn inherited_end(&self) -> Option<ArchiveEnd> {
+        let may_change = self.log().entries_after(self.state.position()).any(|entry| sets_at_risk(&entry.payload));
+        let is_ours = |end: &ArchiveEnd| end.mark.generation() == self.generation() && self.holds(&end.mark);
+        self.witnessed_end.filter(|end| !may_change && end.at_risk.is_some_and(|limit| limit > 0) && is_ours(end))
     }
 
     /// Whether `at_risk` is set, or may be by an entry that another leader has committed.
@@ -70,13 +82,13 @@ impl Group {
 
     /// Begins a hold if this entry of ours calls for one. No follower has been sent the entry yet.
     pub(super) fn begin_hold(&mut self, position: Position, payload: &Payload) {
-        let limit = match payload {
-            Payload::Opening(_) if self.may_limit_risk() => self.node.committed(),
-            _ if sets_at_risk(payload) => position - 1,
+        let (limit, inherited) = match payload {
+            Payload::Opening(_) if self.may_limit_risk() => (self.node.committed(), self.inherited_end()),
+            _ if sets_at_risk(payload) => (position - 1, None),
             _ => return,
         };
         if self.hold().is_none() {
-            self.hold = Some(Hold::new(self.state.clone()));
+            self.hold = Some(Hold::new(self.state.clone(), inherited));
             self.node.limit_commits(Some(limit));
         }
         self.hold.iter_mut().for_each(|hold| hold.set_at = position);

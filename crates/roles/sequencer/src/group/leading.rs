@@ -48,8 +48,13 @@ impl Group {
 
     /// Asks the voter that is furthest along to take over. Returns whether there is one.
     pub fn hand_over(&mut self) -> bool {
+        self.hand_over_among(|_| true)
+    }
+
+    /// The same, among the voters that are fit for it.
+    pub fn hand_over_among(&mut self, is_fit: impl Fn(NodeId) -> bool) -> bool {
         let voters = self.state.membership.voters.iter().copied();
-        let heirs = voters.filter(|&voter| voter != self.id && self.is_in_contact(voter));
+        let heirs = voters.filter(|&voter| voter != self.id && self.is_in_contact(voter) && is_fit(voter));
         let heir = heirs.max_by_key(|&heir| (self.matched(heir), self.contacts.heard_at(heir)));
         let Some(heir) = heir.filter(|_| self.is_elected()) else { return false };
         if !self.node.is_handing_over() {

@@ -16,6 +16,7 @@ mod missing;
 mod output;
 mod parts;
 mod pings;
+mod relief;
 mod replication;
 mod rivals;
 mod standing;
@@ -25,6 +26,7 @@ pub(crate) use hold::sets_at_risk;
 pub(crate) use membership::check_zones;
 pub(crate) use parts::deputy::{DUTIES_MAX, Duty};
 pub(crate) use parts::rejoin::Obstacle;
+pub(crate) use relief::Relief;
 pub(crate) use standing::{Standing, Stoppage};
 
 use crate::log::{Log, Recovered, Writer};
@@ -46,7 +48,7 @@ use parts::sessions::Sessions;
 use parts::tenure::Tenure;
 use raft::StateRole;
 use std::time::Duration;
-use tallow_protocol::message::peer::{LogId, Membership};
+use tallow_protocol::message::peer::{ArchiveEnd, LogId, Membership};
 use tallow_protocol::message::view::Stamp;
 use tallow_protocol::{Clocks, Generation, Incarnations, Lineage, NodeId, Position, View};
 
@@ -68,6 +70,10 @@ pub(crate) struct Group {
     election: Election,
     tenure: Tenure,
     hold: Option<Hold>,
+    /// The last end of the archive that this process wrote, or saw a leader write. A [`Hold`] may inherit it.
+    witnessed_end: Option<ArchiveEnd>,
+    /// Whether it leads and has ceased to archive, or follows such a leader and could take over.
+    relief: Relief,
     pings: Pings,
     rejoining: Rejoining,
     generations: Generations,
@@ -96,6 +102,8 @@ impl Group {
             election: Election::new(&mut cx.random),
             tenure: Tenure::default(),
             hold: None,
+            witnessed_end: None,
+            relief: Relief::default(),
             pings: Pings::default(),
             rejoining: Rejoining::new(&promises, trust),
             generations: Generations::new(&promises, settled),

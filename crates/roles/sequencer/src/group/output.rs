@@ -54,7 +54,9 @@ impl Group {
         let is_waiting = matches!(self.rejoining.phase, Phase::Waiting(_));
         let is_synced = self.output.synced.incarnations == self.sessions.known;
         let due = self.sessions.take_due(is_waiting, is_synced, cx);
-        due.into_iter().for_each(|to| self.sessions.greet(to, is_synced, self.report(), self.silences(cx.now), cx));
+        due.into_iter().for_each(|to| {
+            self.sessions.greet(to, is_synced, self.report(), self.silences(cx.now), self.archiving(), cx)
+        });
         Ok(())
     }
 

@@ -20,6 +20,8 @@ pub(super) struct Health {
     /// All that was committed at this time is archived.
     caught_up_at: Duration,
     lag: Duration,
+    /// When it last wrote an object. A leader with a backlog writes on without catching up.
+    wrote_at: Duration,
     leads: bool,
     errors: u64,
 }
@@ -46,6 +48,15 @@ impl Health {
 
     pub fn note_caught_up(&mut self, at: Duration) {
         self.caught_up_at = self.caught_up_at.max(at);
+    }
+
+    pub fn note_progress(&mut self, now: Duration) {
+        self.wrote_at = now;
+    }
+
+    /// For how long it has had entries to archive, and has written none.
+    pub fn standstill(&self, now: Duration) -> Duration {
+        self.lag.min(now - self.wrote_at)
     }
 
     pub fn begins_to_lead(&self) -> bool {
@@ -116,7 +127,10 @@ impl Shipper {
         }
         let url = self.archive.as_ref()?.url();
         let what = match (write_error.as_ref().or(look_error.as_ref()), incident) {
-            (Some(error), _) => format!("cannot be used, so {waits}: {error}"),
+            (Some(error), _) if group.is_elected() || is_awaited => format!("cannot be used, so {waits}: {error}"),
+            (Some(error), _) => {
+                format!("cannot be used from here, so {waits} if no other sequencer can use it: {error}")
+            }
             _ if *lag > LAG_MAX => format!("is {} s behind, so {waits}", lag.as_secs()),
             (None, Some((incident, _))) => format!("{incident}; run `tallow verify-archive`"),
             _ if group.leads() && group.state().ledger.next_archive.is_some() => {

@@ -15,13 +15,24 @@ pub(crate) struct Task {
 pub(super) enum Call {
     Look,
     Probe,
-    Append { must_probe: bool, tip: Tip, state: TipState, entries: Vec<LogEntry>, summary: Option<Summary> },
+    /// Finds the end of the log, and then probes, unless the place is empty and must not be.
+    Try {
+        may_be_empty: bool,
+    },
+    Append {
+        must_probe: bool,
+        tip: Tip,
+        state: TipState,
+        entries: Vec<LogEntry>,
+        summary: Option<Summary>,
+    },
 }
 
 #[derive(Debug)]
 pub(crate) enum Done {
     Looked(Result<Box<Catalogue>, Error>),
     Probed(Result<(), Error>),
+    Tried(Result<Box<Tip>, Error>),
     Appended(Result<Appended, Error>),
 }
 
@@ -31,6 +42,10 @@ impl Task {
         match call {
             Call::Look => Done::Looked(archive.catalogue().map(Box::new)),
             Call::Probe => Done::Probed(archive.probe()),
+            Call::Try { may_be_empty } => Done::Tried(archive.tip().and_then(|tip| match tip.number {
+                0 if !may_be_empty => Err(Error::Emptied),
+                _ => archive.probe().map(|()| Box::new(tip)),
+            })),
             Call::Append { must_probe, tip, state, entries, summary } => {
                 let probed = if must_probe { archive.probe() } else { Ok(()) };
                 Done::Appended(probed.and_then(|()| archive.append(&tip, state, entries, summary)))

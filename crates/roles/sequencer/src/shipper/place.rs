@@ -9,7 +9,7 @@
 use super::{Shipper, shuts_out};
 use crate::group::Group;
 use crate::state::State;
-use tallow_archive::TipState;
+use tallow_archive::{Tip, TipState};
 use tallow_protocol::{Command, Fingerprint, Ledger, Mark};
 
 impl Shipper {
@@ -64,9 +64,21 @@ impl Shipper {
 
     /// Whether the bank may change to this leader's archive, as it last saw that.
     pub(super) fn may_adopt(&self, ledger: &Ledger, group: &Group) -> bool {
-        let Some(tip) = self.cursor.as_ref().filter(|tip| tip.number > 0) else { return false };
-        let is_meant = self.is_own(ledger.next_archive.flatten()) || may_stand_in(&tip.state, ledger);
-        is_meant && self.is_misplaced(ledger) && !shuts_out(&tip.state, group)
+        let is_open = |tip: &Tip| self.is_meant(tip, ledger) && !shuts_out(&tip.state, group);
+        self.cursor.as_ref().is_some_and(is_open) && self.is_misplaced(ledger)
+    }
+
+    /// Whether an operator has chosen this node's archive, which ends at `tip`, to follow the one that the log names.
+    fn is_meant(&self, tip: &Tip, ledger: &Ledger) -> bool {
+        tip.number > 0 && (self.is_own(ledger.next_archive.flatten()) || may_stand_in(&tip.state, ledger))
+    }
+
+    /// Whether this follower would write to its archive, which ends at `tip`, if it led.
+    pub(super) fn could_ship(&self, tip: &Tip, group: &Group) -> bool {
+        // Under `at_risk`, the entries that name a new place commit only once a leader has written there.
+        let (ledger, (named, next)) = (&group.state().ledger, group.named_archives());
+        let is_named = if named.is_some() { self.is_own(named) } else { !self.is_misplaced(ledger) };
+        (is_named || self.is_own(next.flatten()) || self.is_meant(tip, ledger)) && !shuts_out(&tip.state, group)
     }
 }
 

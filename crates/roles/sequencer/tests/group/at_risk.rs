@@ -183,13 +183,50 @@ fn a_limit_that_is_lifted_amid_a_backlog_is_no_longer_stated_by_the_archive() {
     );
 }
 
+/// The followers have seen their leader write, so either may count from there (kb-39).
 #[test]
-#[ignore = "known bug: kb-39"]
-#[should_panic(expected = "payments stopped below the limit")]
 fn a_new_leader_clears_up_to_the_limit_while_the_bucket_is_down() {
-    let (mut rig, bucket) = limited_bank(9, 1000);
+    let (mut rig, bucket) = limited_bank(9, 40);
+    rig.commit(0..2);
+    rig.run(ms(3000));
     let leader = rig.leader();
     bucket.set_condition(Condition::Down);
+    assert_eq!(count_commits(&mut rig, leader, 2..4), 2);
     rig.kill(leader);
-    assert!(clears(&mut rig, 0, 5000), "payments stopped below the limit");
+    assert!(clears(&mut rig, 4, 5000), "payments stopped below the limit");
+    let heir = rig.leader();
+    assert_eq!(count_commits(&mut rig, heir, 5..10), 2, "the heir has only what its leader left of the limit");
+    bucket.set_condition(Condition::Sound);
+    rig.run(ms(2000));
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..10)));
+}
+
+#[test]
+fn a_process_inherits_no_object_from_before_its_start() {
+    let (mut rig, bucket) = limited_bank(10, 1000);
+    rig.run(ms(3000));
+    bucket.set_condition(Condition::Full);
+    let [leader, one, other] = rig.roles();
+    for follower in [one, other] {
+        rig.kill(follower);
+        rig.start(follower);
+        rig.run(ms(3000));
+    }
+    assert_eq!(rig.leader(), leader);
+    rig.kill(leader);
+    assert!(!clears(&mut rig, 0, 8000));
+}
+
+/// The archive's last object says that nothing is at risk, and only a later one may take that back.
+#[test]
+fn an_heir_does_not_commit_the_return_to_the_limit_that_it_inherits() {
+    let (mut rig, bucket) = limited_bank(11, 1000);
+    rig.run(ms(3000));
+    let leader = rig.leader();
+    rig.propose(Command::SetAtRisk(Some(0)));
+    bucket.set_condition(Condition::Down);
+    let (version, command) = (rig.status(leader).ledger.view.version, Command::SetAtRisk(Some(1000)));
+    assert!(rig.try_order(leader, Action::Propose { version, command }, ms(5)).is_none());
+    rig.kill(leader);
+    assert!(!clears(&mut rig, 0, 8000));
 }

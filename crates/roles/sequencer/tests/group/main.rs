@@ -4,6 +4,7 @@
 
 mod archive;
 mod archive_moves;
+mod archive_relief;
 mod at_risk;
 mod bad_sectors;
 mod catch_up;

@@ -8,15 +8,21 @@ use crate::Error;
 use crate::state::State;
 use std::collections::VecDeque;
 use tallow_protocol::Position;
-use tallow_protocol::message::peer::LogEntry;
+use tallow_protocol::message::peer::{ArchiveEnd, LogEntry};
 
 /// What the rule needs to know of the books, as of one entry.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Exposure {
-    pub position: Position,
+struct Exposure {
+    position: Position,
     /// The value of all inputs ever spent.
-    pub spent: u128,
-    pub at_risk: Option<u64>,
+    spent: u128,
+    at_risk: Option<u64>,
+}
+
+impl From<ArchiveEnd> for Exposure {
+    fn from(ArchiveEnd { mark, spent, at_risk }: ArchiveEnd) -> Self {
+        Self { position: mark.position, spent, at_risk }
+    }
 }
 
 impl Exposure {
@@ -37,16 +43,32 @@ pub(in crate::group) struct Hold {
     /// The position of the term's first entry, or of its latest that sets `at_risk`.
     pub set_at: Position,
     /// The end of the archive, once that is an entry of this term.
+    written: Option<ArchiveEnd>,
+    /// Until then, an end that an earlier leader wrote while this process was running.
     ///
-    /// Nothing commits before. Otherwise one backup could be started again and again, and spend `at_risk` each time.
-    pub archived: Option<Exposure>,
+    /// With neither, nothing commits. Otherwise one backup could be started again and again, and spend `at_risk` each time.
+    /// A process that starts from a backup has witnessed nothing, so each such start needs a new object, which exposes the backup.
+    inherited: Option<ArchiveEnd>,
     /// The entries that are replicated and may not commit yet.
     held: VecDeque<Exposure>,
 }
 
 impl Hold {
-    pub fn new(committed: State) -> Self {
-        Self { set_at: committed.position(), replicated: committed, archived: None, held: VecDeque::new() }
+    pub fn new(committed: State, inherited: Option<ArchiveEnd>) -> Self {
+        Self { set_at: committed.position(), replicated: committed, written: None, inherited, held: VecDeque::new() }
+    }
+
+    pub fn written(&self) -> Option<ArchiveEnd> {
+        self.written
+    }
+
+    /// Takes in the end of the archive, or `None` if that is no entry of this term.
+    pub fn note_written(&mut self, end: Option<ArchiveEnd>) {
+        (self.written, self.inherited) = (end, self.inherited.filter(|_| end.is_none()));
+    }
+
+    fn archived(&self) -> Option<Exposure> {
+        self.written.or(self.inherited).map(Exposure::from)
     }
 
     /// Takes in the next entry that is replicated.
@@ -59,7 +81,7 @@ impl Hold {
 
     /// The last of the entries that may now commit, if there are any new ones.
     pub fn release(&mut self) -> Option<Position> {
-        let archived = self.archived?;
+        let archived = self.archived()?;
         std::iter::from_fn(|| self.held.pop_front_if(|entry| archived.allows(entry))).last().map(|it| it.position)
     }
 
@@ -71,12 +93,12 @@ impl Hold {
     /// Whether half of what may be at risk is.
     pub fn is_half_used(&self) -> bool {
         let unarchived = |archived: Exposure| self.replicated.ledger.spent().saturating_sub(archived.spent);
-        self.archived.is_some_and(|it| it.at_risk.is_some_and(|limit| unarchived(it) > u128::from(limit / 2)))
+        self.archived().is_some_and(|it| it.at_risk.is_some_and(|limit| unarchived(it) > u128::from(limit / 2)))
     }
 
     /// Whether the limit has been lifted, and the archive says so.
     pub fn is_over(&self) -> bool {
         let is_lifted = |archived: Exposure| archived.at_risk.is_none() && archived.position >= self.set_at;
-        self.replicated.ledger.at_risk.is_none() && self.archived.is_some_and(is_lifted)
+        self.replicated.ledger.at_risk.is_none() && self.archived().is_some_and(is_lifted)
     }
 }

@@ -6,8 +6,8 @@
 use crate::Context;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
-use tallow_protocol::message::peer::{Hello, Report};
-use tallow_protocol::{Clocks, Edition, Incarnation, Incarnations, NodeId, Peer, Role, View};
+use tallow_protocol::message::peer::{ArchiveEnd, Archiving, Hello, Report};
+use tallow_protocol::{Clocks, Edition, Incarnation, Incarnations, Mark, NodeId, Peer, Role, View};
 
 const GREETING_PERIOD: Duration = Duration::from_millis(250);
 /// The period while this node is waiting to rejoin.
@@ -41,6 +41,10 @@ struct Session {
     clocks: Option<(Clocks, Duration)>,
     /// Of the newest view that it knows of.
     edition: Option<Edition>,
+    /// What it said of the archive in that same recent hello.
+    archiving: Archiving,
+    /// The first end of the archive that it has told us of in its latest term as the leader.
+    first_end: Option<Mark>,
 }
 
 impl Sessions {
@@ -81,6 +85,18 @@ impl Sessions {
         (now < at + CONTACT_LIFE).then(|| (clocks, now - at))
     }
 
+    /// What the peer has lately said of the archive.
+    pub fn archiving(&self, node: NodeId, now: Duration) -> Archiving {
+        self.clocks(node, now).map_or(Archiving::Quiet, |_| self.peers[&node].archiving)
+    }
+
+    /// The end of the archive as the peer last told it, if the peer wrote that while this process was listening.
+    pub fn witnessed_end(&self, node: NodeId) -> Option<ArchiveEnd> {
+        let session = self.peers.get(&node)?;
+        let (Archiving::Leading { end, .. }, first) = (session.archiving, session.first_end?) else { return None };
+        end.filter(|end| end.mark.term == first.term && end.mark > first)
+    }
+
     pub fn hears_a_peer(&self, now: Duration) -> bool {
         self.peers.keys().any(|node| self.hears(*node, now))
     }
@@ -111,6 +127,10 @@ impl Sessions {
             let echo = hello.echo.filter(|_| hello.incarnations.of(self.id) == self.own);
             if echo.is_some_and(|echo| now.saturating_sub(Duration::from_millis(echo)) < CONTACT_LIFE) {
                 session.clocks = Some((hello.clocks, now));
+                session.archiving = hello.archiving;
+                if let Archiving::Leading { end: Some(ArchiveEnd { mark, .. }), .. } = hello.archiving {
+                    session.first_end = session.first_end.filter(|first| first.term >= mark.term).or(Some(mark));
+                }
             }
             if hello.is_synced && hello.incarnations.of(self.id) == self.own {
                 session.report = Some(hello.report);
@@ -139,6 +159,7 @@ impl Sessions {
         is_synced: bool,
         report: Report,
         silences: Vec<(NodeId, u64)>,
+        archiving: Archiving,
         cx: &mut Context,
     ) {
         let edition = self.directory.edition();
@@ -154,6 +175,7 @@ impl Sessions {
             sent_at: cx.now.as_millis() as u64,
             echo: self.peers.get(&to.node).and_then(|session| session.sent_at),
             silences,
+            archiving,
             report,
             edition,
             view: is_behind.then(|| Box::new(self.directory.clone())),

@@ -1,0 +1,50 @@
+//! Carries what the [shipper](crate::shipper) of each sequencer tells the others, so that a leader that cannot archive finds one that can.
+
+use super::parts::hold::Hold;
+use super::{Group, Standing};
+use std::time::Duration;
+use tallow_protocol::NodeId;
+use tallow_protocol::message::peer::Archiving;
+
+/// A sequencer's part in replacing a leader that cannot archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) enum Relief {
+    #[default]
+    None,
+    /// It is that leader.
+    Wanted,
+    /// It follows that leader, and the archive works for it.
+    Offered,
+}
+
+impl Group {
+    pub fn set_relief(&mut self, relief: Relief) {
+        self.relief = relief;
+    }
+
+    /// For its next hello.
+    pub(super) fn archiving(&self) -> Archiving {
+        match self.relief {
+            _ if self.is_elected() => {
+                Archiving::Leading { end: self.hold().and_then(Hold::written), is_stuck: self.relief == Relief::Wanted }
+            }
+            Relief::Offered => Archiving::Able,
+            _ => Archiving::Quiet,
+        }
+    }
+
+    /// Whether its leader has ceased to archive, and this node could be elected in its place.
+    pub fn may_relieve(&self, now: Duration) -> bool {
+        let is_stuck =
+            |leader| matches!(self.sessions.archiving(leader, now), Archiving::Leading { is_stuck: true, .. });
+        self.leader().is_some_and(is_stuck) && self.standing() == Standing::Follower && self.may_stand()
+    }
+
+    /// The voters that say that the archive works for them.
+    pub fn able_voters(&self, now: Duration) -> Vec<NodeId> {
+        self.other_voters()
+            .into_iter()
+            .filter(|voter| self.sessions.archiving(*voter, now) == Archiving::Able)
+            .collect()
+    }
+}

@@ -1,0 +1,87 @@
+//! A leader that cannot archive hands over to a sequencer that can, and to no other (field-11).
+
+use crate::archive::{archived_keys, bank, clears, is_archived, sorted};
+use crate::at_risk::limited_bank;
+use crate::rig::{Rig, VOTERS, keys_of, ms};
+use tallow_archive::Condition;
+
+fn term(rig: &Rig) -> u64 {
+    VOTERS.iter().filter(|id| rig.is_up(**id)).map(|id| rig.status(*id).term).max().unwrap()
+}
+
+#[test]
+fn the_lead_goes_straight_to_the_one_sequencer_that_reaches_the_bucket_and_stays_there() {
+    for (seed, at_risk) in (0..12).zip([None, Some(0), Some(1000)].into_iter().cycle()) {
+        let (mut rig, bucket) = at_risk.map_or_else(|| bank(seed), |limit| limited_bank(seed, limit));
+        rig.run(ms(1000));
+        let ([leader, one, other], before) = (rig.roles(), term(&rig));
+        let (able, unable) = if seed % 2 == 0 { (one, other) } else { (other, one) };
+        bucket.cut_off([leader, unable]);
+        assert!(clears(&mut rig, 0, 6000));
+        rig.run(ms(5000));
+        assert!(archived_keys(&bucket).contains(&keys_of(0..1)[0]), "nothing is archived");
+        assert_eq!(is_archived(&mut rig, 500), Some(true));
+        rig.run(ms(60_000));
+        assert_eq!((rig.leader(), term(&rig)), (able, before + 1));
+        assert!(rig.status(unable).alarms.join("").contains("if no other sequencer can use it"));
+    }
+}
+
+#[test]
+fn the_lead_stays_through_an_outage_of_the_bucket_and_its_end() {
+    for (seed, condition) in (0..12).zip([Condition::Down, Condition::Full].into_iter().cycle()) {
+        let (mut rig, bucket) = if seed < 6 { bank(seed) } else { limited_bank(seed, 0) };
+        rig.run(ms(1000));
+        let before = term(&rig);
+        bucket.set_condition(condition);
+        rig.run(ms(20_000 + 170 * seed));
+        bucket.set_condition(Condition::Sound);
+        rig.run(ms(10_000));
+        assert_eq!((term(&rig), is_archived(&mut rig, 500)), (before, Some(true)));
+    }
+}
+
+#[test]
+fn hand_overs_die_down_if_trials_pass_and_writes_fail() {
+    let (mut rig, bucket) = bank(1);
+    rig.run(ms(1000));
+    let before = term(&rig);
+    bucket.set_condition(Condition::OverQuota);
+    rig.run(ms(30_000));
+    assert_eq!(term(&rig), before + 2, "each sequencer tries once");
+    rig.run(ms(570_000));
+    assert!(term(&rig) <= before + 15, "{} hand-overs in ten minutes", term(&rig) - before);
+
+    // Once anyone has written, each is trusted again.
+    bucket.set_condition(Condition::Sound);
+    rig.run(ms(3000));
+    bucket.cut_off([rig.leader()]);
+    rig.run(ms(6000));
+    assert_eq!(is_archived(&mut rig, 500), Some(true));
+}
+
+#[test]
+fn the_lead_returns_to_a_sequencer_whose_way_is_mended() {
+    let (mut rig, bucket) = bank(2);
+    rig.run(ms(1000));
+    for round in 0..6 {
+        let [_, able, _] = rig.roles();
+        bucket.cut_off(VOTERS.into_iter().filter(|id| *id != able));
+        rig.run(ms(6000));
+        assert_eq!((rig.leader(), is_archived(&mut rig, 500)), (able, Some(true)), "in round {round}");
+    }
+}
+
+#[test]
+fn a_leader_whose_calls_hang_hands_over() {
+    let (mut rig, bucket) = bank(3);
+    rig.run(ms(1000));
+    let leader = rig.leader();
+    bucket.set_latency(ms(60_000));
+    rig.commit(0..1);
+    rig.run(ms(500));
+    // The followers' next looks are not due yet.
+    bucket.set_latency(ms(0));
+    rig.run(ms(14_000));
+    assert!(rig.leader() != leader && archived_keys(&bucket) == sorted(keys_of(0..1)));
+}
