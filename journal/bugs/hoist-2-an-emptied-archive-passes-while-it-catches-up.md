@@ -5,5 +5,6 @@
 - **Cause.** A new place was refused until it held the entry that named it. A place that keeps its name is not named again.
 - **Fix.** A place that was offered or reserved is also refused until one object has reached the end of the leader's log.
 - **Cost.** It caused [mortise-2](mortise-2-spends-clear-on-a-refused-object.md). After a power cut while it catches up, `recover --disks-are-current` needs `--without archive`.
-- **What is left.** A first archive that a leader begins by itself, without `apply`, still passes while it catches up. It cannot say that it is arriving, since in a bank that never had an archive that same mark means [attic-6](attic-6-stale-bundle-restarts-archive.md).
-- **Tests.** `an_emptied_archive_is_refused_until_it_has_caught_up`. What is left has `a_first_archive_is_refused_until_it_has_caught_up`, marked as expected to fail.
+- **Second fix.** That left a first archive which a leader begins without `apply`, since there the same mark meant [attic-6](attic-6-stale-bundle-restarts-archive.md). Now that bundles have a stamp, every place is refused until one object has reached the log's end.
+  A bank that has spent nothing is exempt. Without that, a power cut between a new bank's first two objects made `recover --disks-are-current` refuse, as a test on a busy machine showed.
+- **Tests.** `an_emptied_archive_is_refused_until_it_has_caught_up`, `a_first_archive_is_refused_until_it_has_caught_up`.

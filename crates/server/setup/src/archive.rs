@@ -23,11 +23,14 @@ pub struct ArchiveAccess {
     /// What a new bank begins with. Afterwards only its log says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at_risk: Option<u64>,
+    /// Releases from 0.7.0 on set it. See [`Archive::unstamped`].
+    #[serde(default)]
+    pub is_stamped: bool,
 }
 
 impl ArchiveAccess {
-    /// The key follows from the secrets that every copy of the vault has had since the bank was created. So no backup of the
-    /// vault is too old to open the archive.
+    /// The key follows from secrets that never change, so an old backup of the vault opens the archive too. Only a bank from before
+    /// release 0.6.0 [gains one](Vault::add_archive_secret), once.
     pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
         let access = |s3: &crate::plan::PlannedS3| {
             let (key_id, secret) = credentials::read(&s3.credentials)?;
@@ -41,10 +44,11 @@ impl ArchiveAccess {
         };
         Ok(Self {
             url: planned.url.clone(),
-            key: vault.keys.archive_key(planned.key_number, vault.archive_secret.as_ref()),
+            key: vault.archive_key(planned.key_number),
             s3: planned.s3.as_ref().map(access).transpose()?,
             base_seconds: planned.base_seconds,
             at_risk: planned.at_risk,
+            is_stamped: true,
         })
     }
 
@@ -66,6 +70,11 @@ impl ArchiveAccess {
     /// Whether it names the place that a plan does.
     pub fn is_at(&self, planned: &PlannedArchive) -> bool {
         self.url == planned.url && self.s3.as_ref().map(|it| &it.endpoint) == planned.s3.as_ref().map(|it| &it.endpoint)
+    }
+
+    /// Whether it encrypts with the same key.
+    pub fn has_key_of(&self, other: &Self) -> bool {
+        self.key == other.key
     }
 
     /// Whether it has the same server, region and access key.

@@ -2,8 +2,9 @@
 
 use crate::bundle::{self, AUTHORITIES, IDENTITY};
 use crate::error::{At, Error};
-use crate::keys::{KeyFile, Secret};
+use crate::keys::Secret;
 use crate::{Roster, SignerKeys, files};
+use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use tallow_admin::Holdings;
@@ -18,6 +19,21 @@ const ARCHIVE_SECRET: &str = "archive-secret.json";
 /// In format version 1, the other authority after the first and after the second step of a rotation.
 const VERSION_1_OTHERS: [(u64, &str); 2] = [(1, "authority-next.pem"), (2, "authority-last.pem")];
 
+/// What keeps a thief of a signer from deriving the archive's keys.
+#[derive(Serialize, Deserialize)]
+struct ArchiveSecret {
+    key: Secret,
+    /// The keys with lower numbers were in use before the vault had it, and so do not depend on it.
+    #[serde(default)]
+    first_key_number: u32,
+}
+
+impl ArchiveSecret {
+    fn fingerprint(&self) -> Fingerprint {
+        tallow_signer::seed_fingerprint(self.key.bytes())
+    }
+}
+
 /// The folder `vault/`. With it and `bank.toml`, all else but the treasury's key and the nodes' data can be restored.
 pub struct Vault {
     path: PathBuf,
@@ -31,8 +47,8 @@ pub struct Vault {
     pub authorities: Authorities,
     /// The program of the bank's last upgrade, if the log has shown one.
     pub program: Option<Fingerprint>,
-    /// What keeps a thief of a signer from deriving the archive's keys. A bank from before release 0.6.0 has none.
-    pub(crate) archive_secret: Option<Secret>,
+    /// A bank from before release 0.6.0 has none until its next key.
+    archive_secret: Option<ArchiveSecret>,
     /// Every authority that this vault has made, whether or not it is still trusted.
     authority_keys: BTreeMap<Fingerprint, KeyedCertificate>,
     /// Two commands at once could lose a seed.
@@ -46,7 +62,7 @@ impl Vault {
         let authorities = Authorities::sole(authority.fingerprint().at(&file)?, 0);
         genesis.registry.access.authorities = authorities.clone();
         keys.write(&path)?;
-        files::write_json(&path.join(ARCHIVE_SECRET), &KeyFile { key: Secret::generate() })?;
+        files::write_json(&path.join(ARCHIVE_SECRET), &ArchiveSecret { key: Secret::generate(), first_key_number: 0 })?;
         bundle::write_genesis(&path, &genesis)?;
         bundle::write_keyed(&file, &authority)?;
         roster.write(&path)?;
@@ -63,12 +79,8 @@ impl Vault {
         let authority_keys = read_authority_keys(&path)?;
         let (mut roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
         let file = path.join(ARCHIVE_SECRET);
-        let archive_secret = file
-            .try_exists()
-            .at(&file)?
-            .then(|| files::read_secret_json(&file).map(|KeyFile { key }| key))
-            .transpose()?;
-        let found = archive_secret.as_ref().map(|secret| tallow_signer::seed_fingerprint(secret.bytes()));
+        let archive_secret = file.try_exists().at(&file)?.then(|| files::read_secret_json(&file)).transpose()?;
+        let found = archive_secret.as_ref().map(ArchiveSecret::fingerprint);
         if roster.archive_secret_fingerprint.is_some_and(|known| Some(known) != found) {
             return Err(Error::file(&file, "it is missing or damaged; take it from any backup of this vault"));
         }
@@ -106,6 +118,26 @@ impl Vault {
         let seed = self.keys.add_seed();
         self.keys.write(&self.path)?;
         Ok(seed)
+    }
+
+    /// Whether it has the secret that keeps the archive's keys from a thief of a signer.
+    pub fn has_archive_secret(&self) -> bool {
+        self.archive_secret.is_some()
+    }
+
+    /// Makes that secret durably, for the keys from this number on, unless it has one. Earlier copies of the vault cannot derive
+    /// those keys, so the bank must not be using any of them yet.
+    pub fn add_archive_secret(&mut self, first_key_number: u32) -> Result<(), Error> {
+        let secret =
+            self.archive_secret.get_or_insert_with(|| ArchiveSecret { key: Secret::generate(), first_key_number });
+        files::write_json(&self.path.join(ARCHIVE_SECRET), secret)?;
+        self.roster.archive_secret_fingerprint = Some(secret.fingerprint());
+        Ok(())
+    }
+
+    pub(crate) fn archive_key(&self, number: u32) -> Secret {
+        let secret = self.archive_secret.as_ref().filter(|secret| number >= secret.first_key_number);
+        self.keys.archive_key(number, secret.map(|secret| &secret.key))
     }
 
     /// The key for receipts that follows from one of its seeds.

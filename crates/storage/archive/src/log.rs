@@ -248,9 +248,10 @@ impl Archive {
     }
 
     /// Leaves an operator's word that a leader may take up this place, though the bank's archive cannot be told. It lapses if the
-    /// log names any archive after `log_end`.
+    /// log names any archive after `log_end`. The place may be an old copy, so restores refuse it until the log has arrived.
     pub fn begin_anew(&self, log_end: Edition) -> Result<(), Error> {
-        let is_written = self.amend(|state| TipState { offered_at: Some(log_end), at_risk: None, ..state })?;
+        let offer = |state| TipState { offered_at: Some(log_end), is_abandoned: true, at_risk: None, ..state };
+        let is_written = self.amend(offer)?;
         if is_written { Ok(()) } else { Err(io::Error::other("a bank keeps writing there").into()) }
     }
 

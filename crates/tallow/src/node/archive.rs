@@ -1,10 +1,12 @@
 //! Keeps a sequencer or a store on the archive that its bundle names, with no restart.
 
+use super::staged::OwnProgram;
 use anyhow::Result;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallow_archive::Archive;
-use tallow_setup::{ArchiveAccess, Bundle};
+use tallow_protocol::Role;
+use tallow_setup::{ArchiveAccess, Bundle, program};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
@@ -14,12 +16,16 @@ pub type Opened = Option<(Archive, u64)>;
 pub struct ArchiveWatcher {
     bundle: PathBuf,
     access: Option<ArchiveAccess>,
+    /// Whether it heeds that a bundle has no stamp.
+    needs_stamp: bool,
     pub at_risk: Option<u64>,
 }
 
 impl ArchiveWatcher {
     pub fn open(bundle: &Bundle) -> Result<(Self, Opened)> {
-        let mut watcher = Self { bundle: bundle.path.clone(), access: None, at_risk: None };
+        // Only a leader tells the log where the archive is.
+        let needs_stamp = bundle.member.role == Role::Sequencer && !is_from_upgrade(bundle)?;
+        let mut watcher = Self { bundle: bundle.path.clone(), access: None, needs_stamp, at_risk: None };
         let opened = watcher.changed()?.flatten();
         Ok((watcher, opened))
     }
@@ -28,10 +34,14 @@ impl ArchiveWatcher {
         let mut access = ArchiveAccess::read(&self.bundle)?;
         // A new limit comes through the log, and is no reason to open the archive again.
         self.at_risk = access.as_mut().and_then(|it| it.at_risk.take());
+        access.iter_mut().for_each(|it| it.is_stamped |= !self.needs_stamp);
         if access == self.access {
             return Ok(None);
         }
-        let opened = access.as_ref().map(|it| it.open().map(|archive| (archive, it.base_seconds))).transpose()?;
+        let open = |it: &ArchiveAccess| {
+            it.open().map(|archive| (if it.is_stamped { archive } else { archive.unstamped() }, it.base_seconds))
+        };
+        let opened = access.as_ref().map(open).transpose()?;
         tracing::info!(url = opened.as_ref().map_or("none", |(archive, _)| archive.url()), "taking up the archive");
         self.access = access;
         Ok(Some(opened))
@@ -49,4 +59,14 @@ impl ArchiveWatcher {
             changed.into_iter().flatten().for_each(&take_up);
         }
     }
+}
+
+/// Whether an earlier release has written the bundle, and has put this very program in it. Then `tallow upgrade` has had it copied
+/// from the operator's folder, which is all that a stamp shows.
+fn is_from_upgrade(bundle: &Bundle) -> Result<bool> {
+    if ArchiveAccess::read(&bundle.path)?.is_none_or(|access| access.is_stamped) {
+        return Ok(false);
+    }
+    let staged = program::staged_in(&bundle.path)?;
+    Ok(!staged.is_empty() && OwnProgram::open()?.fingerprint().is_some_and(|own| staged.contains_key(&own)))
 }

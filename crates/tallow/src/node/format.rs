@@ -7,7 +7,7 @@ use std::time::SystemTime;
 use tallow_admin::{Founder, FounderDisk, Refusal};
 use tallow_disk::{Disk, OsDisk};
 use tallow_protocol::Role;
-use tallow_setup::Bundle;
+use tallow_setup::{ArchiveAccess, Bundle};
 
 /// Is in the data folder from before the permit is used until the log is whole, so that a second run can finish.
 const UNFINISHED: &str = "formatting";
@@ -79,6 +79,11 @@ pub fn format(bundle: &Bundle, used_permits: Option<&Path>) -> Result<Result<(),
     if let Err(refusal) = (Founder { disk: state, permit: bundle.permit()?, has_used_permit, now }).check() {
         return Ok(Err(refusal));
     }
+    ensure!(
+        ArchiveAccess::read(&bundle.path)?.is_none_or(|access| access.is_stamped),
+        "an earlier release wrote the bundle of {}, so the bank would begin without its archive; run `tallow bundles`, and copy them again",
+        bundle.member.name
+    );
     disk.create(UNFINISHED)?;
     disk.sync_names()?;
     match bundle.use_permit(used_permits) {

@@ -70,6 +70,7 @@ pub fn run(options: Options) -> Result<()> {
         return Ok(());
     }
 
+    let archive = archive.with_secret(plan, &mut checked.vault)?;
     archive.prepare(plan)?;
     options.without.begin_anew(&operator, &checked.vault)?;
     archive.lift_limit(&operator, &checked.vault)?;
@@ -111,7 +112,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     let mut checked = Checked::open(&operator, GLANCE)?;
     if let Some(archive) = vet(&operator, &mut checked)? {
         archive.refuse_move(&without)?;
-        archive.prepare(&operator.plan)?;
+        archive.with_secret(&operator.plan, &mut checked.vault)?.prepare(&operator.plan)?;
     } else {
         archive_change::keep_needed_archive(&operator)?;
         follow_archive(&operator.plan, &mut checked.vault)?;

@@ -65,7 +65,9 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
             "unreadable": found.unreadable,
         }))?;
     } else if end.is_none() && damage.is_empty() && found.unreadable.is_empty() {
-        print(format_args!("{url} HOLDS NO LOG under this bank's key; check `url` and `key_number`."))?;
+        print(format_args!(
+            "{url} HOLDS NO LOG under this bank's key; check `url` and `key_number`, and use the newest copy of vault/."
+        ))?;
     } else {
         if let Some((position, time)) = end {
             let time = tallow_protocol::format_time(time);
@@ -142,7 +144,7 @@ pub fn donor(
         if donor.as_ref().and_then(|it| it.summary().ledger.archive).is_some_and(|named| !archive.is_named(named)) {
             eprintln!("{}", super::archive_change::UNTOLD);
         }
-        donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`"))
+        donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`, and use the newest copy of vault/"))
     };
     let is_past_proof = options.accepted_loss.is_some() || options.disks_are_current;
     let opened = match (folder.archive()?, &plan.archive) {

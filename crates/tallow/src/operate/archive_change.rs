@@ -107,12 +107,14 @@ pub struct Change {
     /// Whether the bundles here reach the new archive in just the same way, with the same credentials.
     is_bundled: bool,
     new_at_risk: Option<u64>,
+    /// Whether the plan begins a new key, and the vault has no secret yet to keep that from a thief of a signer.
+    lacks_secret: bool,
 }
 
 impl Change {
     pub fn work_out(operator: &Operator, vault: &Vault) -> Result<Self> {
         let plan = &operator.plan;
-        let old = run_with_vault(operator, vault, ReadArchive)?;
+        let mut old = run_with_vault(operator, vault, ReadArchive)?;
         ensure!(
             old.named.is_none() || plan.archive.is_some() || plan.declines_archive && plan.dev,
             "the bank has an archive and bank.toml names none, so nothing was changed. Use the newer bank.toml. Only a bank \
@@ -122,9 +124,31 @@ impl Change {
         let bundled =
             plan.nodes.iter().find_map(|node| ArchiveAccess::read(&operator.folder.bundle_path(node)).ok()?);
         let is_bundled = access.as_ref().zip(bundled).is_some_and(|(access, bundled)| access.calls_like(&bundled));
-        let new = access.as_ref().map(ArchiveAccess::open);
+        let new = access.as_ref().map(ArchiveAccess::open).transpose()?;
+        let target = new.as_ref().map(Archive::fingerprint);
+        // Release 0.5.0 named no server, so the plan's is the bank's.
+        if new.as_ref().zip(old.named).is_some_and(|(new, named)| new.is_named(named)) {
+            old.named = target;
+        }
+        let is_in_use = [old.named, old.next.flatten(), old.used.as_ref().map(|it| it.fingerprint)].contains(&target);
+        let has_had_key = |access: &ArchiveAccess| {
+            operator.folder.archive().is_ok_and(|last| last.is_some_and(|it| it.has_key_of(access)))
+        };
+        let lacks_secret =
+            !vault.has_archive_secret() && !is_in_use && access.as_ref().is_some_and(|it| !has_had_key(it));
         let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
-        Ok(Self { old, new: new.transpose()?, is_bundled, new_at_risk })
+        Ok(Self { old, new, is_bundled, new_at_risk, lacks_secret })
+    }
+
+    /// Gives the vault of a bank from before release 0.6.0 its secret, if a new key begins. That changes the key, so it comes
+    /// before anything is written to the archive.
+    pub fn with_secret(self, plan: &Plan, vault: &mut Vault) -> Result<Self> {
+        let Some(planned) = plan.archive.as_ref().filter(|_| self.lacks_secret) else { return Ok(self) };
+        vault.add_archive_secret(planned.key_number)?;
+        print(
+            "vault/ has a new secret for the archive's key. Back it up again: no earlier copy opens the new archive.",
+        )?;
+        Ok(Self { new: Some(ArchiveAccess::new(planned, vault)?.open()?), lacks_secret: false, ..self })
     }
 
     fn target(&self) -> Option<Fingerprint> {
@@ -173,7 +197,9 @@ impl Change {
     }
 
     pub fn settings(&self) -> [Setting; 2] {
-        settings((self.old.named, self.old.at_risk), (self.target(), self.new_at_risk))
+        // A leader writes to a new bank's archive a moment before it names it.
+        let begun = self.old.used.as_ref().filter(|used| !used.is_misplaced).map(|used| used.fingerprint);
+        settings((self.old.named.or(begun), self.old.at_risk), (self.target(), self.new_at_risk))
     }
 
     pub fn describe(&self) -> Result<()> {

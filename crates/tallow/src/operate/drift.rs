@@ -41,7 +41,7 @@ pub fn refuse(settings: &[Setting], agreed: &BTreeMap<String, String>) -> Result
     let stale = list(settings.iter().filter(is_stale));
     ensure!(
         stale.is_empty(),
-        "the bank has changed since this bank.toml was applied, and nothing was undone: {}.\nUse the newer bank.toml; `tallow \
+        "the bank has changed since this bank.toml was applied, and nothing was undone: {}.\nUse the newer bank.toml and vault/; `tallow \
          changes` says whose that is. To undo this on purpose, add --overwrite.",
         stale
     );

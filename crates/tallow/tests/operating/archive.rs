@@ -155,16 +155,9 @@ fn the_secrets_of_a_signer_do_not_yield_the_archives_key() {
     let place = Place::new();
     let bank = Bank::start(&[&place.flag()]);
     let plan = Plan::read(&bank.dir().join("bank.toml")).unwrap();
-    let last_object = || {
-        let vault = BankFolder::new(bank.dir()).unwrap().vault(&plan).unwrap();
-        ArchiveAccess::new(plan.archive.as_ref().unwrap(), &vault).unwrap().open().unwrap().tip().unwrap().number
-    };
-    until("an archived object", || last_object() > 0);
-    _ = fs::remove_file(bank.dir().join("vault/archive-secret.json"));
-    let roster = bank.dir().join("vault/roster.json");
-    let unaware = fs::read_to_string(&roster).unwrap().replace("archive_secret_fingerprint", "unread");
-    fs::write(roster, unaware).unwrap();
-    assert_eq!(last_object(), 0);
+    until("an archived object", || opens(bank.dir(), &plan));
+    remove_archive_secret(&bank);
+    assert!(!opens(bank.dir(), &plan));
 }
 
 #[test]
@@ -182,4 +175,60 @@ fn a_thief_of_a_store_cannot_forge_the_archives_books() {
     _ = archive.append(&tip, tip.state.clone(), Vec::new(), Some(books));
     let donor = ArchiveDonor::open(archive, |call| call(), false, |_| {}).ok().flatten();
     assert!(donor.is_none_or(|it| it.summary().ledger.fees != 12345), "a restore takes forged books");
+}
+
+/// Whether the key that this folder's vault derives finds a log in the plan's archive.
+fn opens(folder: &std::path::Path, plan: &Plan) -> bool {
+    let mut vault = None;
+    // A child that another test is starting may hold the vault's lock for a moment after this one has dropped it.
+    until("the vault", || {
+        vault = BankFolder::new(folder).unwrap().vault(plan).ok();
+        vault.is_some()
+    });
+    let archive = ArchiveAccess::new(plan.archive.as_ref().unwrap(), &vault.unwrap()).unwrap().open().unwrap();
+    archive.tip().unwrap().number > 0
+}
+
+/// Takes the secret out of a vault, which is then as releases before 0.6.0 made it.
+fn remove_archive_secret(bank: &Bank) {
+    fs::remove_file(bank.dir().join("vault/archive-secret.json")).unwrap();
+    let roster = bank.dir().join("vault/roster.json");
+    let unaware = fs::read_to_string(&roster).unwrap().replace("archive_secret_fingerprint", "unread");
+    fs::write(roster, unaware).unwrap();
+}
+
+/// A vault without the secret has just what a thief of a signer has (kb-4).
+#[test]
+fn an_old_bank_gets_the_vaults_secret_with_its_first_archive_or_its_next_key() {
+    for has_archive in [false, true] {
+        let (place, other, mut bank) = (Place::new(), Place::new(), Bank::start(&[]));
+        remove_archive_secret(&bank);
+        if has_archive {
+            bank.restart(&[&other.flag()]);
+            bank.run(&["apply"]);
+            // A move keeps the key, so every copy of the vault still opens the archive.
+            bank.edit_plan(|plan| plan.replace(&other.url(), &place.url()));
+            assert!(!bank.run(&["apply"]).contains("new secret"));
+        }
+        let old = crate::keys::copy_of(&bank, &["vault", "admin"]);
+        let first_plan = Plan::read(&bank.dir().join("bank.toml")).unwrap();
+        bank.edit_plan(|plan| match has_archive {
+            true => plan.replace("[archive]", "[archive]\nkey_number = 2"),
+            false => plan + &place.section(),
+        });
+        bank.run(&["apply", "--dry-run"]);
+        assert!(!bank.dir().join("vault/archive-secret.json").exists());
+        assert!(bank.run(&["apply"]).contains("Back it up again"));
+        assert!(!bank.run(&["apply"]).contains("new secret"));
+        bank.await_health();
+        assert_eq!(verification(&bank)["sound"], true);
+
+        let plan = Plan::read(&bank.dir().join("bank.toml")).unwrap();
+        assert!(opens(bank.dir(), &plan) && !opens(old.path(), &plan), "a thief of a signer can open the archive");
+        assert!(!has_archive || opens(bank.dir(), &first_plan), "the earlier key is lost");
+        // Another operator's older vault must not take the bank back to a key without the secret.
+        fs::copy(bank.dir().join("bank.toml"), old.path().join("bank.toml")).unwrap();
+        fail(old.path(), &["apply"], "Use the newer bank.toml and vault/");
+        fail(old.path(), &["bundles"], "only `tallow apply` moves the archive");
+    }
 }

@@ -160,3 +160,31 @@ fn a_copy_of_an_archive_that_was_being_left_can_be_restored_on_an_operators_word
     until("the recovery to end", || !recover.is_running());
     paid.still_stands(&rig.gateways());
 }
+
+/// An earlier release's bundle may name an archive that release 0.5.0 has stopped (attic-6).
+#[test]
+fn a_bundle_without_a_stamp_begins_no_archive_unless_an_upgrade_has_brought_it() {
+    for is_from_upgrade in [false, true] {
+        let (place, mut rig) = (Place::new(), Rig::new(&[]));
+        rig.end("all", Signal::TERM);
+        rig.edit_plan(|plan| plan + &place.section());
+        fs::create_dir(place.folder()).unwrap();
+        rig.run(&["bundles"]);
+        let folder = tallow_setup::BankFolder::new(rig.dir()).unwrap();
+        for file in folder.bundle_paths().unwrap().iter().map(|it| it.join("archive.json")).filter(|it| it.exists()) {
+            let unstamped = fs::read_to_string(&file).unwrap().replace("is_stamped", "unread");
+            tallow_setup::write_atomically(&file, unstamped.as_bytes()).unwrap();
+        }
+        is_from_upgrade.then(|| folder.stage(TALLOW.as_ref()).unwrap());
+        rig.start("all");
+        if !is_from_upgrade {
+            until("the alarm", || rig.status()["alarms"].to_string().contains("run `tallow bundles`"));
+            // A command that waits for the archive knows that there is none.
+            rig.run(&["pause", "payouts"]);
+            rig.run(&["resume", "payouts"]);
+            assert_eq!(fs::read_dir(place.folder()).unwrap().count(), 0, "an old bundle began an archive");
+            rig.run(&["bundles"]);
+        }
+        until("a sound archive", || verification(&rig)["sound"] == true);
+    }
+}

@@ -411,8 +411,8 @@ fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_o
     old.format();
     old.start();
     succeed(old.dir(), &["status", "--wait=2min"]);
-    let [spent, unspent] =
-        ["1", "2"].map(|amount| read_token(&old.client(), &succeed(old.dir(), &["issue", amount])).coins);
+    let [spent, unspent] = ["1", "2"]
+        .map(|amount| read_token(&old.client(), &succeed(old.dir(), &["issue", amount, "--order=new"])).coins);
     let paid = Paid::new(&old.client(), spent);
     // A change exits only once all before it is archived.
     succeed(old.dir(), &["apply"]);
@@ -435,7 +435,7 @@ fn the_vault_and_the_archive_make_a_bank_at_new_addresses_and_shut_out_the_old_o
     new.nodes.clear();
     new.start();
     succeed(new.dir(), &["status", "--wait=2min"]);
-    succeed(new.dir(), &["issue", "4"]);
+    succeed(new.dir(), &["issue", "4", "--order=new"]);
     succeed(new.dir(), &["audit"]);
 
     // lever-3, lever-16: an empty disk knows only the addresses with which the bank began.

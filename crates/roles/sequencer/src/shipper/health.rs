@@ -102,6 +102,7 @@ impl Shipper {
             seconds_behind: archived.map(|it| state.view().time.saturating_sub(it.time)),
             value_behind: state.ledger.spent().saturating_sub(archived.map_or(0, |it| it.spent)),
             is_complete: self.is_complete(),
+            is_misplaced: self.is_misplaced(&group.replicated().ledger),
             is_abandoned: archived.is_some_and(|it| self.has_left(it, group)),
         })
     }
@@ -118,6 +119,11 @@ impl Shipper {
         let ledger = &group.replicated().ledger;
         let is_next = ledger.next_archive == Some(self.archive.as_ref().map(Archive::fingerprint));
         if self.is_misplaced(ledger) && !is_next && group.is_serving() {
+            if self.archive.as_ref().is_some_and(|archive| !archive.is_stamped()) {
+                let cause =
+                    "its bundle is from an earlier release, and the log does not confirm the archive that it names";
+                return Some(format!("{cause}; run `tallow bundles`, and copy the bundles"));
+            }
             let cause = match ledger.archive {
                 Some(_) => format!("its bundle lacks the archive that the bank has, so {waits} while it leads"),
                 None => "its bundle names an archive that the bank has left".into(),

@@ -9,7 +9,7 @@
 use super::{Shipper, shuts_out};
 use crate::group::Group;
 use crate::state::State;
-use tallow_archive::{Tip, TipState};
+use tallow_archive::{Archive, Tip, TipState};
 use tallow_protocol::{Command, Fingerprint, Ledger, Mark};
 
 impl Shipper {
@@ -20,15 +20,9 @@ impl Shipper {
     /// Whether the log and this node's bundle differ. It then writes nothing, and no commit counts on its archive.
     pub(super) fn is_misplaced(&self, ledger: &Ledger) -> bool {
         match ledger.archive {
-            None => self.archive.is_some() && (!ledger.never_had_archive() || self.was_stopped(ledger)),
+            None => self.archive.as_ref().is_some_and(|archive| !may_begin(archive, ledger)),
             named => !self.is_own(named),
         }
-    }
-
-    /// Whether release 0.5.0 stopped this node's archive, in a bank whose books show none. Only the place itself says so.
-    fn was_stopped(&self, ledger: &Ledger) -> bool {
-        let end = self.catalogue.as_ref().map(|it| &it.tip.state);
-        ledger.at_risk.is_none() && end.is_some_and(|it| it.is_abandoned && it.mark.position > 0)
     }
 
     /// Whether the bank has gone on without this node's archive, which ends so.
@@ -42,9 +36,9 @@ impl Shipper {
     /// it has caught up with the `replicated` log.
     pub(super) fn abandons(&self, tip: &TipState, mark: &Mark, replicated: &State) -> bool {
         let ledger = &replicated.ledger;
-        // On a first archive the mark would read as that of release 0.5.0.
-        let is_behind = *mark != replicated.mark() && !ledger.never_had_archive();
-        let is_arriving = (tip.is_abandoned || tip.offered_at.is_some()) && is_behind;
+        // An archive that begins before the bank's first spend only lags, as any other does.
+        let is_begun_late = tip.mark.position == 0 && ledger.spent() > 0;
+        let is_arriving = (is_begun_late || tip.is_abandoned || tip.offered_at.is_some()) && *mark != replicated.mark();
         is_arriving || ledger.next_archive.is_some_and(|next| !self.is_own(next))
     }
 
@@ -80,6 +74,12 @@ impl Shipper {
         let is_named = if named.is_some() { self.is_own(named) } else { !self.is_misplaced(ledger) };
         (is_named || self.is_own(next.flatten()) || self.is_meant(tip, ledger)) && !shuts_out(&tip.state, group)
     }
+}
+
+/// Whether a leader may begin this as the bank's first archive. If release 0.5.0 stopped an archive, the books look as if there
+/// never was one, and have no `at_risk`.
+fn may_begin(archive: &Archive, ledger: &Ledger) -> bool {
+    ledger.never_had_archive() && (archive.is_stamped() || ledger.at_risk.is_some())
 }
 
 /// The log hears of a place only once that holds an object. So an empty one is some other place, such as a mount point without

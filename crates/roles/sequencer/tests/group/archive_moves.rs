@@ -143,52 +143,46 @@ fn a_copy_that_no_recovery_has_read_is_taken_up_only_on_an_operators_word() {
     assert!(clears_with(&mut rig, &copy, 2) && !loses(&copy, 2));
 }
 
+/// That release left the books of a bank that never had an archive, and marked the place only if it could reach it (attic-6).
 #[test]
-#[ignore = "known bug: attic-6"]
-#[should_panic(expected = "an old bundle started the archive again")]
 fn an_archive_that_release_0_5_0_stopped_stays_stopped() {
-    let (mut rig, _) = bank(8);
-    rig.run(ms(1000));
-    rig.propose(Command::SetArchive(None));
-    rig.run(ms(2000));
-    let leader = rig.leader();
-    assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
+    for (seed, fate) in [(8, "unmarked"), (9, "marked"), (10, "emptied")] {
+        let (mut rig, bucket) = bank(seed);
+        rig.run(ms(1000));
+        VOTERS.into_iter().for_each(|id| rig.kill(id));
+        (fate == "marked").then(|| bucket.archive().reserve().unwrap());
+        let bucket = if fate == "emptied" { SimBucket::new() } else { bucket };
+        (rig.bucket, rig.is_stamped) = (None, false);
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+        rig.propose(Command::SetArchive(None));
+        let writes = bucket.writes();
+        restart_with(&mut rig, &bucket);
+        rig.run(ms(3000));
+        let leader = rig.leader();
+        assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
+        assert!(bucket.writes() == writes && alarms(&mut rig).contains("run `tallow bundles`"));
+
+        begin_move(&mut rig, &bucket);
+        rig.run(ms(2000));
+        assert_eq!(is_archived(&mut rig, 500), Some(true));
+    }
 }
 
-/// attic-6
+/// That release named an archive without its server, so only a bundle that is known to be current may add it (hoist-1).
 #[test]
-fn an_archive_that_release_0_5_0_stopped_and_marked_stays_stopped() {
-    let (mut rig, bucket) = bank(9);
-    rig.run(ms(1000));
-    VOTERS.into_iter().for_each(|id| rig.kill(id));
-    // That release left the same mark.
-    bucket.archive().reserve().unwrap();
-    rig.bucket = None;
-    VOTERS.into_iter().for_each(|id| rig.start(id));
-    rig.propose(Command::SetArchive(None));
-    restart_with(&mut rig, &bucket);
-    rig.run(ms(3000));
-    let leader = rig.leader();
-    assert!(rig.status(leader).ledger.archive.is_none(), "an old bundle started the archive again");
-    assert!(alarms(&mut rig).contains("an archive that the bank has left"));
-
-    begin_move(&mut rig, &bucket);
-    rig.run(ms(2000));
-    assert_eq!(is_archived(&mut rig, 500), Some(true));
-}
-
-#[test]
-#[ignore = "known bug: hoist-1"]
-#[should_panic(expected = "a spend was confirmed that the planned server lacks")]
 fn no_commit_counts_on_a_server_that_release_0_5_0_left() {
     // The name of a bucket without a server is the one that release gave it on any.
     let (mut rig, bucket) = limited_bank(10, 0);
     rig.commit(0..1);
     let (left, planned) = (bucket.undamaged().on("first"), bucket.undamaged().on("second"));
-    assert!(
-        !(clears_with(&mut rig, &left, 1) && loses(&planned, 1)),
-        "a spend was confirmed that the planned server lacks"
-    );
+    rig.is_stamped = false;
+    assert!(!clears_with(&mut rig, &left, 1), "a spend was confirmed that the planned server lacks");
+    rig.is_stamped = true;
+    assert!(clears_with(&mut rig, &planned, 2) && !loses(&planned, 2));
+    rig.run(ms(1000));
+    // The log now names the server, as that of release 0.6.0 does, whose bundles have no stamp either.
+    rig.is_stamped = false;
+    assert!(!clears_with(&mut rig, &left, 3) && clears_with(&mut rig, &planned, 4));
 }
 
 /// Whether a restore would at some time take this place without deposit 0, while the leader fills it.
@@ -210,9 +204,8 @@ fn an_emptied_archive_is_refused_until_it_has_caught_up() {
     assert!(!passes_too_early(&mut rig, &emptied), "a restore takes an archive that has not caught up");
 }
 
+/// A leader begins it by itself, so no command has marked the place (hoist-2).
 #[test]
-#[ignore = "known bug: hoist-2"]
-#[should_panic(expected = "a restore takes an archive that has not caught up")]
 fn a_first_archive_is_refused_until_it_has_caught_up() {
     let mut rig = Rig::created(12);
     VOTERS.into_iter().for_each(|id| rig.start(id));
@@ -220,9 +213,8 @@ fn a_first_archive_is_refused_until_it_has_caught_up() {
     assert!(!passes_too_early(&mut rig, &SimBucket::new()), "a restore takes an archive that has not caught up");
 }
 
+/// The offer itself must mark the place, since no leader may ever write there (mortise-1).
 #[test]
-#[ignore = "known bug: mortise-1"]
-#[should_panic(expected = "a restore takes an old copy that no leader has written to")]
 fn an_old_copy_that_is_offered_is_refused_until_it_has_caught_up() {
     let (mut rig, [first, ..]) = places(13);
     let copy = first.undamaged().on("copy");
@@ -254,4 +246,14 @@ fn no_commit_counts_on_an_object_that_a_restore_refuses() {
     }
     rig.until(ms(20_000), |rig| (rig.status(leader).committed > called_off + 2).then_some(())).expect("a commit");
     assert!(!own.archive().tip().unwrap().state.is_abandoned, "a spend counted on an object that a restore refuses");
+}
+
+/// A power cut would otherwise leave a new bank with an archive that `recover` refuses.
+#[test]
+fn an_archive_that_begins_with_its_bank_is_never_refused() {
+    let (mut rig, bucket) = (Rig::created(15), SimBucket::new());
+    bucket.set_latency(ms(20));
+    restart_with(&mut rig, &bucket);
+    assert_eq!(rig.until(ms(3000), |_| bucket.archive().tip().unwrap().state.is_abandoned.then_some(())), None);
+    assert!(bucket.archive().tip().unwrap().number > 1);
 }
