@@ -1,8 +1,20 @@
-# kb-11: an archive that is out of reach cannot be told that the bank has left (open)
+# kb-11: an archive that is out of reach cannot be told that the bank has left (a limit)
 
 - **Found by** a reader (a model) of what the manual of 0.5.0 admits.
 - **How it shows.** A dead bucket is given up, and comes back. A restore from an old `bank.toml` takes it, and later spends are unspent again.
-- **Why no fix is possible.** That restore reads only the old bucket and the old vault. If the region is lost before the bucket returns, neither can have been changed, so the restore cannot tell them from current ones.
-  To forbid giving up a bucket would stop a bank with `at_risk` for ever. `bundles --without archive` says to delete the old one.
-- **Not built.** Nodes could keep the old credentials, and mark the bucket if it returns in time. That would keep stolen or retired keys in use.
+- **Why no fix is possible.** The bucket goes out of reach on Monday, and is back on Friday. The operator has Sunday's copy of `bank.toml` and the vault, and restores on Friday.
+  1. In one run the region was lost on Monday too. The restore must work.
+  2. In another, the bank gave that bucket up on Tuesday, ran on with a new one, and was lost on Thursday. The restore should refuse.
+
+  Nobody could write to the old bucket after Monday, and nothing of the bank's outlives Thursday but the new bucket, which Sunday's copy does not name. So the restore reads the same bytes in both runs.
+  To forbid giving up a bucket would stop a bank with `at_risk` for ever.
+- **What it takes.** A plan from before the change, though the manual says to back that up after each `apply`, and an old archive that was kept, though `bundles --without archive` says to delete it.
+- **Not built.**
+
+  | Option | Why not |
+  |---|---|
+  | Nodes keep the old credentials, and mark the bucket if it returns in time. | It would pass the test, but not the second run. It keeps stolen or retired keys in use. And the old name may be the live bucket's other name, or in a drill the real bank's archive. |
+  | `recover` demands the time at which the bank stopped. | It already prints when the archive ends, before any loss can be accepted. An operator who misses that would copy the time from there. |
+
+- **What to do.** Back up `bank.toml` after giving an archive up, delete the old one if it returns, and compare the time that `recover` prints with the time of the disaster.
 - **Test.** `a_restore_refuses_an_archive_that_was_given_up_while_out_of_reach`, which is expected to fail.
