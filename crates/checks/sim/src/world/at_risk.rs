@@ -69,7 +69,10 @@ impl World {
         if head.term != end.term {
             // A process that started later may be on a backup, which could be started again and again.
             let leader = self.observer.voters.leader_of(head.term.number);
-            let is_heir = leader.is_some_and(|process| archived.risk.witnesses.contains(&process));
+            // One that was resumed from an image cannot tell that from a pause, so it counts as started when its original was.
+            let is_resumed = |id| self.nodes[&id].running.as_ref().is_some_and(|it| !it.age_at_start.is_zero());
+            let is_heir =
+                leader.is_some_and(|process| archived.risk.witnesses.contains(&process) || is_resumed(process.0));
             require!(is_heir, NotSaved, "{head:?} is committed, and nothing was archived since its leader started");
             self.coverage.hit("at_risk: a leader counts on another's object");
         }
