@@ -24,8 +24,25 @@ until the key is replaced again. This also stops a backup that was resumed witho
 
 **Its cost.** A swap's fee for each new key, and one round trip after each start. If the bank is away then, those calls get 503, also for a payment that is saved or has ended.
 
-**What is open.** A shop that has had no coins or no bank since the replacement has told nobody, and its snapshot brings the old key back. No fix is possible for one
-without a bank, since all that knew is on the lost disk. One without coins would need the bank to keep a name for nothing, which anybody could then fill it with.
+**A shop without a coin** cannot make that swap. The order then ended, and was not tried again when coins came, though the manual said so. The server now keeps a list of the keys that
+the bank has not heard of, and tries every ten seconds while the shop has a coin. `--new-key` waits for the swap, and prints `bank_knows`.
 
-**Tests.** `a_restore_does_not_bring_back_a_replaced_key` and `a_snapshot_does_not_bring_back_a_replaced_key`.
-`a_snapshot_does_not_bring_back_a_key_that_was_replaced_while_the_shop_had_no_coins` is expected to fail.
+**The new key brings the news too.** A key is now its number and a tag from the seed. A call with a genuine later key ends the copy's own key, also with no coin and no bank. Money reaches an empty shop through
+orders, and the owner's first new order is such a call.
+
+| Option | Why not |
+|---|---|
+| Accept the later key | It may have leaked and been replaced in its turn, and would then gain a copy that never knew it. |
+| Number the keys 1, 2, 3 | A key that a restored copy makes would be below those that were lost, and any of those could end it. The number is the time. |
+| Exit with 4 until the bank knows | An empty shop could never succeed, nor could step 1 of a restore. A script would drop the only copy of a key that is in force, and try again for ever. |
+| The bank keeps a name for nothing | Anybody could fill its stores. |
+
+## What has no fix
+
+The key was replaced, the bank was never told, a snapshot is served, and nobody has shown it a later key. The old key then works.
+
+**Proof.** Take two runs. In one, the server stops at the moment of the snapshot and starts again. In the other it goes on, replaces the key, sends the bank nothing, and is lost. From the start onwards
+both have the same disk, the same answers from the bank and the same callers. The first must honour the key, or no server could restart without an operator. The second must not.
+
+**Tests.** `a_restore_does_not_bring_back_a_replaced_key`, `a_snapshot_does_not_bring_back_a_replaced_key`, `a_key_that_was_replaced_in_an_empty_shop_is_told_to_the_bank_after_its_first_sale` and
+`the_first_call_with_a_later_key_ends_the_key_of_a_snapshot`. `a_snapshot_that_neither_the_bank_nor_a_caller_can_correct_does_not_bring_back_a_replaced_key` is expected to fail.

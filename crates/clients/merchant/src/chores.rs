@@ -60,6 +60,7 @@ impl Chores {
         }
         let name = self.unvisited.pop().expect("a partition is made with a shop");
         let mut shop = turn.shop(&name)?;
+        crate::keys::tell_bank(&mut shop)?;
         let paid_out = self.paid_out.entry(name.clone()).or_default();
         // While the bank is away, these would pile up until the shop had no room for its orders.
         if paid_out.is_none_or(|last| !shop.working().any(|(key, _)| key == last)) {

@@ -1,8 +1,9 @@
 //! The commands of `tallow merchant`. Results go to standard output as JSON, and remarks to standard error.
 
 use crate::command::{Changes, Command, Words};
+use crate::keys::Keys;
 use crate::merchant::Merchant;
-use crate::profile::{Profile, key_digest, new_key, parse_name};
+use crate::profile::{Profile, key_digest, parse_name};
 use crate::{bank, control, serve};
 use anyhow::{Context, Result, ensure};
 use serde_json::{Value, json};
@@ -15,6 +16,9 @@ use tallow_wallet::{Origin, Seed, Settings, generate_words, random, read_text};
 
 /// How long a command waits for the bank.
 const PATIENCE: Duration = Duration::from_secs(20);
+
+const UNTOLD: &str = "The old key no longer works here, but the bank has not been told yet. The server does that once it \
+                      runs and the shop has a coin. Until then, replace the key again if you restore a snapshot of the disk.";
 
 /// The command line.
 #[derive(Debug, clap::Args)]
@@ -91,7 +95,13 @@ pub fn run(args: Args) -> Result<()> {
             eprintln!("Keep both, since they are shown only once. Whoever has the key or the words has the money.");
             return Ok(());
         }
-        Action::Configure { name, changes } => carry_out(Command::Configure { name, changes })?,
+        Action::Configure { name, changes } => {
+            let shown = carry_out(Command::Configure { name, changes })?;
+            if shown["bank_knows"] == false {
+                eprintln!("{UNTOLD}");
+            }
+            shown
+        }
         Action::Resume => carry_out(Command::Resume)?,
         Action::Shops => carry_out(Command::Shops)?,
         Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,
@@ -121,8 +131,8 @@ fn new_shop(name: String, line: Line, words_file: Option<&Path>) -> Result<(Comm
         receipt_key: bank_key(&line)?,
         seed: Seed(Hex(phrase.to_seed(""))),
     });
-    let key = new_key();
-    let profile = Box::new(Profile { line, key_digest: key_digest(&key), webhook: None, teller: None });
+    let (key, key_number) = Keys::new(&settings).next(0);
+    let profile = Box::new(Profile { line, key_digest: key_digest(&key), key_number, webhook: None, teller: None });
     Ok((Command::AddShop { name, settings, profile, words }, json!({ "key": key, "words": phrase.to_string() })))
 }
 

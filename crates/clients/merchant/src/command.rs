@@ -1,12 +1,14 @@
 //! What an operator can have done to a folder. A server that has the folder carries it out, and otherwise the command does.
 
 use crate::merchant::Merchant;
-use crate::profile::{Profile, Webhook, key_digest, new_key};
-use crate::{lock, restores, webhooks};
+use crate::profile::{Profile, Webhook, key_digest};
+use crate::shop::PATIENCE;
+use crate::{keys, lock, restores, webhooks};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use std::path::PathBuf;
+use std::time::Duration;
 use tallow_cashu::{Hex, Point};
 use tallow_wallet::cli::Line;
 use tallow_wallet::{Origin, Settings, Shop, random};
@@ -91,26 +93,29 @@ fn describe(name: &str, profile: &Profile) -> Value {
 
 async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<Value> {
     let shop = merchant.shop(name).with_context(|| format!("there is no shop named {name}"))?;
-    let (mut profile, key) = (lock(&shop.profile).clone(), changes.new_key.then(new_key));
+    let mut profile = lock(&shop.profile).clone();
+    let key = changes.new_key.then(|| shop.keys.next(profile.key_number));
     let secret = profile.webhook.as_ref().map(|it| it.secret);
     let webhook = changes.webhook.map(|url| Webhook { url, secret: secret.unwrap_or(Hex(random())) });
     profile.webhook = webhook.or(profile.webhook).filter(|_| !changes.no_webhook);
     profile.teller = changes.teller.or(profile.teller).filter(|_| !changes.no_teller);
-    profile.key_digest = key.as_deref().map_or(profile.key_digest, key_digest);
+    if let Some((key, number)) = &key {
+        (profile.key_digest, profile.key_number) = (key_digest(key), *number);
+    }
 
     let saved = profile.clone();
     shop.write(move |shop| {
         webhooks::place_cursor(shop, secret.is_some())?;
         let old = Profile::of(shop)?.key_digest;
         if old != saved.key_digest {
-            shop.note_replaced(&old)?;
+            keys::replace(shop, old)?;
         }
         saved.save(shop)
     })
     .await?;
     let mut shown = describe(name, &profile);
     shown["webhook_secret"] = profile.webhook.as_ref().map(Webhook::shown_secret).into();
-    if let Some(key) = key {
+    if let Some((key, _)) = key {
         shown["key"] = key.into();
     }
     let old = std::mem::replace(&mut *lock(&shop.profile), profile.clone());
@@ -119,6 +124,8 @@ async fn configure(merchant: &Merchant, name: &str, changes: Changes) -> Result<
     }
     if changes.new_key {
         shop.partition.errand(crate::partition::Store::outdate_copies).await?;
+        let wait = if merchant.is_online() { PATIENCE } else { Duration::ZERO };
+        shown["bank_knows"] = keys::does_bank_know(&shop, wait).await.unwrap_or(false).into();
     }
     Ok(shown)
 }

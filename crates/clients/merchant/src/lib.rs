@@ -14,6 +14,7 @@ mod command;
 mod control;
 mod extract;
 mod feed;
+mod keys;
 mod link;
 mod listen;
 mod merchant;

@@ -106,6 +106,10 @@ impl Merchant {
         Ok(())
     }
 
+    pub fn is_online(&self) -> bool {
+        self.is_online.load(Relaxed)
+    }
+
     pub fn restart_webhook(&self, shop: &Arc<ShopHandle>) {
         if self.is_online.load(Relaxed) {
             webhooks::restart(shop);

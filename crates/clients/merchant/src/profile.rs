@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 use tallow_cashu::Hex;
 use tallow_wallet::cli::Line;
-use tallow_wallet::{Error, Shop, random};
+use tallow_wallet::{Error, Shop};
 use url::Url;
 
 const ROW: &str = "merchant profile";
@@ -17,6 +17,9 @@ pub struct Profile {
     /// The same for all shops of a partition.
     pub line: Line,
     pub key_digest: Hex<32>,
+    /// The highest number of any [key](crate::keys) that it has made or been shown.
+    #[serde(default)]
+    pub key_number: u64,
     pub webhook: Option<Webhook>,
     /// Where customers are to send their transfers. Without it the shop has no teller.
     pub teller: Option<String>,
@@ -43,10 +46,6 @@ impl Webhook {
     pub fn shown_secret(&self) -> String {
         format!("whsec_{}", BASE64_STANDARD.encode(self.secret.0))
     }
-}
-
-pub fn new_key() -> String {
-    format!("tk_{}", Hex(random()))
 }
 
 /// Keys are compared by their digests, so the time that this takes tells nothing about them.

@@ -223,10 +223,47 @@ fn a_snapshot_does_not_bring_back_a_replaced_key() {
     assert!(!is_key_refused(&with_new_key(&market, &thief)));
 }
 
+/// The server gave up telling the bank if the shop had no coin at that moment (kiosk-18).
+#[test]
+fn a_key_that_was_replaced_in_an_empty_shop_is_told_to_the_bank_after_its_first_sale() {
+    // The feed shows the swap that tells the bank only if it has a fee.
+    let (market, thief) = Market::with_shop(&["--fee-ppk=100"]);
+    crate::operating::take_snapshot(&market);
+    let shown = market.merchant(&["configure", "cafe", "--new-key"]);
+    assert_eq!(shown["bank_knows"], false);
+    let mut owner = thief.clone();
+    owner.key = crate::rig::text(&shown["key"]).into();
+    owner.sell("1", 100, &market.issue(128));
+    until("the bank to be told", || owner.events().iter().any(|it| it["kind"] == "refreshed"));
+    assert_eq!(market.merchant(&["configure", "cafe", "--new-key"])["bank_knows"], true);
+    market.serve_backup("snapshot");
+    assert!(is_key_refused(&thief), "a replaced key withdrew the shop's money");
+}
+
+/// The bank cannot be told without a coin, so the new key itself brings the news (kiosk-18).
+#[test]
+fn the_first_call_with_a_later_key_ends_the_key_of_a_snapshot() {
+    let (market, thief) = Market::with_shop(&[]);
+    crate::operating::take_snapshot(&market);
+    let [leaked, owner] = [(); 2].map(|()| with_new_key(&market, &thief));
+    market.serve_backup("snapshot");
+    assert_eq!(owner.call("PUT", "orders/1", json!({ "amount": 100 })).body["code"], "restored");
+    for _ in 0..2 {
+        for till in [&thief, &leaked] {
+            till.refused("PUT", "withdrawals/a", withdrawal(100), "unauthorized");
+        }
+        market.serve();
+    }
+    let newest = with_new_key(&market, &thief);
+    owner.refused("GET", "", Value::Null, "unauthorized");
+    newest.sell("1", 100, &market.issue(100));
+    assert!(!is_key_refused(&newest));
+}
+
 #[test]
 #[ignore = "known bug: kiosk-18"]
 #[should_panic(expected = "a replaced key withdrew the shop's money")]
-fn a_snapshot_does_not_bring_back_a_key_that_was_replaced_while_the_shop_had_no_coins() {
+fn a_snapshot_that_neither_the_bank_nor_a_caller_can_correct_does_not_bring_back_a_replaced_key() {
     let (market, thief) = Market::with_shop(&[]);
     crate::operating::take_snapshot(&market);
     with_new_key(&market, &thief);

@@ -64,8 +64,10 @@ impl FromRequestParts<Arc<Server>> for Caller {
         let credentials = parts.headers.get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
         let (_, key) = (credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")))
             .ok_or_else(|| Code::Unauthorized.because("send the shop's key as `Authorization: Bearer KEY`"))?;
-        let shop = server.merchant.shop(&shop).filter(|shop| shop.has_key(key.trim()));
-        let shop = shop.ok_or_else(|| Code::Unauthorized.because("no shop of this name has this key"))?;
+        let shop = match server.merchant.shop(&shop) {
+            Some(shop) if shop.has_key(key.trim()) => shop,
+            other => return Err(crate::keys::refuse(other.as_deref(), key.trim()).await),
+        };
         trust(parts);
         Ok(Self { shop, public_url: server.public_url.clone(), key_digest: key_digest(key.trim()) })
     }

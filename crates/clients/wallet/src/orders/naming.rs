@@ -31,7 +31,12 @@ impl Shop<'_> {
     pub fn note_replaced(&mut self, credential: &Digest) -> Result<(), Error> {
         let name = self.seed().replaced_name(credential);
         let order = Order::new(None, self.memory.facts.now(), Task::Naming(vec![name]));
-        self.file(Key::Out(id_of(&[b"replaced", &name.0])), order)
+        self.file(self.replacement(credential), order)
+    }
+
+    /// Where that order is filed. It ends without telling anybody if the shop has no coin.
+    pub fn replacement(&self, credential: &Digest) -> Key {
+        Key::Out(id_of(&[b"replaced", &self.seed().replaced_name(credential).0]))
     }
 
     /// Whether any copy has [said so](Self::note_replaced). The bank is asked once after the shop is opened, and until it
