@@ -28,6 +28,7 @@ mod restores;
 mod sales;
 mod serve;
 mod shop;
+mod tls;
 mod watchers;
 mod webhooks;
 

@@ -4,6 +4,7 @@
 use crate::lock;
 use crate::metrics::METRICS;
 use crate::problem::Code;
+use crate::tls::Tls;
 use anyhow::{Context, Result};
 use axum::Router;
 use axum::http::header::CONNECTION;
@@ -25,6 +26,7 @@ const CONNECTIONS_MAX: usize = 4096;
 const HEAD_BYTES_MAX: usize = 16 << 10;
 /// How long a connection may take to send the head of its next request.
 const HEAD_PATIENCE: Duration = Duration::from_secs(75);
+const HANDSHAKE_PATIENCE: Duration = Duration::from_secs(20);
 
 /// The untrusted connections and the trusted, by age. Dropping a sender closes its connection.
 #[derive(Default)]
@@ -101,7 +103,7 @@ fn close_if_refused(mut response: Response) -> Response {
     response
 }
 
-pub async fn serve(listener: TcpListener, routes: Router) {
+pub async fn serve(listener: TcpListener, routes: Router, tls: Option<Arc<Tls>>) {
     let (open, routes) = (Arc::<Mutex<Open>>::default(), TowerToHyperService::new(routes));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(HEAD_PATIENCE).max_buf_size(HEAD_BYTES_MAX);
@@ -123,7 +125,17 @@ pub async fn serve(listener: TcpListener, routes: Router) {
             let has_body = !request.body().is_end_stream();
             routes.call(request).map_ok(move |response| if has_body { close_if_refused(response) } else { response })
         });
-        let served = http.serve_connection(TokioIo::new(socket), service);
+        let (http, acceptor) = (http.clone(), tls.as_deref().map(Tls::acceptor));
+        let served = async move {
+            match acceptor {
+                None => _ = http.serve_connection(TokioIo::new(socket), service).await,
+                Some(acceptor) => {
+                    if let Ok(Ok(session)) = tokio::time::timeout(HANDSHAKE_PATIENCE, acceptor.accept(socket)).await {
+                        _ = http.serve_connection(TokioIo::new(session), service).await;
+                    }
+                }
+            }
+        };
         tokio::spawn(async {
             tokio::select! {
                 _ = served => {}

@@ -18,6 +18,7 @@ mod restored;
 mod restored_feed;
 mod rig;
 mod teller;
+mod tls;
 mod trial;
 mod upgrade;
 mod webhooks;

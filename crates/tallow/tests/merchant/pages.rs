@@ -612,3 +612,67 @@ fn a_link_that_is_cut_short_and_a_bad_token_get_plain_words() {
     screen.browser.shows("This token cannot be taken.");
     screen.lacks("code");
 }
+
+/// Goes through both pages, their pictures and their redirects, at the URL by which payers reach the server.
+fn use_both_pages(market: &Market, till: &crate::rig::Till) {
+    let (root, order) = (till.address("public"), till.order("1", 21));
+    let mut screen = Screen::open("about:blank", SCREENS[1]);
+    // The certificate is the test's own. `tls` has a client that verifies one.
+    screen.browser.call("Security.setIgnoreCertificateErrors", json!({ "ignore": true }));
+    assert!(root.starts_with("https://") && text(&order["checkout_url"]).starts_with(&root));
+    screen.go(&format!("{}/", text(&order["checkout_url"])));
+    screen.reaches("checkout-tls", "Scan it");
+    screen.submit("paste", &[("token", &market.issue(21).to_string())]);
+    screen.browser.shows("Paid");
+
+    screen.go(&format!("{root}/teller/cafe/"));
+    screen.browser.shows("Get transfer details");
+    screen.submit("top-up", &[("amount", "34")]);
+    screen.browser.shows("With this reference");
+    market.run(&["treasury", "--dir=bank", "deposit", text(&screen.read("reference")), "1"]);
+    screen.reaches("teller-tls", "Your token is ready");
+    assert!(market.take_back(&read_token(market, &screen.read("minted"))));
+
+    screen.go(&format!("{root}/pay/cafe"));
+    screen.reaches("missing", "There is nothing at this link");
+    until("its style", || screen.browser.evaluate("getComputedStyle(document.body).margin") == "0px");
+}
+
+fn with_certificate() -> (Market, crate::rig::Till) {
+    let market = Market::start(&[]);
+    let till = market.add_shop("cafe", market.url(), &[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    crate::tls::write_certificate(&market, "public");
+    (market, till)
+}
+
+#[test]
+#[ignore = "needs Chromium"]
+fn the_pages_work_over_the_servers_own_tls() {
+    let (market, till) = with_certificate();
+    market.serve_with(&["--certificate=public.pem", "--private-key=public.key"]);
+    use_both_pages(&market, &till);
+}
+
+#[test]
+#[ignore = "needs Chromium and nginx"]
+fn the_pages_work_behind_a_proxy_with_tls_and_a_path_prefix() {
+    let (market, till) = with_certificate();
+    let free = [(); 2].map(|()| std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+    let [front, back] = free.map(|listener| listener.local_addr().unwrap());
+    market.serve_with(&[&format!("--public={back}"), &format!("--public-url=https://{front}/shop/money/")]);
+    let folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(|kind| format!("{kind}_temp_path {kind};"));
+    let config = format!(
+        "daemon off; master_process off; pid nginx.pid; events {{}}
+         http {{ access_log off; {}
+             server {{ listen {front} ssl; ssl_certificate public.pem; ssl_certificate_key public.key;
+                 location /shop/money/ {{ proxy_pass http://{back}/; }} }} }}",
+        folders.concat()
+    );
+    std::fs::write(market.path("nginx.conf"), config).unwrap();
+    let mut nginx = std::process::Command::new("nginx");
+    nginx.args(["-e", "stderr", "-c", "nginx.conf", "-p"]).arg(market.path(""));
+    let _nginx = tallow::Process::spawn(&mut nginx).unwrap();
+    until("nginx", || std::net::TcpStream::connect(front).is_ok());
+    use_both_pages(&market, &till);
+}

@@ -148,11 +148,27 @@ impl Market {
         self.serve_by(Command::new(PROGRAM));
     }
 
+    /// The same with further flags.
+    pub fn serve_with(&self, flags: &[&str]) {
+        self.start_server(self.serve_command(Command::new(PROGRAM), flags));
+    }
+
     /// Returns the server's process id.
-    pub fn serve_by(&self, mut tallow: Command) -> u32 {
+    pub fn serve_by(&self, tallow: Command) -> u32 {
+        self.start_server(self.serve_command(tallow, &[]))
+    }
+
+    /// Each port that `flags` leave out is a free one on loopback.
+    pub fn serve_command(&self, mut tallow: Command, flags: &[&str]) -> Command {
+        let ports = ["--listen=", "--public=", "--metrics="].into_iter();
+        let ports = ports.filter(|port| !flags.iter().any(|flag| flag.starts_with(port)));
+        tallow.args(["merchant", "serve", "--dir", "merchant"]).args(flags).current_dir(&self.scratch);
+        tallow.args(ports.map(|port| format!("{port}127.0.0.1:0")));
+        tallow
+    }
+
+    fn start_server(&self, mut tallow: Command) -> u32 {
         self.kill();
-        let ports = ["--listen", "--public", "--metrics"].map(|flag| format!("{flag}=127.0.0.1:0"));
-        tallow.args(["merchant", "serve", "--dir", "merchant"]).args(ports).current_dir(&self.scratch);
         let log = std::fs::File::options().create(true).append(true).open(self.path("merchant.log")).unwrap();
         let mut server = Server(tallow.stdout(Stdio::piped()).stderr(log).spawn().unwrap());
         let line = BufReader::new(server.0.stdout.take().unwrap()).lines().next().expect("the server starts");

@@ -294,23 +294,27 @@ fn a_payout_that_lost_history_led_the_reader_past_is_kept_for_it() {
     assert_eq!([&money(&bank)["doubtful_payouts"], &bank.status()["doubtful_payouts"]], [1; 2]);
 }
 
-/// The status page gave a green verdict while no deposit could be minted (screen-19).
-#[test]
-#[ignore = "needs Chromium"]
-fn the_status_page_shows_an_accepted_loss_and_the_mints_that_it_holds() {
-    let bank = Bank::start(&["--no-restart"]);
-    let mut victims = Victims::back_up(&bank, |node| node.role == "sequencer" || node.role == "store");
-    bank.issue(64);
-    bank.run(&["audit"]);
-    victims.restore();
-    until("the recovery", || tallow(bank.dir(), &["recover", "--accept-loss=1000"]).status.success());
-    let (_server, url) = crate::page::serve(&bank);
-    let mut browser = crate::browser::Browser::open(&url);
-    ["Some money cannot move", "No deposit can be minted", "1000 accepted as lost"]
-        .iter()
-        .for_each(|text| browser.shows(text));
-    browser.save_picture("status-loss");
-    bank.run(&["resume-mints"]);
-    browser.shows("would survive losing any one zone");
-    browser.shows("1000 accepted as lost");
+mod page {
+    use super::*;
+
+    /// The status page gave a green verdict while no deposit could be minted (screen-19).
+    #[test]
+    #[ignore = "needs Chromium"]
+    fn the_status_page_shows_an_accepted_loss_and_the_mints_that_it_holds() {
+        let bank = Bank::start(&["--no-restart"]);
+        let mut victims = Victims::back_up(&bank, |node| node.role == "sequencer" || node.role == "store");
+        bank.issue(64);
+        bank.run(&["audit"]);
+        victims.restore();
+        until("the recovery", || tallow(bank.dir(), &["recover", "--accept-loss=1000"]).status.success());
+        let (_server, url) = crate::page::serve(&bank);
+        let mut browser = crate::browser::Browser::open(&url);
+        ["Some money cannot move", "No deposit can be minted", "1000 accepted as lost"]
+            .iter()
+            .for_each(|text| browser.shows(text));
+        browser.save_picture("status-loss");
+        bank.run(&["resume-mints"]);
+        browser.shows("would survive losing any one zone");
+        browser.shows("1000 accepted as lost");
+    }
 }

@@ -1,0 +1,28 @@
+# kc-14: the merchant's ports were plain HTTP, and a teller's operator can spend a customer's token
+
+**Found by** a reader of the project's own documents (a model).
+
+## The ports: fixed
+
+A token, a ticket and a shop's key are each money, and `serve` would carry them in the clear on any address. Each port now takes a certificate, and plain HTTP is refused off loopback unless a proxy is declared.
+
+| Option | Why not |
+|---|---|
+| One certificate for both ports | The usual server has a public name for payers, and a shop's program on loopback or a private name. |
+| Require `--behind-proxy` for the public port too | An `https://` `--public-url` already says that, and is what the manual advised. Those servers need no change. |
+| The gateway's TLS code | It offers HTTP/2, which this server does not speak, and would bring the whole gateway into a client's crate. |
+
+**Tests.** `crates/tallow/tests/merchant/tls.rs`.
+
+## The teller: no fix
+
+**Proof for a payout.** A plain coin is its secret and the bank's signature, and both a melt and a swap need exactly those. The teller exists for wallets that can only hand out a token, so it must be given
+enough to melt that token to an account that the wallet never saw. Take two runs with one token. In one the customer names account X. In the other the customer names Y, and the operator melts to X. The bank gets the same
+request, and must pay it in the first. A lock does not help: a stock wallet can lock a token to a key, but not to an account, so the key's holder again chooses.
+
+**Proof for a top-up.** The token must reach a wallet that cannot mint, so something else must unblind the coins. If the server does, it knows them. If the page does, the operator wrote the page, and the customer's browser
+cannot tell an honest script from one that also sends the coins home.
+
+**What to do.** Use a teller that the bank runs, since the bank is trusted with the money anyway, and receive each token at once. `tallow wallet` and cashu-ts need no teller.
+
+Everybody but the operator is now kept out: see [quote-1](kc-13-a-quote-alone-collects-no-money.md).
