@@ -1,10 +1,21 @@
 # trail-22, kc-10: one lost reply to a locked payment costs a Nutshell user that payment
 
-**Found by** a tester of old leads (a model). It is **open**.
+**Found by** a tester of old leads (a model). It has **no fix** in Tallow.
 
 **How it shows.** Nutshell 0.21.0 has 4,096, and runs `send 1000 --lock P2PK:KEY`. The connection breaks after the swap commits. No token is printed, and its words restore 3,096.
 
-**No fix is possible here.** The locked outputs' secrets were random, and only in Nutshell's memory. The bank saw them blinded, so it cannot give them back.
-Nor can it undo the swap: it cannot tell a lost reply from one that arrived, whose coins may be anywhere. Nutshell must save its outputs first.
+**The lines at fault,** in Nutshell 0.21.0:
+
+| Where | What it does |
+|---|---|
+| `cashu/wallet/secrets.py:274-286` | For a locked payment it draws random secrets for the change, gives the locked outputs random nonces, and derives no blinding factor. None follows from the seed. |
+| `cashu/wallet/wallet.py:799` | It sends the swap, with all of those only in memory. |
+| `cashu/wallet/wallet.py:810` | It saves them, once it has the reply. A broken connection raises before that, and nothing retries. |
+
+**No bank can help.** The bank saw the outputs only blinded, so nothing that it keeps can give the secrets back. It could only undo the swap. But take two runs in which the bank writes its reply and the connection then breaks.
+In one the reply had arrived, and its coins may be anywhere. In the other it had not. The bank sees the same, and undoing the first would honour a coin twice.
+
+**What to do.** Make locked payments with another wallet, or from a Nutshell wallet that holds only that amount. Paying a merchant's request is safe:
+its lock has a `locktime` tag, for which Nutshell stops before any swap (`cashu/wallet/cli/cli.py:324-326`), and a plain payment's outputs follow from the seed.
 
 **Test.** `test_nutshell_loses_nothing_with_the_reply_to_a_locked_payment` in `interop/`, which is expected to fail. Only Nutshell itself shows the bug.
