@@ -2,7 +2,7 @@
 //!
 //! A copy's next swap takes the same counter as this shop's would, so the shop asks whether that one output is signed.
 //! A payment of the exact amount takes no counter, so it also asks about coins. A server asks about all, since its batches
-//! tie its swaps together anyway. A wallet asks only about its smallest, which most payments spend.
+//! tie its swaps together anyway. A wallet asks only about its smallest of each keyset, since a payment takes its smallest coins first.
 
 use super::counters::REACH;
 use super::purse::key_of;
@@ -52,8 +52,11 @@ impl Shop<'_> {
         let (id, next) = (active.info.id, active.counters.choose(1, u64::MAX).expect("it is within any reach")[0]);
         if self.memory.probe.asked.is_none() {
             let mut coins = Vec::from_iter(self.memory.purse.free().filter(|it| self.keysets().worth(it) > 0).cloned());
-            coins.sort_by_key(|coin| coin.amount);
-            coins.truncate(if self.memory.stored.reach == REACH { 1 } else { usize::MAX });
+            // Fees and freezes decide which keyset a payment begins with, and they may have changed since the copy's.
+            coins.sort_by_key(|coin| (coin.id, coin.amount));
+            if self.memory.stored.reach == REACH {
+                coins.dedup_by_key(|coin| coin.id);
+            }
             (self.memory.probe.asked, self.memory.probe.coins) = (Some((id, next)), coins);
         }
         if self.scan_gap().is_none() {
