@@ -392,7 +392,7 @@ components:
         amount: { $ref: "#/components/schemas/Amount" }
         unit: { type: string }
         memo: { type: [string, "null"] }
-        received: { type: integer, description: "After the bank's fee. A payer may send more than `amount`." }
+        received: { type: [integer, "null"], description: "After the bank's fee. A payer may send more than `amount`. It is null if a restore has lost the token that paid." }
         refunded: { type: integer }
         created_at: { type: integer }
         expires_at: { type: [integer, "null"] }
@@ -490,14 +490,15 @@ components:
             properties:
               id: { type: string }
               kind:
-                description: Ignore kinds that you do not know. A `withdrawal_cancelled` follows no `withdrawn`, so its amount is no income.
-                enum: [paid, expired, received, refunded, refund_collected, refund_returned, refund_failed, withdrawn, withdrawal_returned, withdrawal_cancelled, withdrawal_failed, refreshed]
+                description: Ignore kinds that you do not know. A `withdrawal_cancelled` follows no `withdrawn`, so its amount is no income. After `restored`, put your orders again.
+                enum: [paid, expired, received, refunded, refund_collected, refund_returned, refund_failed, withdrawn, withdrawal_returned, withdrawal_cancelled, withdrawal_failed, refreshed, restored]
               time: { type: integer }
               order: { type: [string, "null"] }
               refund: { type: string }
               withdrawal: { type: string }
               amount: { type: integer }
-              fee: { type: integer, description: The bank's. A sale's payer has borne it. }
+              fee: { type: [integer, "null"], description: The bank's. A sale's payer has borne it. It is null if only a lost server knew. }
+              excess: { type: [integer, "null"], description: "In `paid`, how much of `amount` is above the price. If it is null, `amount` is the price, and more may have been paid." }
               recovered: { type: boolean, description: "It may have happened before a restore, so you may have heard of it before." }
 
     Evidence:

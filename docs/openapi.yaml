@@ -67,6 +67,9 @@ paths:
                   keysets:
                     type: array
                     items: { $ref: "#/components/schemas/Keyset", unevaluatedProperties: false }
+                  generation:
+                    type: integer
+                    description: It rises with each recovery, which may have lost outputs. Never sent with `Client-version`.
                   current:
                     const: false
                     description: Present if no signer has confirmed the list, so that the newest keysets may be missing. Never sent with `Client-version`.

@@ -76,6 +76,7 @@ def follow_feed() -> None:
         for event in page["events"]:
             if event["kind"] in ("paid", "expired"):
                 note(event["order"], event["kind"])
+            may_be_restored |= event["kind"] == "restored"
         sql("UPDATE feed SET cursor = ?", cursor := page["cursor"])
 
 

@@ -125,9 +125,9 @@ impl Call {
     /// Reads its HTTP reply.
     pub fn read(&self, status: u16, body: &[u8]) -> Outcome<Answer> {
         match self {
-            Self::Keysets => read_plain(status, body).map(|Page { keysets, current }| match current {
-                Some(false) => Answer::OldKeysets(keysets),
-                _ => Answer::Keysets(keysets),
+            Self::Keysets => read_plain(status, body).map(|page: Page<_>| match page.current {
+                Some(false) => Answer::OldKeysets(page.into_listing()),
+                _ => Answer::Keysets(page.into_listing()),
             }),
             Self::Keys(info) => read_keys(info, status, body).map(Answer::Keys),
             Self::Time => read_plain(status, body).map(|clock| match clock {
@@ -160,6 +160,14 @@ struct Clock {
 struct Page<T> {
     keysets: Vec<T>,
     current: Option<bool>,
+    #[serde(default)]
+    generation: u32,
+}
+
+impl Page<KeysetInfo> {
+    fn into_listing(self) -> Vec<KeysetInfo> {
+        self.keysets.into_iter().map(|info| KeysetInfo { generation: self.generation, ..info }).collect()
+    }
 }
 
 /// The body of a request.
@@ -181,7 +189,7 @@ fn is_on_curve(point: &Point) -> bool {
 }
 
 pub fn read_keysets(status: u16, body: &[u8]) -> Outcome<Vec<KeysetInfo>> {
-    read_plain(status, body).map(|page: Page<_>| page.keysets)
+    read_plain(status, body).map(Page::into_listing)
 }
 
 pub fn read_keys(info: &KeysetInfo, status: u16, body: &[u8]) -> Outcome<Keyset> {

@@ -27,6 +27,13 @@ pub struct KeysetInfo {
     /// Whether its coins must be [recouped](tallow_cashu::token::Coin::recoup).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub revoked: bool,
+    /// The bank's generation when it was listed. That rises with each recovery, which may have lost outputs.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub generation: u32,
+}
+
+fn is_zero(number: &u32) -> bool {
+    *number == 0
 }
 
 /// A keyset with its public keys.

@@ -58,6 +58,7 @@ impl Rig {
             frozen: false,
             expired: false,
             revoked: false,
+            generation: 0,
         };
         let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
         let secrets = Secrets::new(&[7; 32]);

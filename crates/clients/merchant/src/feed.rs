@@ -6,7 +6,7 @@ use serde::{Serialize, Serializer};
 use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
-use tallow_wallet::{Cursor, Ending, Event, EventKind, Order, Shop, Task};
+use tallow_wallet::{Cursor, Ending, Error, Event, EventKind, Order, Shop, Task};
 
 /// The wallet has one set of names for all kinds of order. This keeps the ids of withdrawals apart from those of sales.
 pub const WITHDRAWAL_PREFIX: &str = "withdrawal:";
@@ -60,7 +60,11 @@ pub struct Item {
     #[serde(skip_serializing_if = "Option::is_none")]
     withdrawal: Option<String>,
     amount: u128,
-    fee: u128,
+    /// `None` if only a lost server knew.
+    fee: Option<u128>,
+    /// Present for a sale: how much of `amount` is above its price. If that is not known, `amount` is only the price.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    excess: Option<Option<u128>>,
     /// A server that was lost may have reported it too.
     recovered: bool,
 }
@@ -97,9 +101,17 @@ impl From<Event> for Item {
             withdrawal,
             amount: event.amount,
             fee: event.fee,
+            excess: None,
             recovered: event.by_copy,
         }
     }
+}
+
+/// Only the token shows by how much a sale was overpaid, or its fee. A restored shop may have seen neither.
+fn excess(shop: &mut Shop, paid: &Event) -> Result<Option<u128>, Error> {
+    let Some(Order { task: Task::Sale(sale), .. }) = shop.order(paid.key)? else { return Ok(None) };
+    let has_seen_token = paid.fee.is_some() && (!paid.by_copy || sale.paid_by.is_some());
+    Ok(sale.invoice.filter(|_| has_seen_token).map(|invoice| paid.amount.saturating_sub(invoice.amount.into())))
 }
 
 /// Up to `limit` events. While there are none, it waits.
@@ -120,8 +132,9 @@ pub async fn page(handle: &ShopHandle, after: Place, limit: usize, wait: Duratio
                 {
                     event.amount = payment.amount.into();
                 }
-                let item = Item { recovered: crate::restores::may_be_repeat(shop, &event)?, ..event.into() };
-                let is_news = item.fee > 0 || !matches!(item.kind, Kind::AsInTheWallet(EventKind::Refreshed));
+                let excess = (event.kind == EventKind::Paid).then(|| excess(shop, &event)).transpose()?;
+                let item = Item { excess, recovered: crate::restores::may_be_repeat(shop, &event)?, ..event.into() };
+                let is_news = item.fee != Some(0) || !matches!(item.kind, Kind::AsInTheWallet(EventKind::Refreshed));
                 page.events.extend(is_news.then_some(item));
             }
         }

@@ -15,11 +15,12 @@ fn restores(shop: &mut Shop) -> Result<Vec<(u64, u64)>, Error> {
     Ok(shop.remark(RESTORES)?.unwrap_or_default())
 }
 
-/// Notes that another server may have gone on from here.
+/// Notes that another server may have gone on from here, and has the feed tell the shop to put its orders again.
 pub fn note(shop: &mut Shop) -> Result<(), Error> {
     let mut all = restores(shop)?;
     all.push((shop.last_cursor()?.map_or(0, |last| last.number), unix_now()));
-    shop.set_remark(RESTORES, &all)
+    shop.set_remark(RESTORES, &all)?;
+    shop.tell_of_restore(unix_now())
 }
 
 /// Whether a lost server may have reported the same. Only of a sale can the bank tell, so others go by their order's age.

@@ -65,7 +65,7 @@ fn a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected() {
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
     until("its return", || summary(&till) == ["paid 1", "withdrawn -", "withdrawal_returned -"]);
     assert_eq!(till.ok("PUT", "withdrawals/1", terms)["state"], "returned");
-    assert_eq!((till.events()[2]["withdrawal"].take(), till.balance()), (json!("1"), 100));
+    assert_eq!((till.events().pop().unwrap()["withdrawal"].take(), till.balance()), (json!("1"), 100));
 }
 
 #[test]
@@ -110,7 +110,7 @@ fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
     let story = || {
         until("the return", || till.get("withdrawals/w")["state"] == "returned");
         let line = |event: &Value| ["kind", "order", "refund", "withdrawal", "amount"].map(|it| event[it].to_string());
-        let mut lines: Vec<_> = till.events().iter().map(line).collect();
+        let mut lines: Vec<_> = till.events().iter().filter(|it| it["kind"] != "restored").map(line).collect();
         lines.sort();
         lines
     };
@@ -119,7 +119,7 @@ fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
     let told = story();
     market.restore("before");
     assert_eq!(till.balance(), 90);
-    until("the scan's events", || till.events().len() == 3);
+    until("the scan's events", || summary(&till).len() == 3);
     give_orders();
     assert_eq!(story(), told);
 }

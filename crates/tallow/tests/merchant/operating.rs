@@ -144,7 +144,7 @@ fn a_restored_server_refuses_a_paid_order_at_another_price() {
     till.sell("1", 13, &market.issue(13));
     market.restore("backup");
     until("the refusal", || till.send(&till.agent, "PUT", "orders/1", r#"{"amount": 5000}"#).unwrap().status == 409);
-    until("the sale", || till.order("1", 13)["received"] == 13);
+    until("the sale", || till.order("1", 13)["state"] == "paid");
     assert_eq!(summary(&till), ["paid 1"]);
 }
 
@@ -217,7 +217,10 @@ fn with_cut_log(sectors: u64) -> (Market, Till) {
 fn the_feed_keeps_the_sales_that_a_log_has_lost() {
     let (_market, till) = with_cut_log(0);
     assert_eq!(till.balance(), 300);
-    assert!(till.events().len() == 3, "the feed lacks confirmed sales");
+    assert!(
+        summary(&till).iter().filter(|event| event.starts_with("paid")).count() == 3,
+        "the feed lacks confirmed sales"
+    );
 }
 
 /// basket-2
@@ -226,6 +229,10 @@ fn a_log_that_has_lost_its_end_loses_no_sale() {
     for sectors in [0, 1] {
         let (_market, till) = with_cut_log(sectors);
         assert_eq!(till.balance(), 300);
+        assert!(
+            till.events().iter().any(|it| it["kind"] == "restored"),
+            "the feed does not say that it may lack sales"
+        );
         (0..3).for_each(|id| until("the sale", || till.order(&id.to_string(), 100)["state"] == "paid"));
         assert_eq!(summary(&till).iter().filter(|event| event.starts_with("paid")).count(), 3);
         // A power cut looks the same, and needs no operator.

@@ -8,9 +8,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 /// The kind and order of each event.
+/// The events that tell of money. A kill can cut the log, so any restart may add a `restored` among them.
 pub fn summary(till: &Till) -> Vec<String> {
     let line = |event: &Value| format!("{} {}", text(&event["kind"]), event["order"].as_str().unwrap_or("-"));
-    till.events().iter().map(line).collect()
+    till.events().iter().filter(|event| event["kind"] != "restored").map(line).collect()
 }
 
 #[derive(Default)]

@@ -27,9 +27,8 @@ fn a_withdrawal_that_is_called_off_has_its_own_amount_in_the_feed() {
     assert_eq!(event.unwrap()["amount"], 60);
 }
 
+/// fob-6
 #[test]
-#[ignore = "known bug: fob-6"]
-#[should_panic(expected = "the restored feed has another fee")]
 fn a_restored_feed_has_the_fee_of_a_withdrawal() {
     let (market, till) = Market::with_shop(&["--fee-ppk=1000"]);
     till.sell("1", 100, &market.issue(128));
@@ -41,4 +40,22 @@ fn a_restored_feed_has_the_fee_of_a_withdrawal() {
     let charged = fee();
     market.restore("backup");
     assert_eq!(fee(), charged, "the restored feed has another fee");
+}
+
+/// kc-9
+#[test]
+fn a_restored_shop_does_not_guess_what_a_lost_sale_brought() {
+    let (market, till) = Market::with_shop(&["--fee-ppk=1000"]);
+    market.merchant(&["backup", "backup"]);
+    let token = market.issue(128);
+    let sums = || {
+        let paid = till.events().into_iter().find(|event| event["kind"] == "paid").unwrap();
+        json!([paid["amount"], paid["excess"], paid["fee"]])
+    };
+    assert_eq!((&till.sell("1", 100, &token)["received"], sums()), (&json!(127), json!([127, 27, 1])));
+    market.restore("backup");
+    assert_eq!(till.events()[0]["kind"], "restored");
+    until("the sale", || till.order("1", 100)["state"] == "paid");
+    assert_eq!((&till.order("1", 100)["received"], sums()), (&Value::Null, json!([100, null, null])));
+    assert_eq!(till.sell("1", 100, &token)["received"], 127);
 }

@@ -4,7 +4,7 @@
 
 use crate::calls::with;
 use crate::money_out::read_token;
-use crate::rig::{Market, Till, text};
+use crate::rig::{Market, Till, text, until};
 use serde_json::{Value, json};
 use std::fs;
 use std::path::Path;
@@ -112,7 +112,8 @@ fn a_shop_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
             assert!(before.iter().map(told).eq(now[..3].iter().map(told)), "{now:?}");
             assert_eq!(till.get("orders/open")["invoice"], kept_json(&market, "cafe.open")["invoice"]);
         }
-        assert_eq!(till.balance(), 470, "{survivor:?}");
+        // The balance lacks a sale until its saved swap has been answered.
+        until("the balance that the old server left", || till.balance() == 470);
 
         let payment = market.issue(21);
         for _ in 0..2 {

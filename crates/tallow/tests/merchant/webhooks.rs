@@ -43,7 +43,12 @@ impl Receiver {
         aws_lc_rs::hmac::verify(&key, &signed, &decode(&head["webhook-signature"], "v1,")).unwrap();
         let page: Value = serde_json::from_slice(&body).unwrap();
         described::check_body("/webhooks/events/post/requestBody", &head["content-type"], &page);
-        page["events"].as_array().unwrap().iter().map(|event| text(&event["order"]).into()).collect()
+        page["events"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .map(|event| event["order"].as_str().unwrap_or(text(&event["kind"])).into())
+            .collect()
     }
 }
 
@@ -114,7 +119,7 @@ fn a_webhook_that_the_backup_lacks_begins_where_the_backup_ends() {
     till.sell("meanwhile", 5, &market.issue(5));
     let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
     till.sell("after", 5, &market.issue(5));
-    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "meanwhile");
+    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[..2], ["restored", "meanwhile"]);
 }
 
 /// booth-2
@@ -127,5 +132,5 @@ fn a_webhook_that_is_set_again_after_resume_skips_no_sale() {
     till.sell("meanwhile", 5, &market.issue(5));
     let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
     till.sell("after", 5, &market.issue(5));
-    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "meanwhile");
+    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[..2], ["restored", "meanwhile"]);
 }

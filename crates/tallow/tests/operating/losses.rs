@@ -143,9 +143,8 @@ pub fn is_overdraft(bank: &Bank, coins: &[Coin]) -> bool {
     answer.unwrap()
 }
 
+/// basket-1
 #[test]
-#[ignore = "known bug: basket-1"]
-#[should_panic(expected = "the words missed a later coin")]
 fn the_words_find_what_was_earned_after_the_bank_lost_many_outputs() {
     let bank = Bank::start(&["--no-restart"]);
     let mut victims = Victims::back_up(&bank, has_disk);

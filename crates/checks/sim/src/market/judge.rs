@@ -1,7 +1,7 @@
 //! Holds what wallets said, and what they hold, against the committed log.
 
 use super::plan::{Kind, Payment, Report, USERS};
-use super::spends::Spends;
+use super::spends::{Sent, Spends};
 use super::treasurer::FUNDS;
 use super::user::User;
 use super::{Expiries, Market};
@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use tallow_cashu::fee;
 use tallow_cashu::token::Coin;
 use tallow_wallet::Finding;
-use tallow_wallet::orders::{Ending, Event, EventKind, Key, Reason};
+use tallow_wallet::orders::{Ending, Event, EventKind, Key, Reason, Subject};
 
 pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Violation> {
     let spends = market.swaps.committed(world);
@@ -38,6 +38,8 @@ pub fn judge(market: &Market, world: &World, complete: bool) -> Result<(), Viola
             require!(net == payment.amount.into(), Burned, "the token of payment {index} leaves its payee {net}");
         }
     }
+    let exposed = spends.all.iter().find(|(sent, _)| sent.was_exposed).map(|(sent, _)| sent.user);
+    require!(exposed.is_none(), Burned, "whoever read the URLs of user {exposed:?} could have minted its money");
     market.transfers.iter().try_for_each(|transfer| transfer.judge(&spends))?;
     for user in (0..USERS).filter(|_| complete) {
         let (proven, payable) = (market.proven[user], market.payable[&user].amount);
@@ -115,6 +117,17 @@ fn check_history(
             let (told, due) = (count(Key::In(invoice.id()), EventKind::Paid), usize::from(is_paid(payment, spends)));
             let is_right = told == due || payment.is_forgotten && told < due;
             require!(is_right, WrongAnswer, "the history of user {user} has payment {index} {told} times");
+        }
+        if let Some((token, key)) = payment.token.as_ref().filter(|_| payment.payer == user) {
+            let told = events.iter().find(|event| (event.key, event.kind) == (*key, EventKind::Sent));
+            if let Some(Event { fee: Some(fee), by_copy, .. }) = told {
+                let cost = *fee as i128 - fee_for(&token.coins, &market.expiries) as i128;
+                let is_own =
+                    |sent: &Sent| sent.user == user && sent.subjects.iter().any(|it| it.1 == Subject::Order(*key));
+                let is_true = spends.all.iter().any(|(sent, _)| is_own(sent) && sent.cost == cost);
+                require!(is_true, WrongAnswer, "the history of user {user} has the fee {fee} for payment {index}");
+                world.coverage.add("market: fee told by a copy", u64::from(*by_copy));
+            }
         }
         let is_abandoned = payment.payer == user && payment.is_abandoned && !payment.is_forgotten;
         if let Some((_, key)) = payment.token.as_ref().filter(|_| is_abandoned && market.has_expiry) {

@@ -4,7 +4,7 @@ use crate::World;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::treasury::MeltQuote;
+use tallow_cashu::treasury::{MeltQuote, MintQuote};
 use tallow_cashu::{BlindedMessage, Digest, KeysetId, Proof, SpendId, side_digest};
 use tallow_wallet::orders::{Request, Subject};
 use tallow_wallet::{Call, serial};
@@ -19,12 +19,16 @@ pub struct Sent {
     /// What the inputs are worth beyond the outputs. It is negative for a mint.
     pub cost: i128,
     pub payout: Option<MeltQuote>,
+    /// It mints a quote that has no key, and that had been in a URL before.
+    pub was_exposed: bool,
     inputs: Vec<(KeysetId, String)>,
 }
 
 #[derive(Default)]
 pub struct Swaps {
     sent: BTreeMap<SpendId, Sent>,
+    /// The quotes without a key that wallets have asked about.
+    exposed: Vec<MintQuote>,
 }
 
 /// The swaps that have committed.
@@ -45,6 +49,7 @@ impl Swaps {
             Call::Swap(it) => (&it.inputs, &it.outputs, SpendId::new(&of_coins(&it.inputs), &digest(&it.outputs))),
             Call::Mint(it) => (&[], &it.outputs, SpendId::new(&it.quote.request().digest(), &digest(&it.outputs))),
             Call::Melt(it) => (&it.inputs, &[], SpendId::new(&of_coins(&it.inputs), &it.quote.digest())),
+            Call::MintQuote(it) if it.pubkey.is_none() && !self.exposed.contains(it) => return self.exposed.push(*it),
             _ => return,
         };
         let given: u128 = inputs.iter().map(|input| u128::from(input.amount)).sum();
@@ -55,6 +60,7 @@ impl Swaps {
             subjects: BTreeSet::new(),
             cost: given as i128 - asked as i128,
             payout: if let Call::Melt(melt) = &request.call { Some(melt.quote.clone()) } else { None },
+            was_exposed: matches!(&request.call, Call::Mint(mint) if self.exposed.contains(&mint.quote)),
             inputs: inputs.iter().map(|input| (input.id, input.secret.clone())).collect(),
         });
         sent.subjects.insert((losses, request.ticket.subject));

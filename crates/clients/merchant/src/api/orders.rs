@@ -82,7 +82,7 @@ pub struct OrderView {
     amount: u64,
     unit: String,
     memo: Option<String>,
-    received: u64,
+    received: Option<u64>,
     refunded: u64,
     created_at: u64,
     expires_at: Option<u64>,

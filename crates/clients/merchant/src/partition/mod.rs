@@ -92,8 +92,9 @@ impl Store {
             let mut is_held = false;
             for name in &names {
                 let shop = &mut turn.shop(name)?;
-                is_copy.then(|| restores::note(shop).and_then(|()| shop.suspect_copy())).transpose()?;
+                // The hold places the webhook, which must get the `restored` event.
                 (is_copy && !was_own(last.as_ref())).then(|| restores::hold(shop)).transpose()?;
+                is_copy.then(|| restores::note(shop).and_then(|()| shop.suspect_copy())).transpose()?;
                 is_held |= restores::is_held(shop)?;
                 stamp.save(shop)?;
             }

@@ -27,7 +27,8 @@ struct Row<'a> {
     time: Option<u64>,
     kind: &'static str,
     amount: u128,
-    fee: u128,
+    /// `None` if only a lost copy of the wallet knew.
+    fee: Option<u128>,
     unit: &'a str,
     /// Another copy of the wallet did it, and this one has only learnt of it.
     by_copy: bool,
@@ -84,6 +85,7 @@ impl<'a> Row<'a> {
             EventKind::Returned => "returned",
             EventKind::Failed => "failed",
             EventKind::Refreshed => "refreshed",
+            EventKind::Restored => "restored",
         };
         let (order, memo) = (event.name.as_ref().map(OrderId::as_str), event.memo.as_deref());
         let Event { time, amount, fee, by_copy, key, .. } = *event;
@@ -92,7 +94,10 @@ impl<'a> Row<'a> {
 
     fn line(&self) -> String {
         let (date, amount) = (self.time.and_then(describe::date).unwrap_or_default(), show(self.amount, self.unit));
-        let fee = (self.fee > 0).then(|| format!("  fee {}", figure(self.fee, self.unit)));
+        let fee = match self.fee {
+            Some(fee) => (fee > 0).then(|| format!("  fee {}", figure(fee, self.unit))),
+            None => Some("  fee unknown".into()),
+        };
         let order = self.order.map(|order| format!("  order {}", quoted(order)));
         let memo = self.memo.map(|memo| format!("  {}", quoted(memo)));
         let rest: String =
@@ -101,7 +106,8 @@ impl<'a> Row<'a> {
     }
 
     fn csv(&self) -> String {
-        let [amount, fee] = [self.amount, self.fee].map(|amount| figure(amount, self.unit));
+        let [amount, fee] =
+            [Some(self.amount), self.fee].map(|it| it.map(|it| figure(it, self.unit)).unwrap_or_default());
         let [unit, order, memo] = [Some(self.unit), self.order, self.memo].map(|it| text_cell(it.unwrap_or_default()));
         let date = self.time.and_then(describe::date).unwrap_or_default();
         format!("{date},{},{amount},{fee},{unit},{},{},{order},{memo}", self.kind, self.by_copy, self.id)

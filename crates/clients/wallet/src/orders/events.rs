@@ -2,6 +2,7 @@
 
 use super::database::Table;
 use super::{Error, Key, Order, OrderId, Shop, Task};
+use crate::invoice::id_of;
 use serde::{Deserialize, Serialize};
 
 /// An event's place in its shop's history.
@@ -32,7 +33,8 @@ pub struct Event {
     /// What came in, after the fee, or what the other party gets.
     pub amount: u128,
     /// What the bank charged, or will charge the payee. For a token that is received, its payer has borne that.
-    pub fee: u128,
+    /// It is `None` if only a lost copy of the wallet knew.
+    pub fee: Option<u128>,
     /// That of the order's invoice.
     pub memo: Option<String>,
     /// Another copy of the wallet did it, or may have, and this one has only learnt of it.
@@ -67,23 +69,27 @@ pub enum EventKind {
     Failed,
     /// Coins have been swapped for new ones.
     Refreshed,
+    /// A server may run from an old copy, so the events before this one may lack some that it had reported.
+    Restored,
 }
 
 /// An event's sums.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Sums {
     pub amount: u128,
-    pub fee: u128,
+    pub fee: Option<u128>,
     pub by_copy: bool,
 }
 
 impl Sums {
+    pub const NONE: Self = Self { amount: 0, fee: Some(0), by_copy: false };
+
     pub fn new(amount: impl Into<u128>, fee: u128) -> Self {
-        Self { amount: amount.into(), fee, by_copy: false }
+        Self { amount: amount.into(), fee: Some(fee), by_copy: false }
     }
 
-    pub fn by_copy(amount: impl Into<u128>) -> Self {
-        Self { amount: amount.into(), fee: 0, by_copy: true }
+    pub fn by_copy(amount: impl Into<u128>, fee: Option<u128>) -> Self {
+        Self { amount: amount.into(), fee, by_copy: true }
     }
 }
 
@@ -107,6 +113,15 @@ impl Shop<'_> {
     /// That of its latest event.
     pub fn last_cursor(&mut self) -> Result<Option<Cursor>, Error> {
         Ok(self.rows.last::<Event>(Table::Events)?.map(|event| event.cursor))
+    }
+
+    /// Adds a [`Restored`](EventKind::Restored) event at this time, unless it has added one since it was opened.
+    pub fn tell_of_restore(&mut self, time: u64) -> Result<(), Error> {
+        if std::mem::replace(&mut self.memory.has_told_of_restore, true) {
+            return Ok(());
+        }
+        let (key, order) = (Key::In(id_of(&[b"restored"])), Order::new(None, time, Task::Refresh));
+        self.record(key, &order, EventKind::Restored, Sums::NONE)
     }
 
     pub(super) fn record(&mut self, key: Key, order: &Order, kind: EventKind, sums: Sums) -> Result<(), Error> {

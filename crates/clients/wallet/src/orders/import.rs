@@ -134,6 +134,8 @@ impl Shop<'_> {
             }
             _ => {}
         }
-        events.into_iter().try_for_each(|(kind, amount): (_, u128)| self.record(key, order, kind, Sums::new(amount, 0)))
+        // Those releases recorded no fees.
+        let sums = |amount| Sums { amount, fee: None, by_copy: false };
+        events.into_iter().try_for_each(|(kind, amount)| self.record(key, order, kind, sums(amount)))
     }
 }

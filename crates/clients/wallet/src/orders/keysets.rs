@@ -2,6 +2,7 @@
 
 use super::Error;
 use super::counters::{Counters, HIGH_START};
+use super::losses::{Recount, floors};
 use crate::{KeysetInfo, Refused};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -30,6 +31,12 @@ pub struct Entry {
     pub walks: Vec<Walk>,
     /// A walk has begun since it stopped issuing, so no later coin of a lost copy's can be in it.
     pub is_searched: bool,
+    /// The counters below this one were signed before the bank last confirmed its generation.
+    #[serde(default)]
+    pub confirmed_end: u64,
+    /// The search for outputs that a recovery has lost, while that is under way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub recount: Option<Recount>,
     /// The first counter of a swap that collided while a walk was under way.
     #[serde(skip)]
     pub collided: Option<u64>,
@@ -65,6 +72,8 @@ impl Entry {
             floor: 0,
             walks: Vec::new(),
             is_searched: false,
+            confirmed_end: 0,
+            recount: None,
             collided: None,
             rests_until: 0,
             was_asked_about: false,
@@ -101,8 +110,12 @@ impl Entry {
     }
 
     pub fn go_high(&mut self) {
-        self.floor = HIGH_START;
-        self.counters.leave_below(HIGH_START);
+        self.raise_floor(HIGH_START);
+    }
+
+    pub fn raise_floor(&mut self, floor: u64) {
+        self.floor = self.floor.max(floor);
+        self.counters.leave_below(self.floor);
     }
 
     /// Walks the counters that have this floor from `start`, or from wherever such a walk has got to if that is lower.
@@ -116,9 +129,21 @@ impl Entry {
         self.walks.sort_by_key(|walk| std::cmp::Reverse(walk.floor));
     }
 
-    /// Whether a walk may yet show that the next counters are signed.
+    /// Walks from each floor above `lowest` to which a copy of the wallet may have gone [after a loss](super::losses).
+    pub fn walk_floors_above(&mut self, lowest: u64) {
+        let floors = floors(self.info.generation).filter(|floor| *floor > lowest);
+        floors.for_each(|floor| self.walk_from(floor, floor));
+    }
+
+    /// Walks all the counters that a copy of the wallet may have had signed without this one knowing.
+    pub fn walk_unknown(&mut self) {
+        self.walk_from(self.floor, self.counters.first_unsigned().max(self.floor));
+        self.walk_floors_above(self.floor);
+    }
+
+    /// Whether the bank may yet show that the next counters are signed, or out of a restore's reach.
     pub fn awaits_walk(&self) -> bool {
-        self.walks.iter().any(|walk| walk.floor >= self.floor)
+        self.recount.is_some() || self.walks.iter().any(|walk| walk.floor >= self.floor)
     }
 }
 

@@ -59,7 +59,7 @@ impl Shop<'_> {
                 if !is_derived && !is_server {
                     return Ok(Some(Ending::Refused(Reason::Minted)));
                 }
-                self.record(key, &job.order, kind, Sums { by_copy: true, ..Sums::new(amount, 0) })?;
+                self.record(key, &job.order, kind, Sums::by_copy(amount, Some(0)))?;
                 Ok(Some(Ending::Cleared { amount, by_copy: true }))
             }
             // The money is owed whatever the bank has said of a mint, so the next check tries again.

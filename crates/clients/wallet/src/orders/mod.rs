@@ -26,6 +26,7 @@ mod facts;
 mod import;
 mod keysets;
 mod log;
+mod losses;
 mod lost;
 mod minting;
 mod names;

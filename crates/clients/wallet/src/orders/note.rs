@@ -7,8 +7,9 @@
 use super::{Error, Note};
 use crate::{Id, Output, Seed, Source};
 use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use borsh::BorshDeserialize;
 use tallow_cashu::lock::{Condition, Witness, bind_nonce};
-use tallow_cashu::{Hex, KeysetId};
+use tallow_cashu::{Hex, KeysetId, Point};
 
 impl Note {
     pub(super) fn new(amount: u64, keyset: KeysetId, is_withdrawal: bool) -> Self {
@@ -19,6 +20,7 @@ impl Note {
             is_withdrawal,
             opens_to_all: false,
             is_named: false,
+            fee: None,
         }
     }
 
@@ -28,7 +30,8 @@ impl Note {
 
     /// The token's outputs. Those of a plain token do not depend on its amount, so a restore can tell what that was.
     pub(super) fn outputs(&self, seed: &Seed, id: Id, keyset: KeysetId, amounts: &[u64]) -> Result<Vec<Output>, Error> {
-        let terms = Self { amount: self.lock.map_or(0, |_| self.amount), is_named: false, ..*self }.to_bytes(id);
+        let terms =
+            Self { amount: self.lock.map_or(0, |_| self.amount), is_named: false, fee: None, ..*self }.to_bytes(id);
         let refund = || Hex(seed.refund_keys(id, self.amount)[0].public());
         let lock = self.lock.map(|(payee, locktime)| {
             if self.opens_to_all {
@@ -48,9 +51,11 @@ impl Note {
         amounts.iter().zip(0..).map(output).collect()
     }
 
-    /// With the nonce and the tag, these 68 bytes fill a mark.
+    /// With the nonce and the tag, these 68 bytes fill a mark. A plain token has its fee in the place of the payee's key.
     fn to_bytes(self, id: Id) -> Vec<u8> {
-        let (payee, locktime) = self.lock.unwrap_or((Hex([0; 33]), 0));
+        let mut fee = borsh::to_vec(&self.fee).expect("writing to memory cannot fail");
+        fee.resize(size_of::<Point>(), 0);
+        let (payee, locktime) = self.lock.unwrap_or((Hex(std::array::from_fn(|index| fee[index])), 0));
         let flags = u8::from(self.is_withdrawal) | u8::from(self.opens_to_all) << 1 | u8::from(self.is_named) << 2;
         let fields = (id, self.amount, self.keyset, payee, locktime, flags);
         borsh::to_vec(&fields).expect("writing to memory cannot fail")
@@ -72,7 +77,7 @@ impl Note {
         let mut bytes = [&preimage?.0[..], &signatures.first()?.0].concat();
         let (nonce, sealed) = bytes.split_first_chunk_mut()?;
         let fields = cipher(seed).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed).ok()?;
-        let (id, amount, keyset, payee, locktime, flags): (_, _, _, _, _, u8) = borsh::from_slice(fields).ok()?;
+        let (id, amount, keyset, payee, locktime, flags): (_, _, _, Point, _, u8) = borsh::from_slice(fields).ok()?;
         let [is_withdrawal, opens_to_all, is_named] = [1, 2, 4].map(|bit| flags & bit != 0);
         Some((
             id,
@@ -83,6 +88,7 @@ impl Note {
                 is_withdrawal,
                 opens_to_all,
                 is_named,
+                fee: if locktime > 0 { None } else { BorshDeserialize::deserialize(&mut &payee.0[..]).ok()? },
             },
         ))
     }
@@ -100,9 +106,10 @@ mod tests {
         #[test]
         fn a_note_has_the_form_of_a_mark_and_only_its_seed_reads_it(
             amount: u64, locktime in proptest::option::of(1..u64::MAX), is_withdrawal: bool, random: [u8; 32], text: String,
+            fee: Option<u128>,
         ) {
             let (seed, id) = (Seed(Hex([1; 64])), Hex([2; 12]));
-            let note = Note { amount, keyset: [3; 6], lock: locktime.map(|it| (Hex([4; 33]), it)), is_withdrawal, opens_to_all: !is_withdrawal, is_named: amount > 9 };
+            let note = Note { amount, keyset: [3; 6], lock: locktime.map(|it| (Hex([4; 33]), it)), is_withdrawal, opens_to_all: !is_withdrawal, is_named: amount > 9, fee: fee.filter(|_| locktime.is_none()) };
             let witness = note.seal(&seed, id, random);
             assert!(Witness::is_mark(&witness));
             assert_eq!(Note::open(&seed, &witness), Some((id, note)));

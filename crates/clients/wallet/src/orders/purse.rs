@@ -122,6 +122,14 @@ impl Purse {
         }
     }
 
+    /// Has a coin swapped at once, if it is in the purse.
+    pub fn misplace(&mut self, key: &CoinKey) {
+        if let Some(kept) = self.coins.get_mut(key) {
+            (kept.is_misplaced, self.may_have_odd_coins) = (true, true);
+            self.changed.insert(kept.row, Some(key.clone()));
+        }
+    }
+
     pub fn remove(&mut self, key: &CoinKey) {
         if let Some(kept) = self.coins.remove(key) {
             self.changed.insert(kept.row, None);

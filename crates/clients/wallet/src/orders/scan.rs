@@ -10,6 +10,7 @@
 use super::counters::{GAP, HIGH_START};
 use super::database::Table;
 use super::keysets::{Entry, Walk};
+use super::losses::floor_under;
 use super::purse::{Belief, key_of};
 use super::question::{Heard, Pause, Question, Step};
 use super::shop::Exchange;
@@ -41,6 +42,7 @@ impl Leaks {
     pub(super) fn walk_whole(self, entry: &mut Entry) {
         entry.walks.clear();
         entry.walk_from(0, 0);
+        entry.walk_floors_above(0);
         if self != Self::None {
             entry.walk_from(HIGH_START, HIGH_START);
         }
@@ -122,7 +124,7 @@ impl Shop<'_> {
     fn scan_unknown(&mut self) {
         let stored = &mut self.memory.stored;
         for entry in stored.keysets.0.values_mut() {
-            entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
+            entry.walk_unknown();
             if stored.leaks != Leaks::None && entry.floor == 0 {
                 entry.walk_from(HIGH_START, HIGH_START);
             }
@@ -171,7 +173,7 @@ impl Shop<'_> {
             |it: &&mut Entry| it.info.id != id && it.expiry() <= expiry && !(is_scanning && it.walks.is_empty());
         for entry in self.memory.stored.keysets.0.values_mut().filter(is_due) {
             if !std::mem::replace(&mut entry.is_searched, true) && !entry.info.expired {
-                entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
+                entry.walk_unknown();
             }
         }
         Ok(())
@@ -293,7 +295,7 @@ impl Shop<'_> {
         let counter = |place: usize| if let Source::Counter(counter) = outputs[place].source { counter } else { 0 };
         let (id, first) = (outputs[0].message.id, counter(0));
         let (is_scanning, has_floors) = (self.scan_gap().is_some(), self.memory.stored.leaks != Leaks::None);
-        let floor = if has_floors && first >= HIGH_START { HIGH_START } else { 0 };
+        let floor = floor_under(first).unwrap_or(if has_floors && first >= HIGH_START { HIGH_START } else { 0 });
         self.memory.halvings = self.memory.halvings.saturating_sub(1);
         let walks = self.memory.exchanges.iter_mut().filter(|(subject, _)| matches!(subject, Subject::Walk(_)));
         let resting = walks.map(|(_, exchange)| exchange).find(|it| it.asked.is_none() && it.failures > 1);
@@ -308,7 +310,11 @@ impl Shop<'_> {
             }
         }
         if !found.is_empty() && floor > entry.floor {
-            entry.go_high();
+            if floor > HIGH_START {
+                // The copy may have made other coins before it went there, and no later scan walks below the floor.
+                entry.walk_from(entry.floor, entry.counters.first_unsigned().max(entry.floor));
+            }
+            entry.raise_floor(floor);
         }
         let mut has_news = false;
         for (place, coin) in found {

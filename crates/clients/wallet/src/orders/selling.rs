@@ -3,7 +3,6 @@
 //! The bank decides that. The swap that collects a sale has [names](super::names) which every copy of the wallet derives
 //! alike, and the bank lets only one swap have each.
 
-use super::counters::HIGH_START;
 use super::events::Sums;
 use super::purse::fewest_coins;
 use super::question::{Heard, Step};
@@ -177,7 +176,7 @@ impl Shop<'_> {
             return self.knows_all_keysets().then(Vec::new).ok_or(Error::NotReady);
         };
         let (amounts, end) = (fewest_coins(invoice.amount), entry.counters.next() + super::GAP);
-        let low = (entry.floor == HIGH_START).then_some(0..SEARCHED_MAX);
+        let low = (entry.floor > 0).then_some(0..SEARCHED_MAX);
         let ranges = std::iter::once(end.saturating_sub(SEARCHED_MAX).max(entry.floor)..end).chain(low);
         let find = |start: u64| {
             let counters = start..start + (SEARCHED_TOGETHER + amounts.len()) as u64;
@@ -203,7 +202,7 @@ impl Shop<'_> {
                 return Ok(Some(Ending::Unproven));
             }
             SaleState::TooOld => {
-                self.record(key, &job.order, EventKind::Expired, Sums::default())?;
+                self.record(key, &job.order, EventKind::Expired, Sums::NONE)?;
                 return Ok(Some(Ending::Refused(Reason::TooLate)));
             }
             SaleState::Used => {}
@@ -218,7 +217,7 @@ impl Shop<'_> {
         if !is_exact {
             return Ok(PAID_OTHERWISE);
         }
-        self.record(Key::In(id), sale, EventKind::Paid, Sums::by_copy(amount))?;
+        self.record(Key::In(id), sale, EventKind::Paid, Sums::by_copy(amount, None))?;
         Ok(Ending::Cleared { amount, by_copy: true })
     }
 

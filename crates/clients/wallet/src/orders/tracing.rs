@@ -46,7 +46,8 @@ impl Shop<'_> {
         if first.is_none_or(|first| first == key || self.memory.jobs.contains_key(&first)) {
             self.suspect();
         }
-        Ok(self.credit(key, order, receive, Sums::by_copy(receive.amount))?)
+        let fee = self.keysets().fee(&receive.coins);
+        Ok(self.credit(key, order, receive, Sums::by_copy(receive.amount, Some(fee)))?)
     }
 
     /// Whether the token is one of the shop's own that settling has brought back. It waits for a swap that may do so.

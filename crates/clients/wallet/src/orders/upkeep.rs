@@ -54,6 +54,7 @@ impl Shop<'_> {
         let is_asking = self.scan_gap().is_some()
             || self.has_asked(Subject::Scan)
             || !self.keysets_to_walk().is_empty()
+            || self.keysets().0.values().any(|entry| entry.recount.is_some())
             || self.memory.probe.is_due
             || self.memory.sweep.is_some();
         self.is_informed()

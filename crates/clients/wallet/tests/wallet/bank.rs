@@ -35,6 +35,8 @@ pub struct Bank {
     /// Whether melts and mints go unanswered, as under a pause or a limit.
     pub is_paused: bool,
     killed: BTreeSet<Point>,
+    /// How often it has been recovered.
+    pub generation: u32,
     /// The fees that it has been paid.
     pub fees: u128,
     /// The fee of the next keyset.
@@ -65,6 +67,7 @@ impl Bank {
             payouts: Vec::new(),
             is_paused: false,
             killed: BTreeSet::new(),
+            generation: 0,
             fees: 0,
             fee_ppk,
             receipts,
@@ -99,6 +102,7 @@ impl Bank {
             frozen: false,
             expired: false,
             revoked: false,
+            generation: 0,
         };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
         self.keysets.push((Keyset { info, keys }, secret));
@@ -153,6 +157,7 @@ impl Bank {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
                     frozen: self.frozen == Some(index),
+                    generation: self.generation,
                     expired: info.final_expiry < Some(self.now),
                     ..info.clone()
                 };

@@ -353,3 +353,44 @@ fn a_locked_token_is_made_again_though_a_copy_bought_it_with_coins_of_a_token_th
         assert_eq!(original.pay(&mut bank, &invoice).unwrap(), token);
     }
 }
+
+/// kc-12
+#[test]
+fn a_snapshot_notices_an_exact_payment_that_left_a_frozen_smallest_coin() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.fund(&mut bank, 1);
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.fund(&mut bank, 64);
+    let disk = lost.copy_of_disk();
+    bank.frozen = Some(0);
+    lost.restart(&mut bank);
+    assert!(matches!(lost.order(&mut bank, |shop| shop.send(Some(&name("s")), 64)), Ok(Standing::Handed(_))));
+    bank.frozen = None;
+    let mut snapshot = User::open(&mut bank, disk);
+    snapshot.wallet.read(|shop| shop.probe());
+    snapshot.work(&mut bank).unwrap();
+    assert_eq!(snapshot.available(), 1, "a snapshot counts a spent coin");
+}
+
+/// fob-6
+#[test]
+fn a_copy_tells_the_true_fee_of_a_payment_or_none() {
+    let (mut bank, mut lost, mut payee) = world(700);
+    let (disk, locked) = (lost.copy_of_disk(), payee.wallet.invoice(21, None, Some(60)).unwrap());
+    lost.order(&mut bank, |shop| shop.send(Some(&name("s")), 300)).unwrap();
+    let withdraw = |shop: &mut tallow_wallet::Shop| shop.withdraw(Some(&name("w")), 200, "here");
+    lost.order(&mut bank, withdraw).unwrap();
+    lost.pay(&mut bank, &locked).unwrap();
+    let fees = |user: &mut User| {
+        let events = user.wallet.read(|shop| shop.events(None, usize::MAX).unwrap());
+        [300, 200, 21].map(|amount| events.iter().find(|event| event.amount == amount).unwrap().fee)
+    };
+    let [sent, withdrawn, _] = fees(&mut lost);
+    assert!(sent > Some(0) && withdrawn > Some(0));
+    for mut copy in [User::noticed_copy(&mut bank, disk), User::restore(&mut bank, 1, Origin::Current, 300)] {
+        copy.order(&mut bank, withdraw).unwrap();
+        assert_eq!(fees(&mut copy), [sent, withdrawn, None]);
+    }
+}

@@ -15,6 +15,7 @@ mod late;
 mod legacy;
 mod limits;
 mod locks;
+mod losses;
 mod lost_invoices;
 mod moved;
 mod offers;
