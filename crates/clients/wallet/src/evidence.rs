@@ -3,7 +3,7 @@
 use crate::{Invoice, Keyset, mark, serial};
 use serde::{Deserialize, Serialize};
 use std::collections::{BTreeMap, BTreeSet};
-use tallow_cashu::lock::{Path, Witness, check_binding, secret_digest};
+use tallow_cashu::lock::{Path, Witness, check_binding, is_condition, secret_digest};
 use tallow_cashu::{Digest, KeysetId, Point, Receipt, SpendId, fee, side_digest};
 use tallow_curve::schnorr;
 
@@ -34,9 +34,10 @@ pub struct SpentCoin {
 /// What evidence proves. The three amounts add up to the value of its coins.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct Finding {
-    /// The coins were exchanged in a swap that the invoice's key has marked, or for exactly the invoice's outputs.
+    /// The coins were exchanged in a swap that the invoice's key has marked, or in one that has exactly the invoice's outputs
+    /// and no sign of another purpose.
     pub by_invoice: bool,
-    /// What went to the payee: by the invoice's own spend, or under the signature of the invoice's key.
+    /// What went to the payee: by the invoice's own spend, on its outputs, or under the signature of the invoice's key.
     pub to_payee: u128,
     /// What was locked to the invoice's key, and taken back under the signature of the payer's refund key.
     pub to_payer: u128,
@@ -92,11 +93,15 @@ impl Evidence {
 
     /// What it proves, if its receipts are genuine. A wallet checks those as they arrive.
     pub fn finding(&self) -> Finding {
-        let mut finding = Finding { by_invoice: self.is_by_invoice(), ..Finding::default() };
+        let (marked, has_outputs) = (self.marked(), self.invoice.as_ref().is_some_and(|it| self.bought(&it.outputs)));
+        // A mark counts for more than outputs, which a wallet that was rolled back can put in two invoices.
+        let is_payees = marked.unwrap_or(has_outputs);
+        let by_invoice = marked.unwrap_or_else(|| has_outputs && !self.may_be_for_another());
+        let mut finding = Finding { by_invoice, ..Finding::default() };
         let paths: Vec<_> = self.coins.iter().map(|coin| self.path(coin)).collect();
         let fits = self.fit_invoice(self.coins.iter().zip(&paths).filter_map(|(coin, path)| path.map(|_| coin)));
         for (coin, path) in self.coins.iter().zip(paths) {
-            *match finding.by_invoice.then_some(Path::Payee).or(path.filter(|_| fits)) {
+            *match is_payees.then_some(Path::Payee).or(path.filter(|_| fits)) {
                 Some(Path::Payee) => &mut finding.to_payee,
                 Some(Path::Refund) => &mut finding.to_payer,
                 None => &mut finding.to_other,
@@ -116,9 +121,14 @@ impl Evidence {
         self.invoice.as_ref().is_some_and(|invoice| value <= u128::from(invoice.amount) + fee)
     }
 
-    /// A mark counts for more than outputs, which a wallet that was rolled back can put in two invoices.
-    fn is_by_invoice(&self) -> bool {
-        self.marked().unwrap_or_else(|| self.invoice.as_ref().is_some_and(|invoice| self.bought(&invoice.outputs)))
+    /// Whether a swap that has the invoice's outputs shows signs of another purpose. A restored payee may use those outputs
+    /// for any token, and then marks the swap, unless a lock leaves no room.
+    fn may_be_for_another(&self) -> bool {
+        let is_explained = |SpentCoin { secret, receipt }: &SpentCoin| match is_condition(secret) {
+            true => self.invoice.as_ref().is_some_and(|invoice| invoice.lock_of(secret).is_some()),
+            false => receipt.witness.is_none(),
+        };
+        !self.coins.iter().all(is_explained)
     }
 
     /// Whether the invoice's key has marked a swap of just these coins. `None` if it has no key, or they have no mark.

@@ -4,6 +4,7 @@ use super::database::Table;
 use super::events::Sums;
 use super::purse::Belief;
 use super::shop::bytes;
+use super::upgrade::Upgrade;
 use super::{Ending, Error, EventKind, HIGH_START, Key, Leaks, Order, Shop, Task};
 use crate::{Keyset, KeysetInfo, Source};
 use std::collections::BTreeSet;
@@ -56,6 +57,7 @@ impl Shop<'_> {
             }
         }
         self.note_leaks(leaks);
+        self.memory.stored.upgrade = Upgrade::Due;
         for (alias, key) in aliases.into_iter().filter(|(alias, key)| alias != key) {
             self.rows.put(Table::Aliases, &bytes(alias), &key)?;
         }

@@ -53,6 +53,7 @@ mod shop;
 mod swaps;
 mod tracing;
 mod treasury;
+mod upgrade;
 mod upkeep;
 mod wallet;
 

@@ -28,12 +28,14 @@ impl Shop<'_> {
             Some(id) => self.seed().payee_keys(id, receive.price()).into(),
             None => vec![self.seed().identity()],
         };
-        // A mark tells the invoice, but not the order. Some locks leave no room for one, and archived coins have lost theirs.
+        // A mark tells the invoice, but not the order. Some locks leave no room for one, archived coins have lost theirs,
+        // and the swap for an invoice of 0.3.0 has none.
         // A token that an order has adopted bears the mark of none.
         let of_none = receive.is_named.then(|| self.seed().mark_key(receive.bare_key().id(), 0));
         let mark_keys = Vec::from_iter([self.marker(receive).key()].into_iter().chain(of_none));
         let is_signed = look.was_signed_by(&mark_keys, &lock_keys);
-        let may_lack_mark = look.receipts().is_empty() || receive.coins.iter().all(|coin| is_condition(&coin.secret));
+        let may_lack_mark = look.receipts().iter().all(|it| it.receipt.witness.is_none())
+            || receive.coins.iter().all(|coin| is_condition(&coin.secret));
         let is_own = look.unspent.is_empty()
             && (is_signed && !receive.is_named || (is_signed || may_lack_mark) && heard.is_used(name.as_slice())?);
         if !is_own && !receive.is_named && self.sale(receive.invoice)?.is_none() && self.has_taken_back(receive)? {

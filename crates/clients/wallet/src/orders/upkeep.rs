@@ -55,6 +55,7 @@ impl Shop<'_> {
             || self.has_asked(Subject::Scan)
             || !self.keysets_to_walk().is_empty()
             || self.keysets().0.values().any(|entry| entry.recount.is_some())
+            || self.has_asked(Subject::Upgrade)
             || self.memory.probe.is_due
             || self.memory.sweep.is_some();
         self.is_informed()

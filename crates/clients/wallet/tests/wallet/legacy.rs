@@ -151,10 +151,9 @@ fn an_untraced_sale_whose_swap_had_no_name_is_made_once() {
     assert_eq!(sell(&mut bank, &mut shop, &old.0), Ending::Refused(Reason::SalePaid));
 }
 
+/// wallet-19
 #[test]
-#[ignore = "known bug: wallet-19"]
-#[should_panic(expected = "a payment verifies for an invoice that it did not pay")]
-fn a_restored_shop_does_not_collect_on_the_outputs_of_a_lost_old_invoice() {
+fn a_token_that_a_restored_shop_takes_on_the_outputs_of_a_lost_old_invoice_does_not_verify_for_it() {
     let mut bank = Bank::new(0);
     let ((invoice, _), token) = (old_invoice(&mut bank), bank.issue(21));
     assert_eq!(User::restore(&mut bank, 2, Origin::Current, 300).receive(&mut bank, &token).unwrap(), cleared(21));

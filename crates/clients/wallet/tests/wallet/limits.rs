@@ -1,31 +1,10 @@
 //! What a wallet cannot know or do, since only a lost folder had it, the bank has forgotten it, or the wallet was not run.
 
 use super::*;
-use tallow_wallet::orders::{Import, Order, Payment, Shop, Task, Terms};
+use tallow_wallet::orders::{Shop, Terms};
 
 #[test]
-#[ignore = "known bug: awning-15"]
-#[should_panic(expected = "a payment that was called off was made")]
-fn the_words_do_not_make_a_payment_that_an_earlier_release_called_off() {
-    let (mut bank, mut upgraded, _) = world(0);
-    // Releases up to 0.5.0 called a payment off by its row alone.
-    let open = Order::new(Some(name("r")), 0, Task::Pay(Payment { amount: 21, ..Payment::default() }));
-    let order = Order { ending: Some(Ending::CalledOff), ..open };
-    let import = |shop: &mut Shop| {
-        let orders = vec![(Key::Out(shop.id_of(&name("r"))), order)];
-        shop.import(Import { orders, ..Import::default() })
-    };
-    upgraded.wallet.shop(import).unwrap();
-    upgraded.catch_up(&mut bank);
-    let send = |shop: &mut Shop| shop.send(Some(&name("r")), 21);
-    assert_eq!(upgraded.order(&mut bank, send).unwrap(), Standing::Ended(Ending::CalledOff));
-    let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
-    restored.order(&mut bank, send).unwrap();
-    assert_eq!(restored.available(), 1000, "a payment that was called off was made");
-}
-
-#[test]
-#[ignore = "known bug: kc-8"]
+#[ignore = "known bug: kc-8, awning-15"]
 #[should_panic(expected = "the invoice was paid twice")]
 fn the_words_do_not_pay_again_what_a_release_without_names_paid() {
     let (mut bank, mut old, mut payee) = world(0);

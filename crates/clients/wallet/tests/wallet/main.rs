@@ -31,6 +31,7 @@ mod stuck;
 mod treasury;
 mod twins;
 mod unfinished;
+mod upgrade;
 mod user;
 
 use bank::{Bank, LIFE};
