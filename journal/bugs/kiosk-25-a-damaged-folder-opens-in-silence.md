@@ -21,4 +21,9 @@ whole newer file, while the checkpoint of the older is under way.
 
 **Tests.** `a_folder_or_a_backup_that_has_lost_a_database_is_not_opened` and `a_log_that_has_lost_its_end_loses_no_sale`.
 
-basket-2 stays open for the feed: the bank has only hashes of the lost ids, so nothing can give them back. `the_feed_keeps_the_sales_that_a_log_has_lost` is expected to fail.
+**The feed (basket-2).** It lacked the lost sales and said nothing. It now gets a `restored` event, after which the shop puts its open orders again and each comes back with its outcome.
+
+**No fix brings those events back unasked.** Take two runs that differ only in an order's id, and cut the log to the same bytes in both. The id was only in the lost bytes. The bank has an HMAC of it under the seed,
+which can confirm an id and cannot give one. So the two servers hold the same files, and the feed would have to name different orders. This breaks the assumption of
+[the promises](../../docs/promises.md) that somebody remembers what a disk has synced and lost: here only the shop does.
+`the_feed_keeps_the_sales_that_a_log_has_lost` is expected to fail.

@@ -1,15 +1,15 @@
 # spec-8: the second of two tokens whose memo looks like an invoice's is refused
 
-**Found by** a tester of stock wallets and standards (a model). It is **open**.
+**Found by** a tester of stock wallets and standards (a model). It has **no fix**, and loses nothing.
 
-**How it shows.** Two tokens of one amount have the memo `invoice` and the same 24 hex digits. The second gives 3, and stays its payer's.
+**How it shows.** Two tokens of one amount have the memo `invoice` and the same 24 hex digits. The second gives 3, and stays its payer's, who can send it again with another memo.
 
 **Cause.** That is the memo of a payment of this wallet's invoices. A wallet that lacks the invoice may be a snapshot, so it uses up the sale's name all the same.
 
-**No fix keeps the other promise.** An invoice's id is a hash of a random nonce, so the seed cannot recognise it. A snapshot that is shown two payments of its
-lost invoice thus sees just what this wallet sees, and must refuse the second.
+**Proof.** Take a snapshot of a wallet. In one run the original then writes an invoice with the id X, and is lost, and two payers each pay that invoice. In the other it writes none, and a stranger puts `invoice X` on two tokens.
+Writing an invoice sends the bank nothing, and X is a hash of a random nonce, which the seed cannot recognise. So the snapshot sees the same bytes. In the first run it must refuse the second token, since an invoice is paid once.
 
-**Weighed.** A check in new ids or memos would tell them apart. But open invoices and payers of 0.5.0 have none, and a restored wallet cannot know that it wrote no
-such invoice. Ignoring their memos would let an invoice be paid twice, which is worse than a refusal that loses nothing.
+**Weighed.** A check in new ids would tell new invoices from a stranger's text. But a memo without the check may be that of an open invoice of 0.6.0 or earlier, which never expires, so the wallet would still have to refuse.
+Only a seed that is known never to have met those releases could gain, and its words do not say that.
 
 **Marked test.** `two_tokens_whose_memo_only_looks_like_an_invoices_both_clear`.

@@ -100,3 +100,19 @@ fn a_wallet_that_keeps_dying_has_few_payments_under_way() {
     let open = user.wallet.read(|shop| shop.working().count());
     assert!(open <= 32, "its unfinished payments pile up: {open}");
 }
+
+#[test]
+#[ignore = "known bug: kc-12"]
+#[should_panic(expected = "a snapshot counts a spent coin")]
+fn a_snapshot_notices_a_payment_that_overtook_one_which_never_reached_the_bank() {
+    let (mut bank, mut lost, _) = world(0);
+    let disk = lost.copy_of_disk();
+    lost.wallet.send(1).unwrap();
+    let never_sent = lost.next_swap(&mut bank);
+    lost.wallet.shop(|shop| shop.send(Some(&name("s")), 16)).unwrap();
+    lost.work_but_for(&mut bank, &never_sent);
+    let mut snapshot = User::open(&mut bank, disk);
+    snapshot.wallet.read(|shop| shop.probe());
+    snapshot.work(&mut bank).unwrap();
+    assert_eq!(snapshot.available(), 984, "a snapshot counts a spent coin");
+}

@@ -1,0 +1,49 @@
+# kc-9, 12, 15, 18, 20: what a wallet cannot know
+
+**Found by** a reader of the project's own documents (a model). Each section says what was fixed, and why the rest has no fix. The marked tests are in the wallet's `limits.rs` and `legacy.rs`.
+
+## kc-9: a restored shop lacks a sale's excess and evidence
+
+**Fixed.** It said that it had received the price, with no fee. It now says `null` for `received`, `excess` and `fee`, until it is shown the token. Test: `a_restored_shop_does_not_guess_what_a_lost_sale_brought`.
+
+**The facts cannot return.** Take two orders of 100, paid with 127 and then with 100. In one run order A is paid first, and in the other order B. The same counters are signed for the same amounts, and the same
+names of ids and prices are used. Each swap's last name and its receipts are found only by the token's coins, which the lost folder and the payer had. So every question that the words can ask has the same answer
+in both runs, and A's `received` differs.
+
+A later protocol could store more for later sales, such as a sealed note that is filed under the sale's name. That would be a record of some 100 bytes for every sale at the bank, and would not reach those that exist.
+Keep each token with its order. Test: `the_words_know_by_how_much_an_order_was_overpaid`.
+
+## kc-12: a copy counts a spent coin, or takes other terms for an unpaid invoice
+
+**Fixed.** `balance` asked about its next counter and its smallest coin. An exact payment takes no counter, and left the smallest coin if that was frozen, or paid a higher fee. It now asks about the smallest
+coin of each keyset, and a payment takes its coins smallest first. Test: `a_snapshot_notices_an_exact_payment_that_left_a_frozen_smallest_coin`.
+
+One case is left. A lost copy saved a swap that never reached the bank, which held the next counters and the smallest coins, and then a later swap cleared. A command insists on an earlier payment before it
+begins another, so this takes a fault that holds up one swap and not the next. The snapshot finds out when it spends such a coin, or by `rescan`. Asking about every coin would close this, and would let the
+bank tie together all the swaps that later spend them, for every wallet at every `balance`. That is a choice, and no proof.
+Marked test: `a_snapshot_notices_a_payment_that_overtook_one_which_never_reached_the_bank`.
+
+**The unpaid invoice has no fix.** A wallet with no coins writes invoice 1 for 21 in one run, and nothing in the other. The bank stores nothing but spends, and this wallet can make none, so both runs leave it the same. The words
+are then asked for invoice 1 at 22, and must refuse in the first run alone. The order is still paid only once, and an amount that has been paid wins. Test: `the_words_know_the_terms_of_an_unpaid_invoice`.
+
+## kc-15: nobody learns who spent an archived coin
+
+The payee spends a token in one run, and a thief in the other, and the payer asks only after the keyset is archived. A tombstone is 12 bytes of the serial's key, the same in both runs, and the answers would have to differ.
+Keeping the spend would keep every record for ever, which is what archiving exists to end: retries are promised until 30 days after the expiry. Run `balance` while a token is out, which fetches its receipts in time.
+Test: `a_payer_learns_who_got_coins_that_are_archived`.
+
+## kc-18: words of 0.1.0 that have today's mark by chance
+
+One phrase in a million has the mark. Such words may have been made by 0.1.0, which showed unsigned counters to a payee, or by a later release. Showing a counter leaves nothing at the bank that the words can find,
+so a restore sees the same in both runs. It must leave the low counters in the first, and keep to them in the second, where other wallets are promised to find its coins.
+
+An upgraded folder knows its release, and is safe. A counter's secret depends on its keyset, so the danger ends when the keysets of that time stop issuing: `tallow rotate seed` ends it at once.
+Test: `old_words_that_have_the_mark_by_chance_use_no_counter_that_a_payee_has_seen`.
+
+## kc-20: an invoice of 0.3.0 refuses a good token once its keyset stops issuing
+
+A snapshot has such an invoice open. In one run nobody has paid it. In the other, 0.3.0 took a token for it after the keyset had stopped, on other outputs and under no name, and that folder was lost. The snapshot sees the
+same in both: to the bank that swap is like any other token's. It must take a token in the first run and refuse one in the second. It refuses, since the token then stays its payer's. Write the invoice again.
+The two runs are `an_old_invoice_can_be_paid_once_its_keyset_has_stopped_issuing`, which is marked, and `a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first`.
+
+**Weighed:** let every old invoice lapse at the upgrade, and delete the code that collects one on its own outputs. That refuses good tokens which clear today, and ends no case that `rotate seed` does not.
