@@ -1,4 +1,4 @@
-# kc-13, kb-25, kb-26, kb-27: what the bank cannot tell apart
+# kc-13, kb-25, kb-26: what the bank cannot tell apart
 
 **Found by** the project's own work, which listed them as limits. They are **open**, and each has a marked test.
 
@@ -9,7 +9,6 @@
 | kc-13 | Whoever carried a melt of plain coins, or its answer, mints the refund. | The owner retries and mints. A stock wallet has no command that shows any secret beyond the melt and its answer. | `whoever_carried_a_melt_of_plain_coins_cannot_mint_its_refund` |
 | kb-25 | After `revoke`, a signer's thief mints a deposit that has no `pubkey`. | Its owner does. The quote is all that either has, and that signer made it. | `a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it` |
 | kb-26 | After `revoke`, an honest coin without its blinding factor is refused. | The coin is forged. Blinding hides perfectly, so every output on record fits both equally. | `an_honest_coin_outlives_a_revocation_without_its_blinding_factor` |
-| kb-27 | A gateway gives a swap of plain coins its own outputs. | The owner chose those outputs. Cashu signs nothing in such a swap. | `a_gateway_that_lies_cannot_give_a_swap_its_own_outputs` |
 
 ## Their other cases
 
@@ -17,12 +16,3 @@
 - **A thief's receipts verify against `pubkey`** (kb-25). An offline check cannot learn of a revocation. For the same reason an old mark may be the thief's, and must stop no bank.
 - **A forged twin bars the real coin** (kb-25). Its witness is public, and the payer has the factor. So letting the coin be recouped would give it to the payer.
 - **A recoup links payer and payee, and needs its output's record** (kb-26). That link is the only thing that a forgery lacks.
-
-## What is not proved
-
-These could be narrowed, at a price that we have not paid. None was tried.
-
-| Case | Remedy | Price |
-|---|---|---|
-| A store, sequencer or signer lies (kb-27). | Agreement and signing by a threshold | A fourth zone, since three nodes cannot outvote a liar while one may be down |
-| Secrets are plain files, certificates last, and metrics are open (kb-27). | A key store, expiry and passwords | New features. With expiry, a wrong clock stops the bank. |
