@@ -12,8 +12,10 @@ const DAY: f64 = 86_400.0;
 const YEAR: f64 = 365.25 * DAY;
 /// What a row takes on disk beside its [prefix](row_bytes).
 const SERIAL_BYTES: f64 = 44.5;
-const OUTPUT_BYTES: f64 = 12.5;
-const SALE_BYTES: f64 = 12.0;
+const OUTPUT_BYTES: f64 = 12.5 + TAG_BYTES;
+const SALE_BYTES: f64 = 12.0 + TAG_BYTES;
+/// An output's tag, and the three bits that give its length.
+const TAG_BYTES: f64 = 4.375;
 const TOMBSTONE_BYTES: f64 = 4.0;
 /// With its filter, and the rows that are out of date.
 const LOCATOR_BYTES: f64 = 3.4;
@@ -193,7 +195,7 @@ fn log_advice(plan: &Plan, bytes_a_second: f64) -> String {
 mod tests {
     use super::*;
 
-    /// The figures are those of the example `aged_store` in `tallow-runs`, with one slot of such a bank.
+    /// The figures are those of the example `aged_store` in `tallow-runs`, with one slot of such a bank, before outputs had tags.
     #[test]
     fn four_billion_serials_a_day_need_what_the_scale_model_measures() {
         let days = |count: u64| count * 86_400;
@@ -201,8 +203,8 @@ mod tests {
         let [plain, locked] =
             [0.0, 1.0].map(|locked| Needs::new(&schedule, 4e9 / DAY, &Traffic { locked, ..Traffic::default() }));
         let measured = [
-            (plain.records, 121.0, 68.9),
-            (locked.records, 121.0, 137.0),
+            (plain.records, 121.0, 68.9 + TAG_BYTES),
+            (locked.records, 121.0, 137.0 + TAG_BYTES),
             (plain.locator, 113.0, 6.9),
             (plain.yearly_disk, 365.0, 7.4),
         ];

@@ -5,15 +5,48 @@ use crate::{
     Recount, Service, Switch, Terms, Timekeeping, Timestamp,
 };
 use borsh::{BorshDeserialize, BorshSerialize};
+use std::io;
 use tallow_cashu::Point;
 
 /// One entry. The leader checks it before appending it, so once committed it is unconditional.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
     /// A batch of spends.
     Claims(Vec<Claim>),
     /// Anything else.
     Command(Command),
+}
+
+impl Entry {
+    /// The first byte of a batch of spends from before format version 7. Nodes replay those from different checkpoints, and
+    /// must all make the same records, so their claims are [untagged](crate::Provisos::is_untagged).
+    pub const UNTAGGED_CLAIMS: u8 = 0;
+    const COMMAND: u8 = 1;
+    /// The first byte of any later batch.
+    pub const CLAIMS: u8 = 2;
+}
+
+impl BorshSerialize for Entry {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match self {
+            Self::Claims(claims) => (Self::CLAIMS, claims).serialize(writer),
+            Self::Command(command) => (Self::COMMAND, command).serialize(writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Entry {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            Self::COMMAND => Command::deserialize_reader(reader).map(Self::Command),
+            kind @ (Self::UNTAGGED_CLAIMS | Self::CLAIMS) => {
+                let mut claims = Vec::<Claim>::deserialize_reader(reader)?;
+                claims.iter_mut().for_each(|claim| claim.provisos.is_untagged |= kind == Self::UNTAGGED_CLAIMS);
+                Ok(Self::Claims(claims))
+            }
+            kind => Err(io::Error::new(io::ErrorKind::InvalidData, format!("no entry is of the kind {kind}"))),
+        }
+    }
 }
 
 /// A change to the [`View`](crate::View) or the books. Logs hold these, so a new rule needs a new kind, at the end.

@@ -1,6 +1,6 @@
 //! The facts that stores keep. Each is written once and is true for ever.
 
-use crate::EpochNumber;
+use crate::{DISPLACED, EpochNumber};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Denomination, SpendId};
 use twox_hash::XxHash64;
@@ -87,14 +87,33 @@ pub struct Record {
     pub denomination: Denomination,
     /// The spend that took the input. An output has none.
     pub spend: Option<SpendId>,
-    /// The witness of a locked coin, or the mark on a plain one. Most records have none.
+    /// The witness of a locked coin, the mark on a plain one, or an output's [`Tag`].
     pub witness: Option<Box<[u8]>>,
+}
+
+/// The start of the id of the spend that paid for an output. By it a spend recognises its own outputs, if a loss has taken
+/// its other records. A client can search for a spend with any tag, so a tag never proves a retry.
+pub(crate) type Tag = [u8; 4];
+
+/// Stands for no tag. One spend in four billion has it.
+pub(crate) const NO_TAG: Tag = [0; _];
+
+/// The tag that the spend with this id gives to a record, if any.
+#[inline(always)]
+pub(crate) fn tag(kind: Kind, epoch: EpochNumber, spend: &[u8; size_of::<SpendId>()]) -> Option<&Tag> {
+    // A stand-in is the same record whichever of two spends it comes from.
+    spend.first_chunk().filter(|tag| kind == Kind::Output && epoch != DISPLACED && **tag != NO_TAG)
 }
 
 impl Record {
     /// Where it is filed.
     pub fn shelf(&self) -> Shelf {
         Shelf { epoch: self.epoch, table: self.kind.table() }
+    }
+
+    /// Whether it is an output that this spend may have paid for. One from before format version 7 has no tag.
+    pub fn has_tag_of(&self, spend: &SpendId) -> bool {
+        tag(self.kind, self.epoch, &spend.0.0).is_some_and(|tag| self.witness.as_deref() == Some(tag))
     }
 }
 

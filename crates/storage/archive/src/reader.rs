@@ -316,7 +316,7 @@ impl Reader {
             {
                 for claim in &claims {
                     let wanted = claim.writes.iter().filter(|write| self.wanted.contains(&write.key));
-                    wanted.for_each(|write| records.push(write, &claim.spend));
+                    wanted.for_each(|write| records.push(write, claim));
                 }
             }
         }

@@ -35,7 +35,7 @@ fn a_bank_comes_up_from_its_plan_and_serves_tls() {
     fs::write(dir.join("bank.toml"), plan).unwrap();
     assert!(!succeed(dir, &["check"]).contains("disk"));
     let needs = succeed(dir, &["check", "--rate=9260", "--coins=5"]);
-    assert!(needs.contains("231.4 TB of records") && needs.contains("but one has `memory` of"), "{needs}");
+    assert!(needs.contains("246.4 TB of records") && needs.contains("but one has `memory` of"), "{needs}");
     assert_eq!(crate::bank::tallow(dir, &["check", "--rate=0"]).status.code(), Some(2));
     succeed(dir, &["init"]);
     fail(dir, &["init"], "already holds a bank");

@@ -84,7 +84,7 @@ impl Coordinator {
         for (Payment { claim, shards, .. }, payment) in payments.iter().zip(0..) {
             for write in &claim.writes {
                 let part = &mut parts[self.placement.index_of(&write.key)];
-                part.records.push(write, &claim.spend);
+                part.records.push(write, claim);
                 match part.shares.last_mut().filter(|share| share.payment == payment) {
                     Some(share) => share.records += 1,
                     None => part.shares.push(Share { payment, records: 1, shards: *shards }),

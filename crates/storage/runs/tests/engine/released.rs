@@ -6,7 +6,7 @@ use crate::model::{self, Model};
 use crate::rig::Rig;
 use std::fs;
 use tallow_disk::SimDisk;
-use tallow_protocol::{EpochState, Slots, Table};
+use tallow_protocol::{EpochState, Record, Slots, Table};
 use tallow_runs::Config;
 
 /// What the folder was given: 40 payments in each of three epochs, the first of them since archived.
@@ -14,7 +14,8 @@ fn contents() -> Model {
     let keys = (1..=3).flat_map(|epoch| (0..40).map(move |n| (epoch, u64::from(epoch) * 30 + n)));
     let records =
         keys.flat_map(|(epoch, n)| [Table::Serials, Table::Outputs].map(|table| model::record(epoch, table, n)));
-    let records = records.map(|record| ((record.key, record.shelf()), record)).collect();
+    let untagged = |it: Record| Record { witness: it.witness.filter(|_| it.spend.is_some()), ..it };
+    let records = records.map(untagged).map(|record| ((record.key, record.shelf()), record)).collect();
     Model { records, stages: [(1, EpochState::Archived), (2, EpochState::Expired)].into() }
 }
 

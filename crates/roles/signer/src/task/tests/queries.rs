@@ -64,7 +64,7 @@ fn a_sig_all_witness_is_stored_once_and_given_for_every_coin() {
     let witness = inputs[0].witness.clone();
     rig.run(Operation::Swap(SwapRequest { inputs, outputs, sale: None }));
     let stored = |record: &Record| record.witness.as_ref().map_or(0, |bytes| bytes.len());
-    assert_eq!(rig.records.iter().map(stored).collect::<Vec<_>>(), [67, 21, 21, 21, 0]);
+    assert_eq!(rig.records.iter().map(stored).collect::<Vec<_>>(), [67, 21, 21, 21, 4]);
 
     // Version 1 stored the whole text with every coin.
     rig.records[3].witness = witness.as_ref().map(|text| text.as_bytes().into());
