@@ -1,44 +1,74 @@
 # Torn spends
 
-A loss in some ranges leaves part of a spend's records. Its retry was answered on one of them and wrote nothing, so other inputs stayed unspent (relic-19). A melt could instead clear again and be
-counted twice (stitch-1), or have its payout filed with no coin spent (stitch-4).
+A loss in some ranges leaves part of a spend's records. Up to 0.5.0 a retry was answered on one of them and wrote nothing, so other inputs stayed unspent (relic-19). Release 0.6.0 had a retry write what it could.
+That bred five bugs, each a retry that wrote half of a melt: [shim-1 and shim-2](bugs/shim-1-a-retry-restores-half-of-a-melt.md), and [ledger-1, ledger-2 and ledger-5](bugs/ledger-1-a-retry-mends-half-of-a-melt.md).
 
-The retry must write its missing inputs. The difficulty is the books, which usually count the spend already, and whose totals must also count every record.
+## The rule
 
-| The claim | Verdict |
+**A retry writes all that is missing in one repair claim, or nothing.** What is left of the spend decides how it is checked.
+
+| What is left | The request is | The leader checks |
+|---|---|---|
+| A record with the spend id: an input, a tab or an allotment | A retry. Its signatures are not checked, so it writes only what the spend id or a record fixes. | Only that no keyset is frozen or archived |
+| Only outputs with its [tag](#tags) | Verified as new, and its claim leaves those outputs out | All that it checks of a new claim |
+| Nothing | New | The same |
+
+A proven retry of a melt has four cases.
+
+| Its payout | And | The retry |
+|---|---|---|
+| Is on file | | Writes the rest |
+| Is lost | Every input is its own or free | Writes the rest, and files the payout as doubtful |
+| Is lost | A rival holds an input | Gets 11001, and writes nothing. A 200 would make the wallet drop its other freed coins. |
+| Was paid for again by other coins, or is of a quote of 0.5.0 and has no tab | | Gets 200, and writes nothing. It would take coins for a payout that it cannot file. |
+
+A quote is paid while any record of it is left, so it takes no second coin.
+
+## The change
+
+A melt's spend id fixes its blanks, but not their order. So a retry cannot work the change out, and needs the melt's *allotment*. In 0.6.0 that was one record, in any slot, with a copy in each tab.
+
+| If the allotment is lost | Verdict |
 |---|---|
-| The inputs alone | Their value is booked as fees, and the keyset's balance falls twice. |
-| Outside the totals | The next loss's bound, which is worked out from totals, would miss these records. |
-| Out of the loss's `unrecorded`, with the rest booked as a recount would | Exact for pooled spends too (stitch-3). But a recount's result would no longer hold at later positions, and the next loss's bound, the stores' turnover and the statements would each need a case for it. Not built. |
-| Each input with a *filler*: an output of its value and keyset, which nobody can use | **Chosen.** No balance moves, and audits, pooling and formats see an ordinary claim. |
+| Give no change | That was ledger-2: the retry took a freed coin of 1,024 and gave nothing for it. |
+| Allot the change again, by the request | An honest retry gets it right. But one with the blanks in another order gets a second change, for coins that no loss has freed. |
+| Write nothing | Safe, but the customer loses a payout whose coins are all on record. |
+| Keep a copy in the slot of each input, so that it is never lost alone | **Chosen.** A loss takes a slot's records together. The one record is no longer written, so "only the allotment is left" cannot arise, and that was the cause of shim-1, shim-2 and ledger-1. |
 
-Fillers were once turned down, since a retired keyset refuses outputs and an empty one calls the claim an overdraft. The ledger now knows a filler by the end of its key, and makes both exceptions.
+A melt of 0.6.0 can still lose its allotment. If one of its coins is then free, the retry writes nothing. If none is, it files the payout, and restore gives what is left of the change.
 
-Any record that names the spend shows a retry: an input, a tab or an allotment. The last counts only if the retry can write [both the coins and the payout](bugs/shim-1-a-retry-restores-half-of-a-melt.md). The tabs hold a copy of the allotment, so a melt whose payout is on file never has to clear again for its change.
-A retry's signatures and witnesses are not checked, so each input is written as a plain coin with no witness.
+## Tags
 
-If only a melt's output in the books is left, nothing names the spend. The quote is then `UNPAID`. Any valid melt completes it, with fillers in the place of that output, and its payout is doubtful.
+An output's record did not name its spend. So a swap of which only outputs were left got 11003 for its own outputs. Each output now keeps the first four bytes of its spend id.
+
+A client can search for a spend with any four bytes, so a tag proves nothing. It only stops an output from being in the way, in a bank that has been recovered, and at the amount on record. A forger of a tag pays for that output a second time.
+
+| Where the tag goes | Verdict |
+|---|---|
+| The whole spend id, as a proof | 32 bytes on a row of 18 |
+| In the claim | The log is the leader's tightest link, and the claim has the spend id already. |
+| In the output's witness, by whoever turns a claim into records | **Chosen.** Blocks have room for witnesses, and the log does not grow. |
+
+A first plan tagged every claim. But nodes replay old entries from different checkpoints, so after an upgrade the replicas would have differed. A batch of claims now has a new first byte, and old batches give no tags.
+
+Chunks, which stores copy to each other and to the archive, gave each witness eight bytes of row number and length. With tags, a store copied 132,425 bytes for 103,600 of rows that it had missed, and two tests of catching up failed.
+Witnesses of one length now go without those.
+
+## The books
+
+Release 0.6.0 wrote each lost input with a *filler*: an output of the same value that nobody could use, so that no balance moved. That assumed that the books counted the spend, which is false of a pooled one (stitch-3, shim-3).
+A repair claim now only moves the books' drift.
+
+The spend id does not say whether an input was a coin or a treasury note. A lost input comes back as a note if the retry shows no valid coin for it, and the spend has a note on record. Otherwise it is a coin.
 
 ## Costs
 
-- In a bank that has been recovered, the retry of a melt or of a spend of several coins takes one more read, and needs the range of every input. If one is missing it needs the leader, and waits out a freeze.
-- A melt with change or locks writes its allotment three times.
-- Fillers raise a keyset's `issued` and `spent` alike.
+- A tag takes 4.4 bytes on disk, by arithmetic: 6% of a one-coin payment's 69. It takes 4 in the feed to stores and in a chunk, and a store makes one more allocation for each output.
+- In a bank that has been recovered, each retry takes one more read, and needs the range of each of its records. If one is missing it needs the leader, and waits out a freeze.
+- A melt with change or locks writes one allotment for each input, where it wrote one in all.
 
 ## Limits
 
-- Missing outputs, sales' names and coins of revoked keysets are not written. So a restore misses those outputs, though the retry gets their signatures.
-- Where pooling brought only part of a spend, the books stay as the recount left them (stitch-3).
-- If a second loss takes a retry and pooling brings it back, its fillers count as a deficit ([shim-3](bugs/shim-3-pooled-fillers-count-as-coins.md)).
-- A home-made quote that names a source of a password, and that 0.5.0 melted, has no tab. After a recovery it is `UNPAID` until its melt is sent again, and could take other coins.
-
-## Leads
-
-These come from [the second tests](second-test-of-0.6.md). Only the first was run.
-
-| Lead | Verdict |
-|---|---|
-| With only its change left, a melt's retry gets 11003 and its quote is `UNPAID`. | True, and the two agree: its coins are unspent and no payout is on file. It is the 11003 of [relic-19](bugs/relic-19-after-loss-in-one-range-retry.md). |
-| Two pooled histories that paid one quote with different coins give one payout. | True, and part of kb-22. The second history had lost the first's payout, so the quote took a second coin. Tallow's wallet repeats the same melt. |
-| `doubtful_payouts` counts a refiled payout twice. | True. It counts numbers, and a refiled payout cannot tell which lost number was its own. The list has it once. |
-| A pooled backup brings back a mint but not its feed item. | As the manual says: another history's deposit is listed once it is reported again. |
+- [What is left of relic-19 and kb-22](bugs/relic-19-after-loss-in-one-range-retry.md): untagged outputs, and lost names of sales.
+- A rewritten coin has no witness, since a retry's is not checked.
+- `doubtful_payouts` counts numbers, so it can count a refiled payout twice. The list has it once.

@@ -10,4 +10,4 @@
 
 **Cost.** One more read for such an answer.
 
-**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins`, which tries every set of lost slots.
+**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, and `whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one_payout`, which tries every set of lost slots.

@@ -17,6 +17,6 @@
 
 **Turned down.** Filing every old quote's payout again. A melt of 0.5.0 has no tabs, so payouts that are still on file would get a second number.
 
-**What remains.** If an input is left, the retry is answered, and writes what it can. That is part of [relic-19](relic-19-after-loss-in-one-range-retry.md).
+**Since 0.7.0** a retry [writes all of a melt or nothing](../torn-spends.md), revoked coins too, and an allotment is no longer left alone.
 
-**Tests.** `a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file` and `a_retry_files_no_lost_payout_for_a_freed_coin_that_is_revoked`.
+**Tests.** `a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file` and `a_retry_spends_freed_coins_that_are_revoked_or_expired`.

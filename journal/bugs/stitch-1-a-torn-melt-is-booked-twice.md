@@ -13,4 +13,4 @@ Repeat the melts, and acknowledge the feed.
 
 **What remains.** A melt of which no record is left clears as a new one. If the books counted it, they count it twice, within the accepted loss.
 
-**Tests.** `a_quote_whose_payout_is_on_file_takes_no_second_coin_and_is_filed_once`, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins`.
+**Tests.** `a_quote_whose_payout_is_on_file_takes_no_second_coin_and_is_filed_once`, and `whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one_payout`.

@@ -15,4 +15,4 @@ Before that fix, the same steps gave 25 payouts and none twice, so customers bor
 **Cost.** If an input and the output are left, and no tab, the quote is `UNPAID` until its melt is sent again, and other coins can pay it first. That was so already if only an input was left.
 A question about a quote names no coins, so it cannot tell this case from the other.
 
-**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, which no longer allows 20006, and `whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins`.
+**Tests.** `a_melt_whose_payout_is_lost_is_filed_once_by_its_retry`, which no longer allows 20006, and `whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one_payout`.

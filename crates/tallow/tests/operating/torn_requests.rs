@@ -140,17 +140,82 @@ fn retry(bank: &Bank, swap: &Paid) -> u16 {
     status
 }
 
+/// A third of these swaps keep only their outputs, and were once refused for those (relic-19).
 #[test]
-#[ignore = "known bug: relic-19, kb-22"]
-#[should_panic(expected = "a retry is refused for its own output")]
 fn a_retry_makes_a_torn_swap_whole() {
     let (rig, swaps) = after_losing(&[0], 1, |bank, coins| Paid::new(&bank.client(), coins));
     swaps.iter().for_each(|swap| assert!(retry(&rig, swap) == 200, "a retry is refused for its own output"));
+    for swap in &swaps {
+        let restored: Value = rig
+            .client()
+            .post("/v1/restore", &serde_json::from_slice::<Value>(&swap.request).unwrap())
+            .into_result()
+            .unwrap();
+        assert_eq!(restored["signatures"].as_array().unwrap().len(), swap.coins.len(), "an output is not on record");
+    }
+    assert_eq!(money(&rig)["fees"], 0);
 }
 
+/// Melts two coins for the first one's amount. The second is the change. Returns the request and its answer.
+fn melt_with_change(bank: &Bank, coins: Vec<Coin>) -> (Value, Value) {
+    let terms = json!({ "amount": coins[0].amount, "unit": "sat", "request": "Alice" });
+    let quote: Value = bank.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
+    let inputs = json!([coins[0].to_input(), coins[1].to_input()]);
+    let blank = json!({ "amount": 1, "id": inputs[1]["id"], "B_": inputs[1]["C"] });
+    let request = json!({ "quote": quote["quote"], "inputs": inputs, "outputs": [blank] });
+    let answer = send(bank, &request).into_result().unwrap();
+    (request, answer)
+}
+
+/// A retry once took a freed coin and kept its change (ledger-2).
 #[test]
-#[ignore = "known bug: stitch-2"]
-#[should_panic(expected = "pooling invents fees and a deficit")]
+fn the_retry_of_a_torn_melt_gets_its_change() {
+    let (rig, melts) = after_losing(&[0, 2], 2, melt_with_change);
+    for (request, answer) in &melts {
+        assert_eq!(send(&rig, request).into_result().unwrap(), *answer);
+        let restored: Value = rig.client().post("/v1/restore", request).into_result().unwrap();
+        assert_eq!(restored["signatures"], answer["change"]);
+    }
+    let requests = Vec::from_iter(melts.into_iter().map(|(request, _)| request));
+    assert_eq!(filings_after_retries(&rig, &requests), [1; 24]);
+}
+
+/// A retry once filed its lost payout, though a melt had taken one of its coins since the loss (ledger-1).
+#[test]
+fn a_freed_coin_buys_one_payout() {
+    let (rig, melts) = after_losing(&[0, 2], 2, |bank, coins| (coins[1].clone(), melt_with_change(bank, coins).0));
+    let mut rivals = 0;
+    for (coin, first) in &melts {
+        let terms = json!({ "amount": coin.amount, "unit": "sat", "request": "Bob" });
+        let quote: Value = rig.client().post("/v1/melt/quote/treasury", &terms).into_result().unwrap();
+        let rival = send(&rig, &json!({ "quote": quote["quote"], "inputs": [coin.to_input()] }));
+        match (rival, send(&rig, first)) {
+            (Outcome::Cleared(_), Outcome::Refused(it)) if it.is(Code::AlreadySpent) => rivals += 1,
+            (Outcome::Refused(it), Outcome::Cleared(_)) if it.is(Code::AlreadySpent) => {}
+            both => panic!("one coin gets {both:?}"),
+        }
+    }
+    let lists = [listed(&rig, "payouts", 0), listed(&rig, "doubtful", 1 << 62)].concat();
+    let quotes = std::collections::BTreeSet::from_iter(lists.iter().map(|it| text(&it["quote"])));
+    assert!(rivals > 0 && quotes.len() == melts.len(), "{rivals} rivals, and {} payouts", quotes.len());
+}
+
+/// Other coins could once complete a torn melt while payouts were paused (ledger-5).
+#[test]
+fn no_new_melt_of_a_torn_quote_clears_during_a_pause() {
+    let (rig, melts) = after_losing(&[0, 2], 1, melt);
+    let spares = rig.issue(255);
+    rig.run(&["pause", "payouts"]);
+    for melt in &melts {
+        let spare = spares.iter().find(|coin| melt["inputs"][0]["amount"] == coin.amount).unwrap();
+        let other = json!({ "quote": melt["quote"], "inputs": [spare.to_input()] }).to_string();
+        let (status, _) = rig.client().attempt("/v1/melt/treasury", Some(other.as_bytes()), PATIENCE).unwrap();
+        assert_ne!(status, 200, "a new melt cleared during the pause");
+    }
+}
+
+/// stitch-2
+#[test]
 fn a_coin_that_paid_one_quote_in_two_histories_is_no_deficit() {
     let (mut rig, mut request) = with_work_in_a_lost_zone(|rig, coins| melt(rig, coins));
     request["inputs"].as_array_mut().unwrap().push(json!(rig.issue(2)[0].to_input()));
@@ -165,9 +230,8 @@ fn a_coin_that_paid_one_quote_in_two_histories_is_no_deficit() {
     assert_eq!([&books["fees"], &books["deficit"]], [0, 0], "pooling invents fees and a deficit");
 }
 
+/// stitch-3
 #[test]
-#[ignore = "known bug: stitch-3"]
-#[should_panic(expected = "the books lack a payout")]
 fn a_payout_that_is_filed_for_a_pooled_input_is_in_the_books() {
     let mut rig = Rig::new(&["--stores=3"]);
     let coins = Vec::from_iter((0..8).flat_map(|_| Paid::new(&rig.client(), rig.issue(255)).coins));
@@ -192,9 +256,8 @@ fn a_payout_that_is_filed_for_a_pooled_input_is_in_the_books() {
     assert_eq!(money(&rig)["payouts_owed"], 8 * 255, "the books lack a payout");
 }
 
+/// shim-3
 #[test]
-#[ignore = "known bug: shim-3"]
-#[should_panic(expected = "pooled fillers count as coins")]
 fn retries_that_are_lost_and_pooled_leave_the_books_as_they_were() {
     let (mut rig, melts) = after_losing(&[1], 1, melt);
     let before = money(&rig);

@@ -1,10 +1,10 @@
 //! The books of expired coins that the treasury has redeemed.
 //!
-//! An expired keyset's own records and totals never change again, and archiving deletes the records. So a redeemed coin is
+//! An expired keyset takes no new spend, and archiving deletes the records. So a redeemed coin is
 //! filed in the keyset's [epoch of redemptions](crate::redemptions_of), which is kept for ever. That epoch issues nothing.
 //! It may spend what its keyset had outstanding at its expiry.
 
-use crate::{Epoch, EpochState, Kind, Ledger, Objection, Write, redeemed_keyset};
+use crate::{Claim, Epoch, EpochState, Kind, Ledger, Objection, Write, redeemed_keyset};
 
 impl Epoch {
     /// Whether its coins may be redeemed, unless it is frozen. Anyone who has a revoked keyset's keys could forge them.
@@ -16,13 +16,14 @@ impl Epoch {
 impl Ledger {
     /// Checks a write that neither the books nor a live keyset allow. Only a coin that is being redeemed passes.
     #[cold]
-    pub(super) fn check_redeemed(&self, write: &Write) -> Result<(), Objection> {
+    pub(super) fn check_redeemed(&self, write: &Write, claim: &Claim) -> Result<(), Objection> {
         let keyset = redeemed_keyset(write.epoch).and_then(|number| self.view.epoch(number));
-        if write.kind != Kind::Coin || !keyset.is_some_and(|it| it.is_redeemable() && !it.frozen) {
+        let is_retry = claim.provisos.is_retry;
+        if write.kind != Kind::Coin || !keyset.is_some_and(|it| (is_retry || it.is_redeemable()) && !it.frozen) {
             return Err(Objection::Epoch(write.epoch));
         }
         // The loss may have taken the record that this coin was spent or redeemed.
-        if self.mint_hold.is_some() { Err(Objection::MintsHeld) } else { Ok(()) }
+        if self.mint_hold.is_some() && !is_retry { Err(Objection::MintsHeld) } else { Ok(()) }
     }
 
     /// The value of all coins that were redeemed.
@@ -86,6 +87,8 @@ mod tests {
         let (mut ledger, hold) = (ledger(0), Hex([1; 8]));
         ledger.apply_command(2, &Command::AcceptLoss { sum: 8, hold });
         assert_eq!(ledger.check(&redeem(4, &ledger)), Err(Objection::MintsHeld));
+        let provisos = crate::Provisos { is_repair: true, is_retry: true, ..Default::default() };
+        assert_eq!(ledger.check(&Claim { provisos, ..redeem(4, &ledger) }), Ok(()), "its spend has cleared already");
         ledger.apply_command(3, &Command::ResumeMints(hold));
         assert_eq!(ledger.check(&redeem(16, &ledger)), Ok(()));
         ledger.apply_claim(&redeem(16, &ledger));

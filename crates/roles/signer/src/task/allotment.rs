@@ -2,8 +2,11 @@
 //!
 //! The leading blank outputs get the powers of two of the change, smallest first, and are recorded like any outputs. The
 //! spend id covers neither the blanks' order, nor the inputs' kinds, on which the fee depends, nor the witnesses. If a retry
-//! worked its answer out from those, one blank could be signed for two amounts. So the melt records its allotment, in the
-//! epoch [`CHANGE`] and in its tabs, and a retry goes by records alone.
+//! worked its answer out from those, one blank could be signed for two amounts. So the melt records its allotment, and
+//! a retry goes by records alone.
+//!
+//! There is a copy in the slot of each input, in the epoch [`CHANGE`], and one in each tab. A loss takes a slot's records
+//! together, so whatever record shows a request to be a retry, the allotment is left beside it.
 
 use super::deal::{self, Deal};
 use super::refund::Holder;
@@ -37,6 +40,8 @@ pub(super) struct Allotment {
     /// The blanks to sign, by index and in order, each with its key.
     pub paid: Vec<(usize, KeyName)>,
     pub holder: Holder,
+    /// What a retry has found on record, unless that lacks the amounts, as in release 0.5.0.
+    pub recorded: Option<Box<[u8]>>,
     retry: Option<Retry>,
 }
 
@@ -62,25 +67,26 @@ impl Allotment {
         let names = epochs.iter().zip(Denomination::split(change));
         let paid = names.map(|(&epoch, denomination)| KeyName { epoch, denomination }).enumerate().collect();
         let holder = if is_locked { Holder::Nobody } else { Holder::Bearer };
-        Ok((is_locked || change > 0).then(|| Box::new(Self { change, epochs, paid, holder, retry: None })))
+        Ok((is_locked || change > 0)
+            .then(|| Box::new(Self { change, epochs, paid, holder, recorded: None, retry: None })))
     }
 
-    /// Its record, which holds it in the place of a witness.
-    pub fn write(&self, blanks: &[Decoded], spend: &SpendId, known: &Known) -> Write {
+    /// What its records hold in the place of a witness.
+    pub fn encode(&self, blanks: &[Decoded]) -> Box<[u8]> {
         let rank =
             |(index, _): &(usize, KeyName)| blanks.iter().filter(|it| it.key < blanks[*index].key).count() as u16;
         let refund_key = if let Holder::Key(key) = self.holder { Some(key) } else { None };
         let recorded = Recorded { change: self.change, ranks: self.paid.iter().map(rank).collect(), refund_key };
-        let witness = Some(borsh::to_vec(&(MARKER, recorded)).expect("encoding to memory does not fail").into());
-        let denomination = Denomination::of(1).expect("one is a power of two");
-        Write { epoch: CHANGE, key: known.secrets.change_key(spend), kind: Kind::Coin, denomination, witness }
+        borsh::to_vec(&(MARKER, recorded)).expect("encoding to memory does not fail").into()
     }
 
     /// Forgets what the request asked for, and starts to read the allotment of a melt that committed by `found_by`.
     pub fn look_up(&mut self, claim: &Claim, found_by: Position, known: &Known) -> Need {
-        let holds_it = |it: &&Write| it.epoch == CHANGE || it.epoch == TABS && known.may_have_lost_records();
-        let lookups = claim.writes.iter().rev().filter(holds_it).map(deal::lookup).collect();
-        let (survey, need) = Survey::start(lookups, Some(found_by));
+        // One copy tells of all, unless a recovery has lost some.
+        let copies = claim.writes.iter().rev().filter(|it| is_copy(it)).cloned();
+        let shelf = Shelf { epoch: CHANGE, table: Table::Serials };
+        let former = Lookup { key: known.secrets.change_key(&claim.spend), scope: Scope::Shelf(shelf) };
+        let (survey, need) = Survey::start(deal::telling(copies, known).chain([former]).collect(), Some(found_by));
         (self.paid, self.retry) = (Vec::new(), Some(Retry::Allotment(survey, claim.spend)));
         if let Holder::Key(_) = self.holder {
             self.holder = Holder::Nobody;
@@ -119,14 +125,15 @@ impl Allotment {
         deal: Deal,
         blanks: &[Decoded],
     ) -> Result<Option<Need>, Stop> {
-        // If an accepted loss took every copy, no change is given here. Restore signs whatever outputs are left.
+        // If a loss took every copy of an earlier release, no change is given here. Restore signs whatever outputs are left.
         let bytes = survey.answers.iter().find_map(|answer| match answer {
             Answer::Found(record) if record.spend == Some(spend) => record.witness.as_deref(),
             _ => None,
         });
         let bytes = bytes.unwrap_or_default();
-        if let Some(bytes) = bytes.strip_prefix(&MARKER) {
-            let Recorded { change, ranks, refund_key } = borsh::from_slice(bytes).map_err(|_| Doubt::Unavailable)?;
+        if let Some(body) = bytes.strip_prefix(&MARKER) {
+            let Recorded { change, ranks, refund_key } = borsh::from_slice(body).map_err(|_| Doubt::Unavailable)?;
+            self.recorded = Some(bytes.into());
             self.holder = refund_key.map_or(self.holder, Holder::Key);
             self.pay(by_rank(ranks, blanks)?.into_iter().zip(Denomination::split(change)));
             return Ok(None);
@@ -180,10 +187,20 @@ impl Allotment {
     }
 }
 
-/// Has a melt's tabs hold its allotment too, so that a retry gets its whole answer while its payout is on file.
-pub(super) fn copy_to_tabs(claim: &mut Claim) {
-    let (allotment, others) = claim.writes.split_last_mut().expect("the allotment comes last");
-    others.iter_mut().filter(|it| it.epoch == TABS).for_each(|tab| tab.witness.clone_from(&allotment.witness));
+/// The record of a melt's allotment that lies beside this input. It is empty until it is [filled](fill).
+pub(super) fn beside(input: &Decoded, spend: &SpendId, known: &Known) -> Write {
+    let (key, denomination) =
+        (known.secrets.allotment_key(spend, &input.key), Denomination::of(1).expect("one is a power of two"));
+    Write { epoch: CHANGE, key, kind: Kind::Coin, denomination, witness: None }
+}
+
+/// Puts an [encoded](Allotment::encode) allotment in each of a melt's writes that holds a copy.
+pub(super) fn fill(writes: &mut [Write], allotment: &[u8]) {
+    writes.iter_mut().filter(|it| is_copy(it)).for_each(|copy| copy.witness = Some(allotment.into()));
+}
+
+fn is_copy(write: &Write) -> bool {
+    matches!(write.epoch, CHANGE | TABS)
 }
 
 /// What a melt overpays, if it has enough blanks for that, and otherwise zero.

@@ -20,19 +20,15 @@ pub(super) fn tabs(quote: &MeltQuote, known: &Known) -> [Write; 2] {
     })
 }
 
-/// Whether only a tab shows that the quote is paid, since a loss may have left its output in the books and nothing else.
-pub(super) fn rests_on_tabs(quote: &MeltQuote, known: &Known) -> bool {
-    // Release 0.5.0 wrote no tabs, so it proves nothing that one of its quotes has none.
-    known.may_have_lost_records() && PasswordSource::of(&quote.nonce) != PasswordSource::Unnamed
+/// Whether the melt of this quote wrote tabs. Release 0.5.0 wrote none, and its quotes name no source of a password.
+pub(super) fn surely_has_tabs(quote: &MeltQuote) -> bool {
+    PasswordSource::of(&quote.nonce) != PasswordSource::Unnamed
 }
 
-/// The quote is paid if any of these is found.
+/// The quote is paid if any of these is found. A loss may have left only one, and the quote must take no second coin.
 pub(super) fn lookups(quote: &MeltQuote, known: &Known) -> Vec<Lookup> {
-    let mut lookups = Vec::new();
-    if !rests_on_tabs(quote, known) {
-        // An amount of zero has no records to look up, and is never booked.
-        lookups.extend(Booking { amount: quote.amount.max(1), ..Booking::payout(quote) }.lookups(known));
-    }
+    // An amount of zero has no records to look up, and is never booked.
+    let mut lookups = Vec::from_iter(Booking { amount: quote.amount.max(1), ..Booking::payout(quote) }.lookups(known));
     if known.may_have_lost_records() {
         lookups.extend(tabs(quote, known).iter().map(deal::lookup));
     }

@@ -156,8 +156,6 @@ pub(crate) struct Task {
     /// Whether it has started again to be sure of a refusal. A refresh from before the refusal's grounds proves nothing,
     /// since a twin of this request may have committed in between.
     has_doubted: bool,
-    /// Every record that it has found was written by this position. It is `None` once a claim of its own has committed.
-    found_by: Option<Position>,
     state: State,
 }
 
@@ -177,8 +175,6 @@ enum State {
     Mark(mark::MarkExchange),
     DepositFeed(deposit_feed::DepositFeed),
     Treasury(treasury::Treasury),
-    /// It is a retry, and has its answer.
-    Mending(Box<mending::Mending>),
     /// It signs its refusal.
     Refusing(Refusal),
 }
@@ -216,22 +212,19 @@ impl Task {
     pub fn start(operation: Arc<Operation>, unique: [u64; 2], known: &Known) -> (Self, Need) {
         let (mut task, _) = Self::start_after_refresh(operation, unique);
         let step = task.begin(known);
-        let need = task.settle(step, known);
+        let need = task.settle(step);
         (task, need)
     }
 
     /// The same, for an operation that is likely to need the leader.
     pub fn start_after_refresh(operation: Arc<Operation>, unique: [u64; 2]) -> (Self, Need) {
-        (
-            Self { operation, unique, refreshed: None, has_doubted: false, found_by: None, state: State::Refreshing },
-            Need::TryRefresh,
-        )
+        (Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing }, Need::TryRefresh)
     }
 
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
     pub fn input_count(&self) -> usize {
         match &self.state {
-            State::Spend(spend) if !spend.is_looking_up_allotment() => spend.settling_count(),
+            State::Spend(spend) => spend.settling_count(),
             _ => 0,
         }
     }
@@ -239,11 +232,6 @@ impl Task {
     /// Takes the answer to the last need, and gives the next.
     pub fn advance(&mut self, progress: Progress, known: &Known) -> Need {
         let setting = Setting { operation: &self.operation, known, refreshed: self.refreshed };
-        match &progress {
-            Progress::Read(reading) => self.found_by = self.found_by.max(Some(reading.found_by)),
-            Progress::Claimed(Claimed::Committed) => self.found_by = None,
-            _ => {}
-        }
         let step = match (&mut self.state, &*self.operation, progress) {
             (State::Refreshing, _, Progress::Refreshed(position)) => {
                 self.refreshed = Some(position);
@@ -254,7 +242,6 @@ impl Task {
                 let (code, detail) = (refusal.code.number().into(), refusal.detail.to_string());
                 Ok(treasury::reply(api::Answer::Refused(SignedRefusal { code, detail, signature: signatures[0] })))
             }
-            (State::Mending(mending), _, progress) => return mending.advance(progress, known),
             (State::Spend(spend), operation, progress) => spend.advance(progress, Deal::expect(operation), &setting),
             (State::Deposit(task), Operation::Treasury(call), progress) if let Call::Deposit(report) = &**call => {
                 task.advance(progress, report, known)
@@ -294,7 +281,7 @@ impl Task {
             (State::Sales(sales), Operation::Sales(request), progress) => sales.advance(progress, request),
             (_, _, progress) => unexpected(&progress),
         };
-        self.settle(step, known)
+        self.settle(step)
     }
 
     pub fn operation(&self) -> &Operation {
@@ -378,20 +365,11 @@ impl Task {
         Ok(need)
     }
 
-    fn settle(&mut self, step: Result<Need, Stop>, known: &Known) -> Need {
+    fn settle(&mut self, step: Result<Need, Stop>) -> Need {
         match step {
             Err(Stop::Unsure(_)) if !self.has_doubted => {
                 (self.state, self.has_doubted) = (State::Refreshing, true);
                 Need::Refresh
-            }
-            Ok(Need::Reply(outcome))
-                if let (State::Spend(spend), Some(found_by)) = (&self.state, self.found_by)
-                    && let deal = Deal::expect(&self.operation)
-                    && mending::Mending::is_due(deal, known) =>
-            {
-                let (mending, need) = mending::Mending::start(spend.claim(), deal, outcome, found_by, known);
-                self.state = State::Mending(mending.into());
-                need
             }
             Ok(need) => need,
             Err(Stop::Reply(Outcome::Refused(refusal)) | Stop::Unsure(Outcome::Refused(refusal)))

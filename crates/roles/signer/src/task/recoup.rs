@@ -52,7 +52,11 @@ impl Recoup {
     pub fn vouchers(&self, deal: Deal, names: &[KeyName], spend: &SpendId, known: &Known) -> Vec<Write> {
         let (traced, untraced) =
             (BTreeSet::from_iter(self.coins.iter().map(|it| it.1.epoch)), untraced(deal, names).collect());
-        traced.difference(&untraced).map(|&epoch| voucher(epoch, known.secrets.voucher_key(spend, epoch))).collect()
+        // A loss may have left the voucher and no coin. The leader needs one in the new claim too, so keys differ by generation.
+        let (generation, mut salted) = (known.view.generation, *spend);
+        let salt = [generation.number, generation.nonce].map(u32::to_le_bytes);
+        salted.0.0.iter_mut().zip(salt.as_flattened()).for_each(|(byte, salt)| *byte ^= salt);
+        traced.difference(&untraced).map(|&epoch| voucher(epoch, known.secrets.voucher_key(&salted, epoch))).collect()
     }
 
     pub fn lookups(&self) -> impl ExactSizeIterator<Item = Lookup> {

@@ -1,4 +1,4 @@
-//! Deposits and melts of which a recovery has lost some records.
+//! Deposits of which a recovery has lost some records.
 
 use super::deposits::{is_cancelled, quote, recorded};
 use super::*;
@@ -9,7 +9,11 @@ use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, FeedGap, Kind, Write, deposits
 
 /// Runs `check` on what `steps` leave, once for each set of slots that a recovery could lose. It is told whether any of the
 /// records that `is_watched` picks is left.
-fn after_each_loss(steps: impl Fn(&mut Rig), is_watched: impl Fn(&Record) -> bool, check: impl Fn(&mut Rig, bool)) {
+pub(super) fn after_each_loss(
+    steps: impl Fn(&mut Rig),
+    is_watched: impl Fn(&Record) -> bool,
+    check: impl Fn(&mut Rig, bool),
+) {
     let mut rig = Rig::new();
     steps(&mut rig);
     rig.deposits.apply_command(NOW, &Command::RaiseLoss(1));
@@ -62,113 +66,6 @@ fn any_record_of_a_mint_or_a_cancellation_keeps_the_deposit_closed() {
             }
         });
     }
-}
-
-/// The value that the records have issued into keysets and not taken back.
-fn outstanding(rig: &Rig) -> i64 {
-    let signed = |it: &Record| it.denomination.amount().cast_signed() * if it.kind == Kind::Output { 1 } else { -1 };
-    rig.records.iter().filter(|it| !tallow_protocol::is_keyless(it.epoch)).map(signed).sum()
-}
-
-fn is_input(record: &Record) -> bool {
-    (record.epoch, record.kind) == (1, Kind::Coin)
-}
-
-fn assert_written_once(rig: &Rig) {
-    let keys = std::collections::BTreeSet::from_iter(rig.records.iter().map(|it| (it.key, it.shelf())));
-    assert_eq!(keys.len(), rig.records.len(), "a record is written twice");
-}
-
-/// relic-21, relic-24, stitch-1, stitch-4
-#[test]
-fn whatever_is_lost_of_a_melt_with_change_its_retries_file_it_once_and_spend_its_coins() {
-    use tallow_cashu::treasury::{self as api, QuoteState};
-    let quote = MeltQuote::with_seed(4, "x".into(), seed_fingerprint(&[3; 32]), Hex([1; 16]));
-    let melt = |rig: &mut Rig, coins: [&str; 2], blanks: [&str; 2]| {
-        let (inputs, outputs) = (coins.map(|it| rig.coin(it, 8)).into(), blanks.map(|it| rig.output(it, 0)).into());
-        let melt = api::MeltRequest { quote: quote.clone(), inputs, outputs: Some(outputs) };
-        rig.run(super::deposits::call(Call::Melt(melt)))
-    };
-    let is_tab = |record: &Record| record.epoch == tallow_protocol::TABS;
-    let count = |rig: &Rig, is_it: fn(&Record) -> bool| rig.records.iter().filter(|it| is_it(it)).count();
-    let original = melt(&mut Rig::new(), ["a", "d"], ["b", "c"]);
-    let check = |rig: &mut Rig, is_filed| {
-        let (tabs, before, left) = (count(rig, is_tab), outstanding(rig), rig.records.len());
-        let state = rig.melt_quote(Call::MeltQuote(quote.clone())).state;
-        assert_eq!((state == QuoteState::Paid, rig.records.len()), (is_filed, left), "only a payout on file is paid");
-        assert!(!is_filed || code(melt(rig, ["y", "z"], ["x", "w"])) == Code::QuotePaid);
-        let [first, _, last] = [["c", "b"], ["b", "c"], ["c", "b"]].map(|blanks| melt(rig, ["a", "d"], blanks));
-        assert_eq!(first, last);
-        if is_filed {
-            assert_eq!(melt(rig, ["a", "d"], ["b", "c"]), original);
-            assert_eq!((count(rig, is_tab), count(rig, is_input), outstanding(rig)), (tabs, 2, before));
-        } else {
-            let is_paid = !matches!(&first, Outcome::Refused(it) if it.code == Code::AlreadySigned);
-            assert_eq!([count(rig, is_tab), count(rig, is_input)], [if is_paid { 2 } else { 0 }; 2]);
-        }
-        assert_written_once(rig);
-    };
-    after_each_loss(|rig| _ = melt(rig, ["a", "d"], ["b", "c"]), is_tab, check);
-}
-
-/// After each loss that frees the coin of a melt and takes its payout, a retry must bring back both or neither.
-fn assert_coin_and_payout_go_together(quote: &MeltQuote, is_revoked: bool) {
-    let melt = |rig: &mut Rig| {
-        let (inputs, outputs) = (vec![rig.coin("a", 8)], Some(vec![rig.output("b", 0)]));
-        let melt = tallow_cashu::treasury::MeltRequest { quote: quote.clone(), inputs, outputs };
-        matches!(rig.run(super::deposits::call(Call::Melt(melt))), Outcome::Treasury(_))
-    };
-    let steps = |rig: &mut Rig| {
-        assert!(melt(rig));
-        if is_revoked {
-            rig.reseed();
-            rig.revoke();
-        }
-    };
-    let is_tab = |record: &Record| record.epoch == tallow_protocol::TABS;
-    let check = |rig: &mut Rig, is_left: bool| {
-        let is_answered = melt(rig);
-        let (is_spent, is_filed) = (rig.records.iter().any(is_input), rig.records.iter().any(is_tab));
-        assert!(is_left || [is_spent, is_filed] == [is_answered; 2], "spent: {is_spent}, filed: {is_filed}");
-    };
-    after_each_loss(steps, |record| is_input(record) || is_tab(record), check);
-}
-
-/// shim-1. Its nonce names no source, as in release 0.5.0.
-#[test]
-fn a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file() {
-    assert_coin_and_payout_go_together(&MeltQuote { amount: 4, nonce: Hex([1; 16]), destination: "x".into() }, false);
-}
-
-/// shim-2
-#[test]
-fn a_retry_files_no_lost_payout_for_a_freed_coin_that_is_revoked() {
-    assert_coin_and_payout_go_together(&MeltQuote::with_password(4, "x".into(), Hex([1; 16])), true);
-}
-
-/// relic-19
-#[test]
-fn whatever_is_lost_of_a_swap_a_retry_that_is_answered_has_spent_every_coin() {
-    let swap = |rig: &mut Rig| {
-        let mut swap = rig.swap("a", "b");
-        swap.inputs.push(rig.coin("c", 4));
-        swap.outputs.push(rig.output("d", 4));
-        rig.run(Operation::Swap(swap))
-    };
-    let original = swap(&mut Rig::new());
-    let check = |rig: &mut Rig, is_left: bool| {
-        if !is_left {
-            return;
-        }
-        let (before, is_torn) = (outstanding(rig), rig.records.iter().filter(|it| is_input(it)).count() == 1);
-        rig.apply(1, &Command::Freeze { epoch: 1, frozen: true });
-        assert_eq!(swap(rig), if is_torn { Outcome::Unknown(Doubt::Frozen) } else { original.clone() });
-        rig.apply(2, &Command::Freeze { epoch: 1, frozen: false });
-        (0..2).for_each(|_| assert_eq!(swap(rig), original));
-        assert_eq!((rig.records.iter().filter(|it| is_input(it)).count(), outstanding(rig)), (2, before));
-        assert_written_once(rig);
-    };
-    after_each_loss(|rig| _ = swap(rig), is_input, check);
 }
 
 /// treasury-13

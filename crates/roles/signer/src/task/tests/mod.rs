@@ -3,6 +3,7 @@
 mod change;
 mod deposits;
 mod losses;
+mod mending;
 mod payouts;
 mod queries;
 mod recoups;
@@ -38,6 +39,8 @@ struct Rig {
     tools: Tools,
     treasury: schnorr::SecretKey,
     records: Vec<Record>,
+    /// The last that was committed.
+    claim: Option<Claim>,
     deleted_sales: Option<tallow_protocol::EpochNumber>,
     /// Holds the deposits alone, to number them as the leader does.
     deposits: Ledger,
@@ -63,6 +66,7 @@ impl Rig {
             tools,
             treasury,
             records: Vec::new(),
+            claim: None,
             deleted_sales: None,
         };
         rig.pass(0, 0);
@@ -195,7 +199,7 @@ impl Rig {
                     if claim.writes.is_empty() || claim.writes.iter().any(is_deposit) {
                         self.deposits.apply_claim(&claim);
                     }
-                    self.records.extend(claim.into_records());
+                    self.records.extend(self.claim.insert(claim).clone().into_records());
                     Progress::Claimed(Claimed::Committed)
                 }
                 Need::Feeds(_) => self.feeds(),

@@ -15,7 +15,7 @@ impl Rig {
     }
 
     /// Swaps a coin for an output of the new seed, with or without the factor that [`Rig::output`] uses.
-    fn swap_across(&self, from: &str, to: &str, has_factor: bool) -> Operation {
+    pub(super) fn swap_across(&self, from: &str, to: &str, has_factor: bool) -> Operation {
         let mut swap = self.swap(from, to);
         swap.outputs[0].id = self.keyset(self.view.active_epoch().number);
         if has_factor {

@@ -12,7 +12,7 @@ fn serial(coin: &Proof) -> tallow_cashu::Point {
 }
 
 impl Rig {
-    fn expire(&mut self) {
+    pub(super) fn expire(&mut self) {
         self.pass(self.view.epochs[0].expires_at - fixture::START, EXPIRED_AT);
     }
 
@@ -29,7 +29,7 @@ impl Rig {
         deposits::call(Call::Redeem(Redemption { inputs, outputs, signature }))
     }
 
-    fn redeem(&mut self, coin: &Proof, to: &str) -> Outcome {
+    pub(super) fn redeem(&mut self, coin: &Proof, to: &str) -> Outcome {
         self.run(self.redeem_as(&self.treasury, coin, to))
     }
 }
