@@ -44,3 +44,8 @@ a query that names an expired keyset makes a second look-up. A swap of live coin
 
 The simulator's clients redeem coins that are unused, spent, locked, twinned, forged and about to expire. They race redemptions with each other and with swaps, through every fault and disaster.
 As one move among twenty, that gave only 101 redemptions in 240 seeds, since most seeds have no expiry. It now comes on top of the other moves once a keyset is old.
+That gives 812 in 400 seeds, and each of five broken rules is caught within the first six.
+
+With stock wallets, all three exported their expired coins, and the treasury redeemed them. We had expected each to receive the new token too, but only cashu-ts always did.
+cdk-cli reads a token against its cached keysets (kc-26). Nutshell 0.21.0 keeps a keyset that is no longer listed, with its stale `active`, while it has coins of it (`load_mint_keysets`
+in `wallet/wallet.py`), and then asks for outputs there. So the manual says to receive in a new wallet.

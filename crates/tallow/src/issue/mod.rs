@@ -121,7 +121,7 @@ pub fn print_uncollected(folder: &BankFolder) -> Result<()> {
             let what =
                 format!("{} of the {} issued at {time}", figure(unspent, &issued.unit), show(amount, &issued.unit));
             if treasury.ask(|core| has_expired(core.client, id))? {
-                eprintln!("{what} was not collected, and can no longer be spent");
+                eprintln!("{what} was not collected, and can now only be redeemed");
             } else {
                 eprintln!("{what} is not collected:");
                 print(issued.into_token(&treasury))?;

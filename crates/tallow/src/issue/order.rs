@@ -67,10 +67,13 @@ pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitC
     {
         let lost: u64 = issued.unspent(&treasury)?.iter().map(|coin| coin.amount).sum();
         if lost > 0 {
-            eprintln!("refused for good: this order's token has expired, with {} not collected", show(lost, &unit));
+            eprintln!(
+                "refused for good: this order's token has expired, with {} not collected. Whoever has it can still have that redeemed",
+                show(lost, &unit)
+            );
             return Ok(EXIT_REFUSED.into());
         }
-        eprintln!("this order's token was collected before it expired");
+        eprintln!("this order's token has expired, and was collected or redeemed");
     }
     print(issued.into_token(&treasury)).map(|()| ExitCode::SUCCESS)
 }
