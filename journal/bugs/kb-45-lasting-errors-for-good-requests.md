@@ -1,12 +1,34 @@
 # kb-45: lasting errors for good requests
 
-**Found by** the project's own work, which listed four cases as limits. It is **open**. None loses money or gives a wrong answer.
+**Found by** the project's own work, which listed four cases as limits. None loses money or gives a wrong answer. The first three have **no fix**.
 
-| Case | Cause, and what a fix would break |
-|---|---|
-| A melt above a limit gets 503 until the limit is raised. | A refusal must be final, and a late copy could clear then. Honouring the quote would let anyone pass the limit, since wallets can make their own. The bank quotes no such melt, and a swap of the coins ends it. |
-| After a recovery, a keyset that never existed gets 503 while log time is an epoch behind. | The lost history may have opened it, and log time will do so again. See [sim-125](sim-125-a-recovered-banks-list-is-never-current.md). It ends once log time has caught up. |
-| HAProxy gives 502 for a dropped request of over 60 KB. | A larger buffer [was tried](purse-2-haproxy-drops-a-late-body.md), and made every request 200 times as dear. |
-| A large query of sales gets 503 after a leap of log time. | It now takes a leap of decades: a query may need 65,535 look-ups. |
+## A melt above a limit gets 503 until the limit is raised
+
+A melt of 64 is quoted, `limits.payout` is lowered to 50, and the melt arrives. There are three answers.
+
+- **200** breaks "limits hold exactly". The quote is no licence: it is stored nowhere, and a wallet can write its own. A thief who made a quote for any sum in advance, or made one up, sends the same bytes.
+  Signed and dated quotes would stop only the second, and the limit exists for the first.
+- **400** must be final. Take two runs that are alike until this answer. In one the limit stays. In the other the operator raises it, and a delayed copy of the request arrives. That copy looks like a new melt within the limit,
+  and must clear. So the 400 is wrong in the second run, and the wallet has dropped the blanks that got its change.
+- **503** is true in both runs.
+
+The one way out is to record each refusal, so that the copy finds it. That record lasts as long as the coins do, costs a commit, and is free to whoever holds one coin and makes up quotes. It would also end the promise
+that such a request clears once the limit is lifted, on which wallets that wait rely.
+
+**What to do.** The 503 has the reason `limit`, and its `detail` gives the limit. The coins are unspent. Swap them, which ends the melt for good, and ask for a smaller quote.
+
+## After a recovery, a keyset that never existed gets 503 while log time is an epoch behind
+
+In one run the lost history opened that keyset and issued coins in it, and log time will open it again. In another nobody ever did. The bank's disks are the same, since that history is lost. 12001 would be
+final, and is wrong in the first run. The 503 ends when log time has caught up, or an operator confirms the time. See [sim-125](sim-125-a-recovered-banks-list-is-never-current.md).
+
+## HAProxy gives 502 for a dropped request of over 60 KB
+
+HAProxy repeats a request only if all of it fits in one buffer, and has one size of buffer for a process. The gateway that could have answered is dead. A larger buffer [was tried](purse-2-haproxy-drops-a-late-body.md),
+and made every request 200 times as dear. A 502 is no answer, so send the request again, or use nginx.
+
+## A large query of sales gets 503 after a leap of log time
+
+It now takes a leap of decades: a query may need 65,535 look-ups. Ask about fewer names at once.
 
 **Test.** `a_melt_that_was_quoted_before_its_limit_was_lowered_gets_an_answer`, which is marked, shows the first.

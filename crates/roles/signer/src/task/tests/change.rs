@@ -101,6 +101,17 @@ fn a_melt_whose_change_cannot_be_given_spends_nothing() {
     assert_eq!(rig.records, records);
 }
 
+/// The order is no part of the spend id, so once another order has cleared, the refused request is a retry of it.
+#[test]
+fn a_refusal_for_a_blank_is_final_for_that_order_of_the_blanks() {
+    let mut rig = Rig::new();
+    rig.run(Operation::Swap(rig.swap("z", "signed")));
+    let [refused, other] = [["signed", "b"], ["b", "signed"]].map(|blanks| melt(&rig, 12, &blanks));
+    (0..2).for_each(|_| assert_eq!(code(rig.run(refused.clone())), Code::AlreadySigned));
+    let first = change(rig.run(other));
+    assert_eq!((first.len(), change(rig.run(refused))), (1, first));
+}
+
 #[test]
 fn the_fee_is_no_change_and_without_change_the_blanks_are_no_part_of_the_spend() {
     let mut rig = Rig::new();

@@ -156,6 +156,20 @@ fn the_refund_of_a_locked_coin_needs_the_key_that_opened_it() {
     }
 }
 
+/// A payer can hand a coin over with its own signature in the witness. A payee who signs too never loses the refund to it.
+#[test]
+fn a_payers_signature_beside_the_payees_does_not_take_the_refund() {
+    let [payee, payer] = [6, 7].map(|byte| schnorr::SecretKey::new(&[byte; 32]).unwrap());
+    let [payee_key, payer_key] = [&payee, &payer].map(|key| Hex(key.public()));
+    let lapsed = Condition::to_key(payee_key).with_refund(9, payer_key);
+    let shared = Condition { payee: Signers { keys: vec![payer_key, payee_key], needed: 1 }, ..lapsed.clone() };
+    let mut rig = Rig::new();
+    let quote = rig.banks_quote();
+    let [lapsed, shared] = [lapsed, shared].map(|it| melt(&quote, locked(&rig, &it, &[&payer, &payee])[1].clone()));
+    assert_eq!(code(rig.run(call(shared))), Code::ProofInvalid);
+    assert_eq!(rig.melt_quote(lapsed).refund.unwrap().pubkey, Some(payee_key));
+}
+
 /// coffer-2, assay-8, assay-9
 #[test]
 fn a_locked_melt_whose_refund_nobody_could_mint_is_refused() {
