@@ -6,6 +6,7 @@
 - **Cause of the first.** A new leader had to archive one entry first, or one backup could be started again and again, and spend N each time (`one_backup_of_every_disk_cannot_be_started_twice`).
 - **Fix.** A leader's hellos say where its own writes have brought the archive. A process that sees that end advance keeps it in memory, and counts from there if it is elected. A process that starts from a backup has seen nothing, so each start still needs a new object.
 - **A trap.** The limit may go from N to 0 and back to N, with the last change not archived. That entry looks allowed by the inherited end, while the archive says 0. So nothing is inherited while a change is uncommitted.
+  No test fails without that rule: the entry that names the operator comes first, and waits under the limit of 0. The rule is for when that entry was committed alone.
 - **Cost.** An image of a follower's memory holds what it has witnessed, as seed 5 of `--at-risk --disaster resumed-process` showed. So it can clear up to N when it is resumed, as [an image of the leader](kb-10-a-replaced-region-clears-briefly.md) always could.
 - **Not chosen.** A follower's own look at the bucket. It is up to 10 s old, which is more than N for a busy bank, and does not show when its object was written.
 - **What cannot be fixed.** A process that has started since the last object cannot tell its first start from the tenth start of one backup, so it must write first. The same holds for a leader that dies within a second of setting the limit.

@@ -220,13 +220,18 @@ fn a_process_inherits_no_object_from_before_its_start() {
 /// The archive's last object says that nothing is at risk, and only a later one may take that back.
 #[test]
 fn an_heir_does_not_commit_the_return_to_the_limit_that_it_inherits() {
-    let (mut rig, bucket) = limited_bank(11, 1000);
-    rig.run(ms(3000));
-    let leader = rig.leader();
-    rig.propose(Command::SetAtRisk(Some(0)));
-    bucket.set_condition(Condition::Down);
-    let (version, command) = (rig.status(leader).ledger.view.version, Command::SetAtRisk(Some(1000)));
-    assert!(rig.try_order(leader, Action::Propose { version, command }, ms(5)).is_none());
-    rig.kill(leader);
-    assert!(!clears(&mut rig, 0, 8000));
+    // The followers hear of the lower limit's object only with the next hello, which comes at no fixed time.
+    for delay in [0, 60, 130, 190] {
+        let (mut rig, bucket) = limited_bank(11, 1000);
+        rig.run(ms(3000 + delay));
+        let [leader, follower, _] = rig.roles();
+        rig.propose(Command::SetAtRisk(Some(0)));
+        bucket.set_condition(Condition::Down);
+        let (version, command) = (rig.status(leader).ledger.view.version, Command::SetAtRisk(Some(1000)));
+        assert!(rig.try_order(leader, Action::Propose { version, command }, ms(20)).is_none());
+        let status = rig.status(follower);
+        assert!(status.ledger.at_risk == Some(0) && status.last > status.committed);
+        rig.kill(leader);
+        assert!(!clears(&mut rig, 0, 3000));
+    }
 }
