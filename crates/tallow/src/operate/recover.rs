@@ -111,7 +111,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
         "only vault/ can check the disks against the archive; run this beside admin/ and vault/, or add `--without archive`"
     );
     if archives.is_empty() && !is_named {
-        archive::donor(&operator, &options, skips_damage, &trouble)?.into_iter().for_each(|it| recover.add_donor(it));
+        match archive::donor(&operator, &options, skips_damage, &trouble)? {
+            Some(donor) => recover.add_donor(donor),
+            // The sequencers may have been too late to say that there is one.
+            None if accepted_loss.is_some() || disks_are_current => recover.expect_no_archive(),
+            None => {}
+        }
     }
     let mut report = operator.run(recover).map_err(|error| trouble.explain(error))?;
     ensure!(

@@ -322,10 +322,18 @@ fn no_loss_is_accepted_from_a_folder_that_is_older_than_the_archive() {
     let (coins, backup) = (rig.issue(1), rig.back_up("all"));
     Paid::new(&rig.client(), coins);
     await_archived(&rig);
-    rig.restore(&backup);
+    rig.put_back(&backup, "all");
     rig.edit_plan(|plan| plan.replace(&format!("[archive]\nurl = {:?}", place.url()), ""));
     _ = fs::remove_file(rig.dir().join("vault/archive.json"));
-    fail(rig.dir(), &["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
+    let dir = rig.dir().to_owned();
+    let refuses = || fail(&dir, &["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
+    std::thread::scope(|scope| {
+        // The nodes start only once the command has stopped waiting to hear which archive their bundles name.
+        scope.spawn(refuses);
+        std::thread::sleep(Duration::from_secs(7));
+        rig.start("all");
+    });
+    refuses();
 }
 
 #[test]
