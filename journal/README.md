@@ -32,6 +32,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Rejoining, the marker and the operator's vouch](rejoin-and-marker.md)
 - [Noticing that disks have gone back in time](old-disks.md)
 - [Bringing a stopped bank back](recovery.md)
+- [A tail's claims go through the new log](adopting-tails.md)
 - [Generations that know nothing of each other](rival-generations.md)
 - [A loss opens no keyset](no-new-keyset-at-a-loss.md)
 - [What a fork within one term leaves behind](forks-within-a-term.md)

@@ -12,7 +12,7 @@ stopped the bank, and a third recovery pooled the first swap unjudged. Restore s
 - **bobbin-4.** The sequencer whose log goes on applied its tail with the generation's first entry, and saved and reported that as its last commit.
 - **loom-2.** A source store noted the claims of tails among the origins of committed records.
 
-## The fix
+## The first fix, in 0.6.0
 
 - A sequencer keeps the state of its last real commit until the generation commits. It writes that one to its disk, shows it to recoveries, and goes
   back to it for another generation. A start applies the tail again. So the tail is judged like any other.
@@ -25,13 +25,17 @@ tails until each source had saved them, which needs a new step in the protocol.
 
 **Cost.** A store's note grows by a mark for each tail. An answered claim is given up if only a silent source still has it while the bank goes on, within the loss that was accepted.
 
-**Still open (loom-2).** Each needs the faults above and one more. The first is shown by `a_tail_that_a_store_pooled_is_not_read_along_with_its_committed_records`,
-which is marked as expected to fail, and the others come from reading. A store does not know which of its records came from a tail, so only the option that was not chosen would close them.
+**What it left (loom-2).** Each needed the faults above and one more. The first had a test, and the others came from reading. A store does not know which of its records came from a tail, so only the option that was not chosen would close them.
 
 - The store is still read whole, tails and all, if it also has committed records that the bank lacks, or if no other replica is complete.
 - It can be a source again if a recovery comes before it has refilled and nothing has cleared since. A claim whose deadline has passed is then kept.
 - A sequencer that entered a generation with sources has its tail in a former log. A recovery that pools for another reason reads that, until the sequencer has rejoined.
 - A node that 0.5.0 left in such a generation does not know which claims were a tail.
 
-**Tests.** `a_recovery_that_is_abandoned_commits_no_claim_of_a_tail`, `a_store_that_pooled_only_tails_for_an_abandoned_recovery_refills_by_itself` and
-`a_tail_that_a_store_pooled_is_not_read_once_the_bank_has_gone_on_without_that_store`.
+## The fix of loom-2
+
+That option was built after all, as [adoption](../adopting-tails.md). It needed no new step: the kept claims go into the new log with its first entry, and a former log ends at its last commit.
+This closes the first three cases, and `Bequest::tails` is gone. The fourth is data that 0.5.0 wrote, in which nothing marks a tail.
+
+**Tests.** `a_recovery_that_is_abandoned_commits_no_claim_of_a_tail`, `an_adopted_claim_stays_a_tail_and_is_in_no_former_log`, `an_abandoned_generation_makes_no_claim_pass_for_committed` and
+`an_adopted_claim_is_dropped_if_a_rival_turns_up_and_its_log_then_does_not_lead`. The simulator checks that no store holds an uncommitted record.

@@ -9,13 +9,11 @@ the tail's log answered throughout, and the store's return mended nothing.
 
 **Cause.** A verdict leaves out the claims whose records the sources have already. When such a source fell silent, another replica took its place under the same verdict, and got none of them.
 
-**Fix.** An attempt notes which stores had pooled tails when it began to judge. If one of them is no longer a donor, the attempt is void, and the next does what weft-1's fix does.
+**First fix.** An attempt notes which stores had pooled tails when it began to judge. If one of them is no longer a donor, the attempt is void, and the next does what weft-1's fix does.
 
 **Not chosen.** A verdict could keep every claim, needed or not. But then each recovery would pool tails that its sources hold already.
 
 **Cost.** In that case the recovery fences and judges once more, which takes a few seconds.
-
-**Test.** `the_tails_are_judged_again_if_a_store_with_part_of_one_dies_after_the_verdict`.
 
 ## The last replica of a range
 
@@ -27,7 +25,7 @@ the tail's log answered throughout, and the store's return mended nothing.
 
 **Cause.** weft-1's fix does without a store that has half of a tail only if other replicas can stand in for it. The last replica stayed a source, half and all.
 
-**Fix.** `recover` refuses, and names the silent stores. On real processes, all 20 swaps were whole once the store with the other half was back, and also once a peer was.
+**First fix.** `recover` refuses, and names the silent stores. On real processes, all 20 swaps were whole once the store with the other half was back, and also once a peer was.
 weft-1's test had required the last replica to be a source at once. The new test requires that only after the silent stores are given up.
 
 **Not chosen.** Completing the tail from its log has the flaws that weft-1 lists: an output names no spend, and the log may be silent.
@@ -35,7 +33,12 @@ weft-1's test had required the last replica to be a source at once. The new test
 **Cost.** The bank stays stopped until one of those stores is back, or the operator gives up every silent store. A store's note does not say whether it has taken outputs yet,
 so a run that was interrupted among the inputs can cause a needless refusal.
 
-**Open.** If the silent stores come back empty, or `--without` gives them up, the half is committed. With `--without`, 6 of 20 coins were honoured twice on real processes.
+**What it left.** If the silent stores come back empty, or `--without` gives them up, the half is committed. With `--without`, 6 of 20 coins were honoured twice on real processes.
 The refusal warns of that, but nothing warns of empty disks before the recovery. A store could take a tail's records back out, but that was not tried.
 
-**Tests.** `part_of_a_tail_on_the_last_replica_of_a_range_waits_for_the_silent_stores`. For what is open, `part_of_a_tail_is_not_committed_when_the_other_stores_come_back_empty` is marked as a known bug.
+## The fix of both
+
+With [adoption](../adopting-tails.md) no store takes a tail's records, and a verdict keeps every claim whole, needed or not. The refusal is gone.
+On real processes 0.6.0 left 10, 10 and 11 of 20 swaps in halves when the other stores came back empty. Now it is none.
+
+**Test.** `an_adopted_claim_stays_whole_when_the_stores_come_back_empty`.

@@ -61,16 +61,9 @@ pub struct Pooled {
     pub origins: BTreeSet<Mark>,
     /// What their books said.
     pub bequest: Bequest,
-}
-
-impl Pooled {
-    /// The origins whose records a history must have, if it has committed in this generation. The store stands at `head`.
-    ///
-    /// A later generation either took the tails from this store, or went on without them and may have refused them for good.
-    pub fn owed_to(&self, generation: Generation, head: Mark) -> impl Iterator<Item = Mark> {
-        let has_gone_on = generation > head.generation();
-        self.origins.iter().copied().filter(move |origin| !has_gone_on || !self.bequest.tails.contains(origin))
-    }
+    /// Whether release 0.6.0 had the store take records of logs' tails, which may never have committed. It cannot tell those
+    /// from its other records, so no recovery reads it.
+    pub has_tails: bool,
 }
 
 /// What the books of other histories say of their records. A source saves it, since the donors may be gone by the next run.
@@ -80,10 +73,6 @@ pub struct Bequest {
     pub epochs: Vec<Epoch>,
     /// Their payout feeds. A coin that was melted there stays spent, so its payout is owed.
     pub payouts: Vec<Payouts>,
-    /// The [origins](Pooled::origins) that stand for claims of logs' tails, which may never have committed.
-    pub tails: BTreeSet<Mark>,
-    /// The slots of those claims' records, on this source or another.
-    pub tail_slots: SlotSet,
     /// Their keys, pauses and limits.
     pub safeguards: Vec<crate::Safeguards>,
 }

@@ -25,8 +25,23 @@ pub struct Recovery {
     pub mint_hold: Option<HoldId>,
     /// What the list of changes says of it. A recovery of format version 4 is not listed.
     pub attribution: Option<crate::Attribution>,
-    /// The part of the [adopted claims](crate::message::sequencer_admin::Install::adopted) that the ledger before this entry
-    /// has applied already, as the tail of the log that goes on. No store has those records until they are written again.
+    /// What the entries after this one write again.
+    pub adoption: Adoption,
+}
+
+/// Describes the claims that a recovery from the stores keeps of the old logs' tails.
+///
+/// A store cannot take a record back, so it gets none from a tail. The claims follow the generation's first entry as
+/// [repair claims](crate::Provisos::is_repair), and stores get them from the log once they have committed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Adoption {
+    /// For each adopted entry, the entry that first held its claims. If this generation never commits, the next recovery
+    /// judges the claims as those entries.
+    pub origins: Vec<Mark>,
+    /// The adopted claims include all that the log before this generation has after this position. A store may lack those
+    /// records until it has applied the adopted entries.
+    pub after: Option<Position>,
+    /// The adopted writes that the totals count already, or that the stores hold already. They add nothing to the books.
     pub rewritten: BTreeMap<EpochNumber, Totals>,
 }
 
@@ -56,8 +71,8 @@ pub struct Amendment {
 impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
-        let (sources, loss, amendment, mint_hold, attribution, rewritten) = Default::default();
-        Self { term, voters, sources, loss, amendment, mint_hold, attribution, rewritten }
+        let (sources, loss, amendment, mint_hold, attribution, adoption) = Default::default();
+        Self { term, voters, sources, loss, amendment, mint_hold, attribution, adoption }
     }
 }
 

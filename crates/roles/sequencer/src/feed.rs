@@ -307,7 +307,7 @@ impl Stream {
         if !group.is_serving() || !may_displace {
             return;
         }
-        if let Some(Restart { summary, sources }) = state.restart.as_deref()
+        if let Some(Restart { summary, sources, .. }) = state.restart.as_deref()
             && let head = summary.history.head()
             && (self.sent.generation() < head.generation() && after_min <= head.position)
             && let source @ Some(_) =

@@ -31,6 +31,8 @@ pub(crate) struct Restart {
     pub summary: Summary,
     /// The stores that go straight there.
     pub sources: Vec<Source>,
+    /// As in [`tallow_protocol::Adoption`].
+    pub origins: Vec<Mark>,
 }
 
 impl State {
@@ -88,7 +90,8 @@ impl State {
                 self.membership = Membership { voters: recovery.voters.clone(), outgoing: Vec::new(), learner: None };
                 self.membership_since = position;
                 if let Some(sources) = recovery.sources.clone() {
-                    self.restart = Some(Box::new(Restart { summary: self.summary(), sources }));
+                    let origins = recovery.adoption.origins.clone();
+                    self.restart = Some(Box::new(Restart { summary: self.summary(), sources, origins }));
                 }
             }
         }

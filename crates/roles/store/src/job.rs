@@ -165,8 +165,7 @@ impl tallow_protocol::Job for Job {
             }
             Work::Find { to, find: Find { id, lookups }, snapshot } => {
                 let found: Result<Vec<_>, _> = lookups.iter().map(|lookup| snapshot.find(lookup)).collect();
-                let bare = |found: Vec<Vec<_>>| found.into_iter().flatten().map(|it| Record { witness: None, ..it });
-                Outcome::Found { to, result: found.map(|found| Found { id, records: bare(found).collect() }) }
+                Outcome::Found { to, result: found.map(|found| Found { id, records: found.concat() }) }
             }
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
                 Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }

@@ -156,10 +156,7 @@ impl Store {
         {
             cx.reply(
                 from,
-                Unpooled {
-                    generation: reply.lineage.generation,
-                    origins: replica.owed_to(reply.lineage.generation).collect(),
-                },
+                Unpooled { generation: reply.lineage.generation, origins: replica.origins().copied().collect() },
             );
         }
         match message {

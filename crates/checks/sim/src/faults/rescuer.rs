@@ -93,6 +93,11 @@ impl Rescuer {
         (self.case.is_some() || !self.commands.is_empty()).then(|| "the operator is still recovering the bank".into())
     }
 
+    /// Every command that is running dies.
+    pub fn kill_commands(&mut self, world: &World) {
+        self.commands.iter_mut().for_each(|command| command.interruption = Some(Interruption::Kill(world.now())));
+    }
+
     /// Runs the command although nothing may be wrong.
     pub fn act_on_a_whim(&mut self, world: &mut World) {
         self.open_case(world.setup.disaster.is_some(), world);

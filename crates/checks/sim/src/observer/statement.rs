@@ -146,7 +146,8 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     if let Scope::Kin(shelf) = lookup.scope {
         let (first, scope) = (log.first_kin(&lookup.key, reply.mark.position), Scope::Shelf(shelf));
         let key = if let Answer::Found(record) = answer { record.key } else { first.unwrap_or(lookup.key) };
-        let skips_none = key.is_kin_from(&lookup.key) && first.is_none_or(|first| key <= first);
+        let is_due = |key| log.adopted_after(reply.mark).any(|write| write.key == key);
+        let skips_none = key.is_kin_from(&lookup.key) && first.is_none_or(|first| key <= first || is_due(first));
         return skips_none && is_true(&Lookup { key, scope }, answer, reply, log, tree);
     }
     let in_scope = |record: &Record| match lookup.scope {
@@ -167,7 +168,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
-        (Answer::Absent, _) => is_unwritten,
+        (Answer::Absent, _) => is_unwritten || log.adopted_after(reply.mark).any(|write| write.key == lookup.key),
         (Answer::Found(found), _) => written.any(|record| *record == **found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {

@@ -12,7 +12,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
-use tallow_protocol::{Claim, Ledger, Record, Term, Timestamp};
+use tallow_protocol::{Claim, Ledger, Term, Timestamp};
 use tallow_protocol::{Command, Entry, Epoch, EpochState, Generation, Map, Mark, NodeId, Position, View};
 
 /// How many generations were planned before this one.
@@ -293,9 +293,18 @@ impl Tree {
         chain.take_while(move |sent| sent.mark.position > after).flat_map(Sent::claims)
     }
 
-    /// Whether the sources of some earlier recovery had this record.
-    pub(super) fn was_kept(&self, record: &Record) -> bool {
-        self.kept.values().any(|kept| kept.records.iter().any(|(it, _)| it == record))
+    /// The last entry of the log that ends here, apart from those of generations that have committed nothing.
+    pub(super) fn before_abandoned(&self, mut end: Mark) -> Mark {
+        while let Some(sent) = self.find(end).filter(|_| !self.has_committed(self.era(end.generation()))) {
+            end = sent.parent;
+        }
+        end
+    }
+
+    /// Whether a recovery wrote this entry, and no leader.
+    pub(super) fn is_adopted(&self, entry: Mark) -> bool {
+        let chain = std::iter::successors(self.find(entry), |sent| self.find(sent.parent));
+        chain.take_while(|sent| sent.mark.term == entry.term).any(|sent| matches!(sent.payload, Payload::Recovery(_)))
     }
 
     /// Whether some history has removed the node.

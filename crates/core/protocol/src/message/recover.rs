@@ -150,7 +150,7 @@ pub struct Find {
 pub struct Found {
     /// From the question.
     pub id: u64,
-    /// Every record that any look-up met, without its witness.
+    /// Every record that any look-up met.
     pub records: Vec<Record>,
 }
 
@@ -201,6 +201,8 @@ pub struct LogHoldings {
     pub ledger: Ledger,
     /// It can supply the entries after this position.
     pub after_min: Position,
+    /// [`Adoption::after`](crate::Adoption::after), if the log begins with adopted claims.
+    pub adopted_after: Option<Position>,
     /// The last entry that it has applied. It knows that one to be committed, or a recovery has gone on from it.
     pub settled: Mark,
     /// It has no claim or [remedy](crate::Command::is_remedy) after this entry, up to `settled`. If it has none at all, this is the mark of the empty log.
@@ -225,6 +227,13 @@ pub struct LogHoldings {
     pub former: Vec<FormerLog>,
 }
 
+impl LogHoldings {
+    /// Its entries write every record that its history wrote after this position.
+    pub fn records_after(&self) -> Position {
+        self.adopted_after.unwrap_or(self.after_min)
+    }
+}
+
 /// The committed part of a log that a recovery or a snapshot has replaced. A sequencer keeps it until two zones of stores
 /// have saved what took its place, since until then one lost disk could take its records.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -237,6 +246,8 @@ pub struct FormerLog {
     pub after_min: Position,
     /// As [`LogHoldings::written`].
     pub written: Mark,
+    /// As [`LogHoldings::records_after`].
+    pub records_after: Position,
 }
 
 /// The entries of a log that it does not know to be committed.
@@ -248,6 +259,8 @@ pub struct Tail {
     pub after: LogId,
     /// The entries.
     pub entries: Vec<LogEntry>,
+    /// The [origins](crate::Adoption::origins) of its first entries, if a recovery adopted those.
+    pub origins: Vec<Mark>,
 }
 
 /// A store's records.
@@ -328,9 +341,9 @@ impl RecordHoldings {
         self.pooled.iter().flat_map(|pooled| pooled.origins.iter().copied()).chain([self.written])
     }
 
-    /// Those of them that this history [must have](Pooled::owed_to).
-    pub fn owed_to(&self, history: &crate::History) -> impl Iterator<Item = Mark> {
-        let (generation, head) = (history.settled_generation(), self.head());
-        self.pooled.iter().flat_map(move |pooled| pooled.owed_to(generation, head)).chain([self.written])
+    /// The position after which it may lack records of the generation before its own, since it has yet to apply all
+    /// [adopted](crate::Adoption) entries.
+    pub fn awaits_adopted_after(&self) -> Option<Position> {
+        self.summary.ledger.adopted_after.filter(|_| !self.summary.history.is_past_recovery())
     }
 }

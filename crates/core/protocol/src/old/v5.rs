@@ -58,6 +58,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         daybook: super::v6::daybook(reader)?,
         time_regained_in: Default::default(),
         drift: Default::default(),
+        adopted_after: None,
     })
 }
 
@@ -166,7 +167,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         amendment: option(reader, amendment)?,
         mint_hold: read(reader)?,
         attribution: None,
-        rewritten: Default::default(),
+        adoption: Default::default(),
     })
 }
 
@@ -190,7 +191,7 @@ fn source(reader: &mut impl Read) -> io::Result<Source> {
 
 /// Reads a [`Pooled`].
 pub fn pooled(reader: &mut impl Read) -> io::Result<Pooled> {
-    Ok(Pooled { slots: read(reader)?, origins: read(reader)?, bequest: bequest(reader)? })
+    Ok(Pooled { slots: read(reader)?, origins: read(reader)?, bequest: bequest(reader)?, has_tails: false })
 }
 
 fn bequest(reader: &mut impl Read) -> io::Result<Bequest> {

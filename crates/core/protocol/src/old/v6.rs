@@ -4,9 +4,9 @@
 
 use super::v5::{list, option, read};
 use crate::{Amendment, BOOKS, Bequest, DISPLACED, EpochNumber, Generation, Ledger, NUMBERED, Pooled, Recovery};
-use crate::{Safeguards, Summary, Totals, is_money};
+use crate::{Mark, Safeguards, SlotSet, Summary, Totals, is_money};
 use borsh::{BorshDeserialize, BorshSerialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 
 /// Reads a [`Summary`].
@@ -38,6 +38,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         daybook: daybook(reader)?,
         time_regained_in: read(reader)?,
         drift: BTreeMap::new(),
+        adopted_after: None,
     })
 }
 
@@ -60,7 +61,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         amendment: option(reader, amendment)?,
         mint_hold: read(reader)?,
         attribution: read(reader)?,
-        rewritten: BTreeMap::new(),
+        adoption: Default::default(),
     })
 }
 
@@ -80,17 +81,10 @@ fn amendment(reader: &mut impl Read) -> io::Result<Amendment> {
 
 /// Reads a [`Pooled`].
 pub fn pooled(reader: &mut impl Read) -> io::Result<Pooled> {
-    Ok(Pooled { slots: read(reader)?, origins: read(reader)?, bequest: bequest(reader)? })
-}
-
-fn bequest(reader: &mut impl Read) -> io::Result<Bequest> {
-    Ok(Bequest {
-        epochs: read(reader)?,
-        payouts: read(reader)?,
-        tails: read(reader)?,
-        tail_slots: read(reader)?,
-        safeguards: list(reader, safeguards)?,
-    })
+    let (slots, origins, epochs, payouts): (_, BTreeSet<Mark>, _, _) = read(reader)?;
+    let (tails, _tail_slots): (BTreeSet<Mark>, SlotSet) = read(reader)?;
+    let bequest = Bequest { epochs, payouts, safeguards: list(reader, safeguards)? };
+    Ok(Pooled { slots, has_tails: !origins.is_disjoint(&tails), origins, bequest })
 }
 
 fn safeguards(reader: &mut impl Read) -> io::Result<Safeguards> {

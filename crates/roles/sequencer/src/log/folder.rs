@@ -59,7 +59,7 @@ impl Backup {
             }
         }
         if let Some(&(_, position)) = backup.unreadable.last().filter(|(_, last)| *last > backup.holdings.after_min) {
-            backup.holdings.after_min = position;
+            (backup.holdings.after_min, backup.holdings.adopted_after) = (position, None);
             backup.holdings.report.lost = backup.holdings.report.lost.or(Some(Default::default()));
         }
         Ok(backup)

@@ -42,7 +42,9 @@ impl Former {
     /// Stops offering the entries up to the last of the segments that are lost.
     pub fn do_without(&mut self, is_lost: impl Fn(u64) -> bool) {
         let lost = self.spans().filter(|(segment, through)| is_lost(segment.sequence) && segment.after < *through);
-        self.held.after_min = lost.map(|(_, through)| through).fold(self.held.after_min, Position::max);
+        if let Some(last) = lost.map(|(_, through)| through).max().filter(|last| *last > self.held.after_min) {
+            (self.held.after_min, self.held.records_after) = (last, last);
+        }
     }
 }
 

@@ -202,7 +202,7 @@ pub(super) fn scan(bytes: &[u8], sequence: u64, mut salt: Option<u64>) -> Result
             v2::VERSION => v2::decode(body).and_then(v4::convert),
             ..=v4::VERSION => v5::decode(body).and_then(v4::convert),
             v5::VERSION => v5::decode(body).and_then(v5::convert),
-            v6::VERSION => borsh::from_slice(body).ok().and_then(v6::convert),
+            v6::VERSION => v6::decode(body).and_then(v6::convert),
             _ => borsh::from_slice(body).ok(),
         };
         if let Some(frame) = body.and_then(decode) {

@@ -28,7 +28,8 @@ pub(super) fn convert(mut frame: Frame) -> Option<Frame> {
         borsh::from_slice(&checkpoint.state).ok()?;
     let audits = audits.into_iter().map(|(position, ledger)| (position, ledger.0)).collect();
     let restart = restart.map(|(summary, sources)| {
-        Box::new(Restart { summary: summary.into(), sources: sources.into_iter().map(Into::into).collect() })
+        let sources = sources.into_iter().map(Into::into).collect();
+        Box::new(Restart { summary: summary.into(), sources, origins: Vec::new() })
     });
     let state = state::State { id, history, ledger: ledger.0, membership, membership_since, audits, restart };
     checkpoint.state = encode(&state).into();

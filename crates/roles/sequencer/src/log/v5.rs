@@ -65,5 +65,5 @@ fn state(reader: &mut impl Read) -> io::Result<State> {
 }
 
 fn restart(reader: &mut impl Read) -> io::Result<Restart> {
-    Ok(Restart { summary: summary(reader)?, sources: sources(reader)? })
+    Ok(Restart { summary: summary(reader)?, sources: sources(reader)?, origins: Vec::new() })
 }

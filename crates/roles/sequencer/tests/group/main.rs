@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod adoption;
 mod archive;
 mod archive_moves;
 mod archive_relief;

@@ -8,7 +8,7 @@ use tallow_protocol::message::recover::{Fence, Holdings, Inspect, Inspected, Log
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Generation, LastSeen, Lineage, Message, NodeId};
 
-fn lineage(number: u32, earlier: &[u32]) -> Lineage {
+pub fn lineage(number: u32, earlier: &[u32]) -> Lineage {
     let generation = |number: &u32| Generation { number: *number, nonce: 0 };
     Lineage::new(generation(&number), earlier.iter().map(generation))
 }
@@ -203,7 +203,7 @@ fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_a_voter_may_have_gone_b
     }
 }
 
-fn holdings(rig: &mut Rig, id: u32, fence: Option<Fence>) -> Box<LogHoldings> {
+pub fn holdings(rig: &mut Rig, id: u32, fence: Option<Fence>) -> Box<LogHoldings> {
     rig.post(CLIENT, id, Inspect { id: 77, fence, marks: Vec::new(), wants_tail: true });
     let log = rig.receive(ms(100), |message| match message {
         Message::Inspected(Inspected { id: 77, holdings: Holdings::Log(log), .. }) => Some(log.clone()),

@@ -248,6 +248,10 @@ impl Replica {
                 self.note.ledger.apply_recovery(position, recovery);
                 // The recovery may have pooled records, which no entry wrote.
                 self.note.missed.clear();
+                // An adopted claim can repeat a record, which a summary would count twice.
+                if !recovery.adoption.origins.is_empty() {
+                    self.note.summaries = Summaries::default();
+                }
                 self.follow_view();
                 self.save_soon();
             }

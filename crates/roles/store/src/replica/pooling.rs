@@ -125,11 +125,6 @@ impl Replica {
         self.note.pooled.iter().flat_map(|it| &it.origins).chain([&self.note.written])
     }
 
-    /// Those of them that a history in this generation [must have](tallow_protocol::Pooled::owed_to).
-    pub(crate) fn owed_to(&self, generation: Generation) -> impl Iterator<Item = Mark> {
-        self.note.pooled.iter().flat_map(move |it| it.owed_to(generation, self.head())).chain([self.note.written])
-    }
-
     /// Whether that generation's recovery has read all that it has.
     pub(crate) fn is_read_for(&self, generation: Generation) -> bool {
         !self.note.has_outgrown_seal && self.note.sealed == generation
@@ -139,7 +134,7 @@ impl Replica {
     pub(crate) fn is_contained_in(&self, summary: &Summary) -> bool {
         let retention = summary.retention();
         !self.note.has_outgrown_seal && retention.has_read(&self.head(), self.note.sealed)
-            || self.owed_to(summary.history.head().generation()).all(|mark| retention.has(&mark))
+            || self.origins().all(|mark| retention.has(mark))
     }
 
     /// Tells the engine which slots to keep. Only the recovery may be giving it those that it pools.

@@ -2,11 +2,11 @@
 
 use crate::log::RECOVERY;
 use crate::remnants::{files, finds_all};
-use crate::rig::{OPERATOR, Rig};
+use crate::rig::Rig;
 use tallow_admin::{CheckSources, SourceCheck};
 use tallow_protocol::message::read::{Answer, Lookup};
-use tallow_protocol::message::recover::{Backfill, Donor, Holdings};
-use tallow_protocol::{Bequest, Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
+use tallow_protocol::message::recover::{Donor, Holdings};
+use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
 use tallow_store::Backup;
 
 /// The bank commits nothing more, as under a fence.
@@ -288,27 +288,6 @@ fn a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it() {
     assert!(rig.store(10).status().complete.is_empty() && rig.metric(10, "store_awaits_recovery") > 0.0);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[spend]));
-}
-
-/// loom-2
-#[test]
-fn a_store_that_pooled_only_tails_for_an_abandoned_recovery_refills_by_itself() {
-    for is_tail in [true, false] {
-        let mut rig = Rig::new(1, 1);
-        rig.paying = false;
-        rig.pay();
-        fence(&mut rig);
-        let mut lot = lot(&mut rig, 12, None);
-        lot.origins = vec![lot.head.forked()];
-        let bequest =
-            Bequest { tails: lot.origins.iter().copied().filter(|_| is_tail).collect(), ..Bequest::default() };
-        let order = Backfill { generation: RECOVERY, lots: vec![lot.clone()], bequest, parties: Vec::new() };
-        rig.send(OPERATOR, NodeId(11), order.into());
-        rig.await_backfilled(11, &[lot]);
-        begin_generation(&mut rig);
-        rig.run(5000);
-        assert_eq!(rig.store(11).is_ready(), is_tail, "a tail passes for committed spends");
-    }
 }
 
 /// heir-2, bolt-2

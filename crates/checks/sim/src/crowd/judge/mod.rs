@@ -132,7 +132,14 @@ impl Judge<'_> {
             if let Some(Committed { position, .. }) = self.world.log().spends().get(&spend.id) {
                 let keys = &self.world.log().view_at(*position).treasury_keys;
                 let is_late = matches!(spend.standing, Standing::Note(key) if !keys.contains(&key));
-                require!(!is_late, ValueCreated, "spend {index} committed after its treasury key was replaced");
+                // A rejection that has happened needs no key to be listed again after a loss.
+                let is_repeat =
+                    matches!(spend.form, super::history::Form::Reject { .. }) && self.world.log().only_lists(&spend.id);
+                require!(
+                    !is_late || is_repeat,
+                    ValueCreated,
+                    "spend {index} committed after its treasury key was replaced"
+                );
                 self.committed.insert(index);
             } else if self.committed.contains(&index) {
                 unsaved = Some(index);

@@ -32,6 +32,10 @@ impl Nemesis {
             Newcomer => return self.part_from_voters(course, world),
             OlderThanNodes => return self.restore_older_nodes(course, world),
             SecondLoss => return self.begin_refill(course, world),
+            AbandonedTail => {
+                self.disaster = Some(course);
+                return self.grow_tail(world.observer.claims_sent, world);
+            }
             SleepingZone => return self.put_zone_to_sleep(course, world),
             _ => {}
         }

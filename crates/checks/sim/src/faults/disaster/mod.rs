@@ -3,6 +3,7 @@
 //! A run has at most one. Backups are taken while one sequencer lags, payments go on, and then the blow falls. Any
 //! disaster may also roll stores back, restart signers, and keep some nodes away until after the bank has recovered.
 
+mod abandon;
 mod blow;
 mod outage;
 mod rival;
@@ -78,6 +79,8 @@ pub enum Disaster {
     SecondLoss,
     /// Every store gets a copy that was made while it ran, and that lacks a run.
     HotBackups,
+    /// A leader dies with claims in its tail. Recoveries that keep them are killed, and more nodes are lost in between.
+    AbandonedTail,
     /// A zone with a slow signer is cut off through a recovery, until the treasury's mark tells it of that.
     SleepingZone,
     /// Every disk is destroyed, and only the archive is left.
@@ -110,6 +113,8 @@ pub(super) struct Course {
     lagging: Vec<NodeId>,
     absent: Vec<NodeId>,
     twin: Option<NodeId>,
+    /// How many recoveries it has kept from committing.
+    abandoned: usize,
     /// Whether the ordinary faults pause meanwhile.
     pub is_alone: bool,
 }
@@ -129,6 +134,13 @@ pub(super) enum Act {
     /// The operator runs `tallow recover`, although the bank may seem well.
     Inquire,
     LoseSource,
+    GrowTail(u64),
+    Strand,
+    Abandon {
+        seen: usize,
+        deadline: Duration,
+    },
+    Scatter,
     /// The power returns after a long outage.
     Dawn,
     /// Waits until this time for a recovery, and then undoes it in two zones.
@@ -174,6 +186,10 @@ impl Nemesis {
             (Act::Watch(deadline), Some(_)) => self.watch(deadline, world),
             (Act::Inquire, Some(_)) => self.rescuer.act_on_a_whim(world),
             (Act::LoseSource, Some(_)) => self.lose_source(world),
+            (Act::GrowTail(sent), Some(_)) => self.grow_tail(sent, world),
+            (Act::Strand, Some(_)) => self.strand_tail(world),
+            (Act::Abandon { seen, deadline }, Some(_)) => self.abandon(seen, deadline, world),
+            (Act::Scatter, Some(_)) => self.scatter(world),
             (Act::Dawn, Some(_)) => self.dawn(world),
             (Act::Relapse(deadline), Some(_)) => self.relapse(deadline, world),
             (Act::Ripen, Some(course)) => {
@@ -231,6 +247,7 @@ impl Nemesis {
             lagging,
             absent,
             twin,
+            abandoned: 0,
             is_alone,
         });
     }

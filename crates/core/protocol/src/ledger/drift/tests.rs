@@ -200,7 +200,8 @@ fn a_tail_that_the_books_count_is_not_counted_again_when_it_is_adopted() {
     let (before, rewritten) = (shown(&ledger), sum(tail.iter().flat_map(|claim| &claim.writes)));
     // The first recovery is interrupted, and the second goes on from its log.
     for position in [2, 4] {
-        let recovery = Recovery { rewritten: rewritten.clone(), ..Recovery::new(Term::default(), Vec::new()) };
+        let adoption = crate::Adoption { rewritten: rewritten.clone(), ..Default::default() };
+        let recovery = Recovery { adoption, ..Recovery::new(Term::default(), Vec::new()) };
         ledger.apply_recovery(position, &recovery);
         assert!(ledger.lacks_records());
         tail.iter().for_each(|claim| ledger.apply_claim(&repair(claim.writes.clone(), false)));

@@ -63,6 +63,12 @@ fn holds(copy: &Holder, mark: &Mark) -> bool {
     copy.history.covers(mark) || copy.history.head() == mark.forked()
 }
 
+/// The copies that may lead. The books and the outline of a barred log still count a claim that has been dropped.
+fn candidates<'a>(inventory: &Inventory<'a>) -> impl Iterator<Item = Holder<'a>> + use<'a> {
+    let barred = &inventory.known.barred;
+    inventory.donors().filter(move |copy| !barred.contains(&copy.node))
+}
+
 /// The copy to go on from.
 ///
 /// Of forks it takes the one in which most was spent, since its books have the least to catch up on. A fork
@@ -71,7 +77,7 @@ pub(in crate::recover) fn lead<'a>(inventory: &Inventory<'a>) -> Option<Holder<'
     let generation = standing_generation(inventory)?;
     let marks: BTreeSet<Mark> = inventory.marks().into_iter().filter(|mark| mark.generation() == generation).collect();
     let mut by_commits = BTreeMap::<BTreeSet<Mark>, Holder>::new();
-    for copy in inventory.donors().filter(|copy| settled(copy) == generation) {
+    for copy in candidates(inventory).filter(|copy| settled(copy) == generation) {
         let held = marks.iter().filter(|mark| copy.history.covers(mark)).copied().collect();
         let best = by_commits.entry(held).or_insert(copy);
         *best = std::cmp::max_by_key(*best, copy, |it| rank(inventory, it));
@@ -86,7 +92,7 @@ pub(in crate::recover) fn lead<'a>(inventory: &Inventory<'a>) -> Option<Holder<'
 ///
 /// Failing that it is the one that most zones' sequencers hold, so that a second run chooses as an interrupted one did.
 fn standing_generation<'a>(inventory: &Inventory<'a>) -> Option<Generation> {
-    let held: BTreeSet<Generation> = inventory.donors().map(|copy| settled(&copy)).collect();
+    let held: BTreeSet<Generation> = candidates(inventory).map(|copy| settled(&copy)).collect();
     let lineages: Vec<Lineage> = held.iter().map(|generation| inventory.lineage(*generation)).collect();
     let standing = held.into_iter().filter(|generation| lineages.iter().all(|it| !it.overrules(*generation)));
     standing.max_by_key(|generation| {

@@ -79,7 +79,7 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
     let is_readable = |(node, _): &(NodeId, &LogHoldings)| !inventory.known.is_shunned(*node);
     let former_from = |from: Mark| {
         let leads_on = |it: &&FormerLog| {
-            it.after_min <= from.position && from < it.history.head() && is_on_lead(&it.history.head())
+            it.records_after <= from.position && from < it.history.head() && is_on_lead(&it.history.head())
         };
         let all = inventory.logs().filter(is_readable).flat_map(|(_, log)| &log.former);
         all.filter(leads_on).max_by_key(|it| it.history.head()).filter(|_| is_on_lead(&from))
@@ -87,7 +87,7 @@ fn replica<'a>(inventory: &Inventory<'a>, choice: &Choice, node: NodeId, held: &
     let former = std::iter::successors(former_from(head), |it| former_from(it.history.head())).last();
     let from = former.map_or(head, |it| it.history.head());
     let through_lead =
-        lead.log.filter(|log| is_on_lead(&from) && from.position >= log.after_min).map(|it| (lead.node, it));
+        lead.log.filter(|log| is_on_lead(&from) && from.position >= log.records_after()).map(|it| (lead.node, it));
     let ends = onward(from).chain(through_lead).filter(is_readable).map(is_whole);
     let reach =
         ends.max_by_key(|it| it.0).or(former.map(|it| (from.position, (!has_pooled_since).then_some(&it.totals))));

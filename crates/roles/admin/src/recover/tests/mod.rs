@@ -1,5 +1,6 @@
 //! Plans for banks of two stores in each zone. Stores 10 to 12 hold the lower half of the slots, and 13 to 15 the upper.
 
+mod adoption;
 mod changes;
 mod choices;
 mod endings;
@@ -19,7 +20,7 @@ use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::operation::{Ping, Pong};
 use tallow_protocol::message::peer::{LogId, Report};
-use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal};
+use tallow_protocol::message::recover::{Find, Found, Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal};
 use tallow_protocol::message::sequencer_admin::{Action, Install, Order};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Command, Context, Event, Machine, Message, NoJob, Route, SlotSet, Slots};
@@ -93,12 +94,14 @@ impl Inventory<'_> {
 struct Bank {
     busy: Position,
     answers: BTreeMap<NodeId, Inspected>,
+    /// What any store finds when it is asked.
+    stored: Vec<tallow_protocol::Record>,
 }
 
 impl Bank {
     /// Every node answers. The sequencers' disks are empty, and the stores are at this position.
     fn new(busy: Position, position: Position) -> Self {
-        let mut bank = Self { busy, answers: BTreeMap::new() };
+        let mut bank = Self { busy, answers: BTreeMap::new(), stored: Vec::new() };
         (1..=3).for_each(|id| _ = bank.log(id, 0, 0));
         (4..=6).for_each(|id| bank.answer(id, Vec::new(), Holdings::Nothing));
         (10..=15).for_each(|id| bank.store(id, position));
@@ -120,6 +123,7 @@ impl Bank {
             has_marker: false,
             ledger,
             after_min: 0,
+            adopted_after: None,
             settled: known.history.head(),
             written: summary(1, self.busy, committed.min(self.busy)).history.head(),
             has_unsettled_claims: last.position.min(self.busy) > committed,
@@ -227,6 +231,11 @@ impl Bank {
                     Holdings::Log(log) => log.sealed = generation,
                     _ => self.store_of(to.node.0).sealed = generation,
                 }
+                None
+            }
+            Message::Find(Find { id, lookups }) => {
+                let records = self.stored.iter().filter(|it| lookups.iter().any(|lookup| lookup.key == it.key));
+                admin.handle(Event::Message(to, Found { id, records: records.cloned().collect() }.into()), cx);
                 None
             }
             Message::Ping(Ping { id, .. }) if self.answers.contains_key(&to.node) => {

@@ -170,6 +170,23 @@ fn no_payout_is_rejected_under_the_number_zero() {
     assert_eq!(rig.try_to_reject(0, 8), Outcome::Unknown(Doubt::NotPaid));
 }
 
+/// The refund is on record already, so the old key moves no money (sim-51).
+#[test]
+fn a_replaced_key_can_list_a_pooled_rejection_but_make_no_new_one() {
+    let mut rig = Rig::new();
+    rig.records = file(&mut rig.deposits, Term::default(), [8, 4].into_iter());
+    let books = rig.deposits.clone();
+    rig.reject(1, 8);
+    rig.records.retain(|record| record.epoch != DEPOSIT_FEED);
+    (rig.deposits, rig.view.generation.number) = (books, 1);
+    rig.lose(&[]);
+    rig.apply(3, &Command::TreasuryKeys(vec![Hex(schnorr::SecretKey::new(&[9; 32]).unwrap().public())]));
+    let before = rig.records.len();
+    rig.reject(1, 8);
+    assert!(matches!(rig.try_to_reject(2, 4), Outcome::Unauthorized(_)));
+    assert!(rig.records.len() > before && rig.records[before..].iter().all(|record| record.epoch == DEPOSIT_FEED));
+}
+
 /// spool-4
 #[test]
 fn a_rejection_whose_money_was_pooled_is_completed_even_once_it_has_expired() {
