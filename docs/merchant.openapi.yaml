@@ -428,7 +428,7 @@ components:
       properties:
         id: { type: string }
         order: { type: string }
-        state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can have its coins, as when they expired while the server was off." }
+        state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can spend its coins, as when they expired while the server was off. Whoever has its token can then still have them redeemed." }
         amount: { $ref: "#/components/schemas/Amount" }
         returned: { type: integer, description: "What came back, if the customer collected only some of the coins." }
         token: { type: [string, "null"], description: Hand this to the customer. }

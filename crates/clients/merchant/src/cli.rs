@@ -63,6 +63,11 @@ enum Action {
     },
     /// Allow refunds and withdrawals in a restored folder, once you have repeated each `configure --new-key` that it lacks
     Resume,
+    /// Print a shop's expired coins as a token, which the bank's operator can redeem for a new one
+    Expired {
+        /// The shop
+        name: String,
+    },
 }
 
 /// Does what the command line says. It changes the working folder.
@@ -102,6 +107,7 @@ pub fn run(args: Args) -> Result<()> {
             }
             shown
         }
+        Action::Expired { name } => carry_out(Command::Expired { name })?,
         Action::Resume => carry_out(Command::Resume)?,
         Action::Shops => carry_out(Command::Shops)?,
         Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,

@@ -22,6 +22,7 @@ pub enum Command {
     Gateways { bank: Point, line: Line },
     Backup { target: PathBuf },
     Resume,
+    Expired { name: String },
 }
 
 /// Who may have used a new shop's words before.
@@ -77,6 +78,7 @@ impl Command {
             Self::Configure { name, changes } => configure(merchant, &name, changes).await,
             Self::Shops => Ok(merchant.shops().iter().map(|it| describe(&it.name, &lock(&it.profile))).collect()),
             Self::Gateways { bank, line } => change_gateways(merchant, bank, line).await,
+            Self::Expired { name } => expired(merchant, &name).await,
             Self::Resume => resume(merchant).await,
             Self::Backup { target } => {
                 merchant.back_up(&target).await.map(|()| json!({ "folder": target.to_string_lossy() }))
@@ -149,6 +151,20 @@ async fn change_gateways(merchant: &Merchant, bank: Point, line: Line) -> Result
     ensure!(!changed.is_empty(), "nothing was changed, since no shop uses that bank, whose key is {bank}");
     changed.iter().filter_map(|name| merchant.shop(name)).for_each(|shop| lock(&shop.profile).line = line.clone());
     Ok(json!({ "shops": changed }))
+}
+
+/// Drops the shop's expired coins that have been redeemed, and gives the rest as a token.
+async fn expired(merchant: &Merchant, name: &str) -> Result<Value> {
+    let shop = merchant.shop(name).with_context(|| format!("there is no shop named {name}"))?;
+    let (coins, client) = (shop.read(|shop| Ok(shop.expired_coins()?)).await?, shop.partition.bank.client());
+    let redeemed = tokio::task::spawn_blocking(move || tallow_wallet::orders::redeemed_among(&coins, &client)).await?;
+    shop.write(move |shop| {
+        shop.drop_redeemed(&redeemed);
+        Ok(())
+    })
+    .await?;
+    let token = shop.read(|shop| Ok(shop.expired_token()?)).await?;
+    Ok(json!({ "amount": token.as_ref().map_or(0, |it| it.amount()), "token": token.map(|it| it.to_string()) }))
 }
 
 async fn resume(merchant: &Merchant) -> Result<Value> {

@@ -257,6 +257,25 @@ fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
     assert!(reply.body["code"] == "untraced", "a refund that came back was called collected");
 }
 
+/// kc-11
+#[test]
+fn a_shop_that_was_off_until_its_coins_were_archived_has_them_redeemed() {
+    let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=40s", "--retry-window=1s"]);
+    till.sell("1", 100, &market.issue(100));
+    market.kill();
+    let client = tallow_wallet::Client::new(&[market.url().into()], None).unwrap();
+    let last = client.active_keyset().into_result().unwrap().info.id;
+    until("its keyset to be archived", || client.keysets().into_result().unwrap().iter().all(|it| it.id != last));
+    market.serve();
+    until("the shop to learn of that", || till.get("")["balance"]["expired"] == 100);
+    let expired = || market.merchant(&["expired", "cafe"]);
+    let new = market.run(&["treasury", "--dir=bank", "redeem", crate::rig::text(&expired()["token"])]);
+    market.run(&["wallet", "init", "--url", market.url()]);
+    assert_eq!(market.run(&["wallet", "receive", &new]), "cleared: 100 sat");
+    until("the shop to drop the old coins", || expired()["amount"] == 0);
+    assert_eq!(till.get("")["balance"]["expired"], 0);
+}
+
 /// clasp-6
 #[test]
 fn a_refund_stays_collected_while_its_evidence_waits_for_the_bank() {

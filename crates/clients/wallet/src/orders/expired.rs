@@ -3,7 +3,9 @@
 use super::purse::key_of;
 use super::{Error, EventKind, Order, Shop, Task};
 use tallow_cashu::lock::{self, is_condition};
-use tallow_cashu::token::Coin;
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::{StatusRequest, limits::ARRAY_ITEMS_MAX};
+use tallow_client::{Client, Outcome, serial};
 
 /// How many events are read at a time.
 const PAGE: usize = 1000;
@@ -30,8 +32,34 @@ impl Shop<'_> {
         Ok(coins)
     }
 
-    /// Drops an expired coin that the bank calls spent.
-    pub fn drop_redeemed(&mut self, coin: &Coin) {
-        self.memory.purse.remove(&key_of(coin));
+    /// The same as a token, if there are any.
+    pub fn expired_token(&mut self) -> Result<Option<Token>, Error> {
+        let (coins, settings) = (self.expired_coins()?, self.settings());
+        Ok((!coins.is_empty()).then(|| Token {
+            mint: settings.mint.clone(),
+            unit: settings.unit.clone(),
+            memo: None,
+            coins,
+        }))
     }
+
+    /// Drops expired coins that the bank [calls spent](redeemed_among).
+    pub fn drop_redeemed(&mut self, coins: &[Coin]) {
+        coins.iter().for_each(|coin| self.memory.purse.remove(&key_of(coin)));
+    }
+}
+
+/// Those of some [expired coins](Shop::expired_coins) that the bank calls spent. It passes over any that get no answer.
+pub fn redeemed_among(coins: &[Coin], client: &Client) -> Vec<Coin> {
+    let mut redeemed = Vec::new();
+    for coins in coins.chunk_by(|one, next| one.id == next.id).flat_map(|coins| coins.chunks(ARRAY_ITEMS_MAX)) {
+        let ys = coins.iter().map(|coin| serial(&coin.secret)).collect();
+        if let Outcome::Cleared(states) =
+            client.status(&StatusRequest { ys, keyset: Some(coins[0].id), receipts: false })
+        {
+            redeemed
+                .extend(coins.iter().zip(states).filter(|(_, spent)| spent.is_some()).map(|(coin, _)| coin.clone()));
+        }
+    }
+    redeemed
 }

@@ -63,6 +63,7 @@ pub use database::{FILE, Logging, Snapshot};
 pub use door::check_sizes;
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
+pub use expired::redeemed_among;
 pub use import::{Import, ImportedKeyset};
 pub use lost::{Fate, LostOffer};
 pub use offers::{Terms, is_reusable, payment_id};
