@@ -12,7 +12,7 @@
 | The teller's top-up | No key | A key from the customer's ticket. It also looks for the earlier quote, whose reference a transfer may still cite. |
 | The teller's refund | Its password followed from a coin's secret, which every carrier of the melt sees. | The password and a key follow from the ticket, and the melt's nonce commits to both. |
 | A signed mint that a carrier moves to the next keyset | No wallet looked there. | The teller's outputs are the same in every keyset, and it restores them in each. |
-| A new melt of a quote in the form of 0.5.0 | Its refund came from a secret that no `revoke` replaces. | It gets 10001. Earlier melts keep their retries and their refunds. |
+| A new melt of a quote in the form of 0.5.0 | Its refund came from a secret that no `revoke` replaces. | It gets 10001. Earlier melts keep their retries and their refunds. One that an accepted loss takes whole cannot be made again. The source of 0.5.0's wallet takes its coins back on that refusal. |
 
 The bank stores nothing for a quote, and a deposit's request hides whether there is a key. So deposits that were open at the upgrade are minted as before, and so is an unlocked quote that a program makes by itself, as wallets up to 0.6.0 do.
 
@@ -44,6 +44,8 @@ and stops looking at them once it has read `PAID`.
 *Proof.* Its owner has nothing but the quote, and that signer made the quote. A mint by either is the same bytes. Refusing both takes the deposit from its owner.
 
 *What to do.* While the keysets are frozen, have the core system cancel the deposits of that age, and repay those that were not minted. Only it knows who paid them.
+
+**A melt that a wallet of 0.5.0 has already made (kc-13).** Its refund follows from the bank's lasting secret and nothing else, so a signer's thief sends the same mint as its owner. Repay such a payout by other means, and do not reject it.
 
 **A stock wallet's signed request, moved to the next keyset (kc-13).** NUT-20's message and SIG_ALL's leave out the outputs' keysets. A request that was signed for the old keyset and moved is therefore the very bytes of one that
 was made for the new. The coins are still the owner's, who must restore those outputs under the new keyset.

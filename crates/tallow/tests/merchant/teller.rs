@@ -32,32 +32,24 @@ fn mint_unsigned(market: &Market, quote: MintQuote) -> Outcome<tallow_wallet::An
     market.client.perform_once(&Call::Mint(MintRequest { quote, outputs, signature: None }), limit, &bank)
 }
 
-/// Release 0.5.0 made the first quote, and 0.6.0 the second (assay-4).
+/// Release 0.6.0 derived a payout's quote from its token alone (assay-4).
 #[test]
 fn a_payout_from_before_tickets_can_be_repeated_and_refunded() {
     let (market, till) = with_teller();
-    for number in 1..=2 {
-        let token = market.issue(64);
-        let nonce = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
-        let quote = match number {
-            1 => MeltQuote { amount: 64, nonce, destination: "account 7".into() },
-            _ => MeltQuote::with_password(64, "account 7".into(), nonce),
-        };
-        let melt = MeltRequest { quote, inputs: vec![token.coins[0].to_input()], outputs: None };
-        market.client.perform(&Call::Melt(melt)).into_result().unwrap();
+    let token = market.issue(64);
+    let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
+    let quote = MeltQuote::with_password(64, "account 7".into(), password);
+    let melt = MeltRequest { quote, inputs: vec![token.coins[0].to_input()], outputs: None };
+    market.client.perform(&Call::Melt(melt)).into_result().unwrap();
 
-        let mut order = json!({ "token": token.to_string(), "destination": "account 7" });
-        let payout = till.ok("POST", "/teller/cafe/payout", order.clone());
-        order["ticket"] = json!(TICKET);
-        assert_eq!(till.ok("POST", "/teller/cafe/payout", order), payout);
-        market.run(&["treasury", "--dir=bank", "reject", &number.to_string()]);
-        let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"] }));
-        assert_eq!(read_token(&market, &refund["token"]).amount(), 64);
-        assert_eq!(
-            till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"], "ticket": TICKET })),
-            refund
-        );
-    }
+    let mut order = json!({ "token": token.to_string(), "destination": "account 7" });
+    let payout = till.ok("POST", "/teller/cafe/payout", order.clone());
+    order["ticket"] = json!(TICKET);
+    assert_eq!(till.ok("POST", "/teller/cafe/payout", order), payout);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    let refund = till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"] }));
+    assert_eq!(read_token(&market, &refund["token"]).amount(), 64);
+    assert_eq!(till.ok("POST", "/teller/cafe/top-up", json!({ "refund": payout["refund"], "ticket": TICKET })), refund);
 }
 
 /// Whoever carries a melt has the token and the account, and whoever carries a poll has the refund's quote (kc-13).

@@ -220,10 +220,8 @@ impl Spend {
         {
             standing = Standing::Fraud("a lock names another coin");
         }
-        if matches!(&form, Form::Melt(quote) if PasswordSource::of(&quote.nonce) == PasswordSource::Unnamed)
-            && inputs.iter().any(|input| lock::is_condition(&input.proof.secret))
-        {
-            standing = Standing::Fraud("nobody could mint its refund");
+        if matches!(&form, Form::Melt(quote) if PasswordSource::of(&quote.nonce) == PasswordSource::Unnamed) {
+            standing = Standing::Fraud("its refund has no password");
         }
         Self { id, form, inputs, outputs, sale: None, standing, signature: None, settled: false, collected: false }
     }

@@ -16,7 +16,10 @@ impl Crowd {
     /// recent payment is reported again for another request.
     pub(super) fn deposit(&mut self, world: &mut World) {
         let version = if world.random.percent(10) { QuoteVersion::V1 } else { QuoteVersion::V2 };
-        let quote = MintQuote { version, amount: world.random.u64(1..24), nonce: nonce(world), pubkey: None };
+        let (amount, nonce_of_quote) = (world.random.u64(1..24), nonce(world));
+        // Quotes of earlier releases have no key, and can be paid and minted for ever.
+        let pubkey = (nonce_of_quote.0[15] % 4 > 0).then(|| Hex(self.payee.public()));
+        let quote = MintQuote { version, amount, nonce: nonce_of_quote, pubkey };
         for _ in 0..world.random.pick(&[1, 1, 2]) {
             let reports = self.spends.iter().rev().filter_map(|spend| spend.form.report());
             let reports = reports.filter(|report| !report.request.is_refund()).take(3);
@@ -99,10 +102,11 @@ impl Crowd {
         let blank = |it: Denomination| Output::new(keyset, it.amount(), new_secret(world), world.random.bytes());
         let (amount, blanks) = (worth - change, Vec::from_iter(Denomination::split(change).map(blank)));
         let (destination, unique) = (String::from("an account"), nonce(world));
-        let quote = match unique.0[15] % 3 {
+        let quote = match unique.0[15] % 16 {
             0 => MeltQuote { amount, nonce: unique, destination },
-            1 => MeltQuote::with_seed(amount, destination, world.log().ledger().view.active_epoch().seed, unique),
-            _ => MeltQuote::with_password(amount, unique.to_string(), unique),
+            1..8 => MeltQuote::with_seed(amount, destination, world.log().ledger().view.active_epoch().seed, unique),
+            8..12 => MeltQuote::with_password(amount, unique.to_string(), unique),
+            _ => MeltQuote::with_key(amount, unique.to_string(), unique, Hex(self.payee.public())),
         };
         self.pay(world, Form::Melt(quote.clone()), inputs.clone(), blanks.clone());
         match world.random.u8(..4) {
@@ -136,7 +140,9 @@ impl Crowd {
         let key = is_locked(melt).then(|| Hex(opener.public()));
         require!(is_in_doubt || refund.is_none_or(|it| it.pubkey == key), WrongAnswer, "{refund:?} has the wrong key");
         // A simulated customer who chooses a password keeps it in the destination.
-        let refund = refund.xor(quote.destination.parse().ok().map(|password| quote.refund(password)));
+        let own = quote.destination.parse().ok().map(|password| quote.refund(password));
+        let locked = |own: MintQuote| MintQuote { pubkey: Some(Hex(self.payee.public())), ..own };
+        let refund = refund.xor(own.map(|own| if own.has_owners_password() { own } else { locked(own) }));
         require!(
             (is_in_doubt || refund.is_some()) && !rejected,
             RetryDiffers,

@@ -101,6 +101,22 @@ pub fn ticketless_payouts(first: &Coin, amount: u64, destination: &str) -> [(Mel
 mod tests {
     use super::*;
 
+    /// No bank melts such a quote anew, so only its derivation can be checked (assay-4).
+    #[test]
+    fn the_quote_of_release_0_5_0_has_the_hash_of_the_first_secret_as_its_nonce() {
+        let (id, c) = ("00aaaaaaaaaaaaaa".parse().unwrap(), Hex([2; 33]));
+        let coin = Coin { id, amount: 8, secret: "a".into(), c, dleq: None, witness: None };
+        let [_, (quote, _)] = ticketless_payouts(&coin, 8, "account 7");
+        assert_eq!(
+            quote,
+            MeltQuote {
+                amount: 8,
+                nonce: "f5068ad6bf0befa2346b3de7a71bec94".parse().unwrap(),
+                destination: "account 7".into()
+            }
+        );
+    }
+
     #[test]
     fn a_locked_quote_has_the_same_blinded_outputs_in_every_keyset() {
         let ticket = Ticket(Hex([7; 32]));

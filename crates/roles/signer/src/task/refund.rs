@@ -136,6 +136,16 @@ pub(super) fn check_holder(melted: &MeltQuote, holder: Holder, known: &Known) ->
     Err(Stop::Unsure(Outcome::Refused(Refusal::new(Code::ProofInvalid, detail))))
 }
 
+/// Refuses a new melt whose refund would follow from the bank's lasting secret, which no revocation takes from a thief.
+pub(super) fn check_password(melted: &MeltQuote) -> Result<(), Stop> {
+    if PasswordSource::of(&melted.nonce) != PasswordSource::Unnamed {
+        return Ok(());
+    }
+    let detail = "this quote is of release 0.5.0 or earlier, and a thief of the bank's keys could take its refund; \
+                  ask for a new quote, or upgrade the wallet";
+    Err(Stop::Unsure(Outcome::Refused(Refusal::new(Code::ProofInvalid, detail))))
+}
+
 /// Whether the deposit for a quote's request is that quote's to mint. A refund with a wrong password is never paid.
 pub(super) fn is_entitled(quote: &MintQuote, known: &Known) -> Result<bool, Stop> {
     let QuoteVersion::PasswordRefund { melt, .. } = quote.version else { return Ok(true) };

@@ -6,7 +6,7 @@ use tallow_cashu::treasury::{self as api, MeltRequest};
 
 /// Melts a coin of 16 for `amount`, with blanks made from these secrets.
 fn melt(rig: &Rig, amount: u64, blanks: &[&str]) -> Operation {
-    let quote = MeltQuote { amount, nonce: Hex([1; 16]), destination: "account 7".into() };
+    let quote = MeltQuote::with_password(amount, "account 7".into(), Hex([1; 16]));
     let outputs = Some(blanks.iter().map(|secret| rig.output(secret, 0)).collect());
     Operation::Treasury(Box::new(Call::Melt(MeltRequest { quote, inputs: vec![rig.coin("a", 16)], outputs })))
 }

@@ -333,13 +333,13 @@ fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change()
 /// Release 0.5.0 wrote no tabs, so nothing tells whether such a payout is on file (shim-1).
 #[test]
 fn a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file() {
-    let old = MeltQuote { amount: 4, nonce: Hex([1; 16]), destination: "x".into() };
-    let mut rig = Rig::new();
-    melt_as(&mut rig, old.clone(), ["a", "d"], ["b", "c", "e"]);
+    let (mut rig, quote) = (Rig::new(), MeltQuote { amount: 16, nonce: Hex([1; 16]), destination: "x".into() });
+    let old = MeltRequest { quote, inputs: vec![rig.coin("a", 8), rig.coin("d", 8)], outputs: None };
+    rig.record_old_melt(&old);
     let freed = rig.records[0].key.slot();
-    lose(&mut rig, |record| is_tab(record) || record.key.slot() == freed);
+    lose(&mut rig, |record| record.key.slot() == freed);
     let before = rig.records.clone();
-    assert!(matches!(melt_as(&mut rig, old, ["a", "d"], ["b", "c", "e"]), Outcome::Treasury(_)));
+    assert!(matches!(rig.run(call(Call::Melt(old))), Outcome::Treasury(_)));
     assert_eq!(rig.records, before);
 }
 

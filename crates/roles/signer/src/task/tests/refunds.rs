@@ -19,6 +19,21 @@ impl Rig {
         self.melt_quote(Call::NewMeltQuote(request)).quote
     }
 
+    /// Writes what release 0.5.0 did for a melt without change: its inputs, and its output in the books.
+    pub(super) fn record_old_melt(&mut self, melt: &api::MeltRequest) {
+        // A melt that is still accepted gives the inputs' writes.
+        let (before, quote) =
+            (self.records.clone(), MeltQuote::with_password(melt.quote.amount, "x".into(), Hex([1; 16])));
+        self.melt_quote(Call::Melt(api::MeltRequest { quote, ..melt.clone() }));
+        self.records = before;
+        let spent = self.claim.take().unwrap().writes.into_iter().take(melt.inputs.len());
+        let writes = spent.chain(deal::Booking::payout(&melt.quote).writes(&self.known())).collect();
+        let ys = self.tools.backend.hash_to_curve(&Vec::from_iter(melt.inputs.iter().map(|it| it.secret.as_bytes())));
+        let inputs = side_digest(melt.inputs.iter().zip(ys).map(|(coin, y)| (coin.id, coin.amount, Hex(y.to_bytes()))));
+        let spend = SpendId::new(&inputs, &melt.quote.digest());
+        self.records.extend(Claim { spend, writes, ..Claim::blank() }.into_records());
+    }
+
     /// Writes what a rejection does.
     fn pay_refund(&mut self, quote: &MeltQuote) {
         let writes = traces::money(refund::requests(quote, &self.known()).last().unwrap(), &self.known()).collect();
@@ -100,6 +115,11 @@ fn a_refund_is_the_same_after_a_revocation_and_in_a_history_that_melts_its_quote
     for quote in [Rig::new().banks_quote(), MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() }] {
         let (mut rig, mut rival) = (Rig::new(), Rig::new());
         let request = melt(&quote, rig.coin("a", 8));
+        let record_if_old = |bank: &mut Rig, request: &Call| match request {
+            Call::Melt(melt) if quote.nonce == Hex([7; 16]) => bank.record_old_melt(melt),
+            _ => {}
+        };
+        record_if_old(&mut rig, &request);
         let first = rig.melt_quote(request.clone());
         for bank in [&mut rig, &mut rival] {
             bank.reseed();
@@ -107,6 +127,7 @@ fn a_refund_is_the_same_after_a_revocation_and_in_a_history_that_melts_its_quote
         }
         assert_eq!(rig.melt_quote(request), first);
         let later = melt(&quote, rival.coin_of(rival.view.active_epoch().number, "b", 8));
+        record_if_old(&mut rival, &later);
         assert_eq!(rival.melt_quote(later).refund.unwrap().request(), first.refund.unwrap().request());
         rig.pay_refund(&quote);
         assert_eq!(rig.try_refund(first.refund.unwrap()), [true; 2]);
@@ -233,6 +254,14 @@ fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
     assert_eq!(rig.melt_quote(melt(&quote, coin)).refund, Some(refund));
     assert!(rig.melt_quote(Call::MeltQuote(quote)).rejected);
     assert_eq!(rig.try_refund(refund), [true; 2]);
+}
+
+/// The refund of such a quote follows from a secret that no revocation replaces (kc-13).
+#[test]
+fn a_new_melt_of_a_quote_of_release_0_5_0_is_refused() {
+    let (mut rig, quote) = (Rig::new(), MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() });
+    let refused = rig.run(call(melt(&quote, rig.coin("a", 8))));
+    assert_eq!((code(refused), rig.records.len()), (Code::ProofInvalid, 0));
 }
 
 /// tape-4, coffer-12

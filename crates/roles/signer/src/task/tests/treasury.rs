@@ -63,7 +63,7 @@ fn a_deposit_gets_no_quote_without_a_key() {
 #[test]
 fn a_melt_owes_one_payout_however_often_it_is_sent() {
     let mut rig = Rig::new();
-    let quote = api::MeltQuote { amount: 8, nonce: Hex([1; 16]), destination: "account 7".into() };
+    let quote = api::MeltQuote::with_password(8, "account 7".into(), Hex([1; 16]));
     let melt = |rig: &Rig, secret, amount| {
         call(Call::Melt(api::MeltRequest {
             quote: quote.clone(),
@@ -96,6 +96,7 @@ fn only_the_secret_of_a_paid_melt_quote_shows_its_refund() {
     };
     assert_eq!(refund(rig.run(ask(secret))), None);
     let melt = api::MeltRequest { quote: quote.clone(), inputs: vec![rig.coin("a", 8)], outputs: None };
+    rig.record_old_melt(&melt);
     let given = refund(rig.run(call(Call::Melt(melt)))).unwrap();
     assert_eq!(refund(rig.run(ask(secret))), Some(given));
     assert_eq!(code(rig.run(ask(Hex([2; 32])))), Code::Malformed);
