@@ -6,8 +6,9 @@
 
 **Cause.** The log notes the furthest time reached, and no sale that expired before it may clear. `confirm-time` lowered the note, so that clocks which had been a year ahead would not stop a year of sales.
 
-**Fix.** Nothing lowers it. We had asked which of the two times was true, but that does not matter: the refusal was sent either way. Three things came with it.
+**Fix.** Nothing lowers it. We had asked which of the two times was true, but that does not matter: the refusal was sent either way. Four things came with it.
 
+- A recovery keeps the furthest time of every log, store and archive that it reads. Before, only the clocks stood in for a history that was given up.
 - Lowering the note also opened the days that fast clocks had closed. Without that, no statement would close until the wrong time came. It is now an entry of its own, `ReopenDays`, and old logs replay as before.
 - A swap of treasury notes was exempt from the note, along with the treasury's orders, whose expiry is not final. A sale is now late whoever pays for it.
 - A bank that has issued nothing makes no note, since no coin existed to be refused. That spares the likeliest case, which is wrong clocks at the first start.
@@ -15,4 +16,6 @@
 **Cost.** If a bank with coins has been ahead, sales that expire before that time get a 503 until it comes, and an alarm says so. Since [kb-30](kb-30-three-clocks-boot-ahead.md), it gets far ahead only
 from its first start, or if a second clock confirms the wrong time.
 
-**Tests.** `a_sale_that_was_too_late_stays_so_when_an_operator_sets_time_back` and `confirming_an_earlier_day_opens_it_again`. The simulator's judge had excused a late sale after any rewind, and no longer does.
+**What is left** needs an accepted loss of every copy that had the later time, and clocks that are set before it. A bank that stopped at the backup's time would leave the same disks and clocks, and must clear the sale.
+
+**Tests.** `a_sale_that_was_too_late_stays_so_when_an_operator_sets_time_back`, `a_recovery_keeps_the_furthest_time_of_every_history_that_it_reads` and `confirming_an_earlier_day_opens_it_again`. The simulator's judge had excused a late sale after any rewind, and no longer does.

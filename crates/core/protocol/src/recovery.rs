@@ -27,6 +27,8 @@ pub struct Recovery {
     pub attribution: Option<crate::Attribution>,
     /// What the entries after this one write again.
     pub adoption: Adoption,
+    /// The [furthest time](crate::Ledger::furthest_time) that another history reached, if this one has not. Otherwise zero.
+    pub furthest_time: crate::Timestamp,
 }
 
 /// Describes the claims that a recovery from the stores keeps of the old logs' tails.
@@ -72,7 +74,7 @@ impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
         let (sources, loss, amendment, mint_hold, attribution, adoption) = Default::default();
-        Self { term, voters, sources, loss, amendment, mint_hold, attribution, adoption }
+        Self { term, voters, sources, loss, amendment, mint_hold, attribution, adoption, furthest_time: 0 }
     }
 }
 

@@ -230,10 +230,14 @@ impl Tree {
         self.sent.values().flatten().flat_map(Sent::claims)
     }
 
-    /// Whether any leader has sent a [`Command::FurthestTime`].
+    /// Whether any leader has sent a [`Command::FurthestTime`], or any recovery has kept another history's time.
     pub(super) fn has_noted_furthest_time(&self) -> bool {
         let is_note = |bytes: &[u8]| matches!(borsh::from_slice(bytes), Ok(Entry::Command(Command::FurthestTime(_))));
-        self.sent.values().flatten().any(|sent| matches!(&sent.payload, Payload::Entry(bytes) if is_note(bytes)))
+        self.sent.values().flatten().any(|sent| match &sent.payload {
+            Payload::Entry(bytes) => is_note(bytes),
+            Payload::Recovery(recovery) => recovery.furthest_time > 0,
+            _ => false,
+        })
     }
 
     /// Whether the generation of this entry had noted by then that log time is past any lost history's.

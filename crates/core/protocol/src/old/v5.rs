@@ -168,6 +168,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         mint_hold: read(reader)?,
         attribution: None,
         adoption: Default::default(),
+        furthest_time: 0,
     })
 }
 

@@ -62,6 +62,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         mint_hold: read(reader)?,
         attribution: read(reader)?,
         adoption: Default::default(),
+        furthest_time: 0,
     })
 }
 

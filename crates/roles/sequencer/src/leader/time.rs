@@ -85,8 +85,7 @@ impl Pace {
             if millis(time) > readings.wall_max() + lead_max {
                 tracing::warn!(from = time, to = seconds(readings.wall_max()), "log time is ahead of the clocks");
                 commands.insert(0, Command::Rewind(seconds(readings.wall_max())));
-                // The note lasts for ever, so it is not made of a time that was never measured, or at which no coin existed.
-                if !ledger.timekeeping.anchors.is_empty() && !ledger.totals.is_empty() && time > ledger.furthest_time {
+                if ledger.is_time_binding() && time > ledger.furthest_time {
                     commands.insert(0, Command::FurthestTime(time));
                 }
             } else if next > time && waited >= STEP_PERIOD {
@@ -199,7 +198,13 @@ impl Report {
             Some(Doubt::Outage(gap)) => format!("not every clock confirms that the bank was down for {}", span(gap)),
             Some(Doubt::Unconfirmed(gap)) => {
                 report.unconfirmed_seconds = seconds(gap);
-                format!("the clocks say that the bank was down for {}, but {}", span(gap), clock.describe())
+                report.time_in_doubt = Some(format!(
+                    "the clocks say that the bank was down for {}, but {}. Log time stays behind, and wallets make no \
+                     locks. {ADVICE}",
+                    span(gap),
+                    clock.describe()
+                ));
+                return report;
             }
             Some(Doubt::JumpedAhead(gap)) => format!("the clocks are {} ahead of the measured time", span(gap)),
             Some(Doubt::JumpedBack(gap)) => format!("the clocks are {} behind the measured time", span(gap)),

@@ -9,6 +9,7 @@ mod proof;
 mod safeguards;
 mod sources;
 mod tails;
+mod time;
 
 use super::choose::Doubt;
 use super::plan::{Base, Blocker, Plan};
