@@ -1,11 +1,10 @@
 # kb-38, kb-40: the bank waits for an operator
 
-**Found by** a reader of the manual and the journal (a model). Both are **open**, and no new fix was tried.
+**Found by** a reader of the manual and the journal (a model). A damaged slot now [serves what is left](kb-40-a-damaged-slot-served-nothing.md). The rest is **open**.
 
 | Id | The bank waits | Why | Test that is expected to fail |
 |---|---|---|---|
 | kb-38 | After a power cut everywhere, without `at_risk` | The disks [could be backups](kb-8-a-rollback-that-nobody-remembers.md). | `a_bank_comes_back_by_itself_after_a_power_cut_everywhere` |
 | kb-38 | After a restart of containers that get new boot ids, or a second reboot within a minute of a zone's loss | [vouch-5](vouch-5-a-new-boot-id-loses-the-marker.md) | None |
 | kb-38 | In `recover`, while `bank.toml` names sequencers that were never added | [rescue-2](rescue-2-nodes-that-could-not-be-started.md) | None |
-| kb-40 | When every replica of a slot is damaged, even for the records that are left | A damaged store cannot say "absent", and it withdraws the whole slot. | `stores_that_all_lack_one_run_serve_the_records_of_their_others` |
 | kb-40 | In `recover`, for a log file that cannot be read, or a store that kept `access` | [salvage-5](salvage-5-an-unreadable-file-was-waited-for.md), [heir-6](heir-6-apply-unlisted-the-only-holders.md) | None |

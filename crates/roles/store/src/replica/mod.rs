@@ -55,7 +55,7 @@ pub(crate) struct Replica {
     intact: SlotSet,
     /// The same, unless it has pooled.
     complete: SlotSet,
-    /// What is complete and owned.
+    /// What is owned, and complete but for any damage. In a damaged slot the engine finds records, and calls no key absent.
     answerable: SlotSet,
     /// What the placement gives it and is not complete.
     gaps: SlotSet,
@@ -369,8 +369,9 @@ impl Replica {
         self.note.summaries.keep_within(&self.complete, &self.note.ledger.view);
         self.gaps = self.followed.without(&self.leaving).without(&self.intact);
         let owned = self.note.ledger.view.placement.owned_by(self.id());
-        self.answerable = self.complete.intersection(&owned);
-        self.is_whole = self.answerable == owned;
+        let held = if self.has_pooled() { SlotSet::default() } else { self.note.held.without(&self.discarding) };
+        self.answerable = held.intersection(&owned);
+        self.is_whole = self.complete.intersection(&owned) == owned;
         self.note.has_foreign_withdrawn &= !self.followed.without(&self.note.held).is_empty();
     }
 

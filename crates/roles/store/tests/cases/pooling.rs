@@ -4,7 +4,7 @@ use crate::log::RECOVERY;
 use crate::remnants::{files, finds_all};
 use crate::rig::Rig;
 use tallow_admin::{CheckSources, SourceCheck};
-use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::message::recover::{Donor, Holdings};
 use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
 use tallow_store::Backup;
@@ -404,14 +404,21 @@ fn stores_that_lack_different_runs_mend_each_other() {
     assert!(finds_all(&mut rig, 10, &spends), "the stores do not mend each other");
 }
 
+/// A run that every replica has lost hides only its own records, and none of those is called absent (kb-40).
 #[test]
-#[ignore = "known bug: kb-40"]
-#[should_panic(expected = "the records that are left are not served")]
 fn stores_that_all_lack_one_run_serve_the_records_of_their_others() {
     let serves = |is_harmed: bool| {
         let (mut rig, spends, _) = damaged(|rig, store, old, _| remove(rig, store, if is_harmed { old } else { &[] }));
         rig.run(20_000);
-        finds_all(&mut rig, 10, &spends[spends.len() - 1..])
+        let (early, late) = spends.split_at(100);
+        for scope in [early[0].scope, Scope::AllSerials] {
+            let unwritten = Lookup { key: rig.next_key(), scope };
+            let expected = if is_harmed { Answer::Unavailable } else { Answer::Absent };
+            assert_eq!(rig.look_up(10, unwritten), expected);
+            assert!(early.iter().all(|lost| rig.look_up(10, Lookup { scope, ..*lost }) != Answer::Absent));
+        }
+        let of_any_keyset = Vec::from_iter(late.iter().map(|it| Lookup { scope: Scope::AllSerials, ..*it }));
+        finds_all(&mut rig, 10, late) && finds_all(&mut rig, 10, &of_any_keyset)
     };
     assert!(serves(false));
     assert!(serves(true), "the records that are left are not served");

@@ -7,7 +7,7 @@ use super::layout::{Layout, Serials};
 use super::part::Part;
 use super::report::Effort;
 use crate::Damage;
-use crate::format::{Filter, Line, Pattern, Run};
+use crate::format::{Filter, Line, Pattern, Run, RunId};
 use crate::memtable::Memtable;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -34,6 +34,17 @@ pub(super) struct Query {
     lookup: Lookup,
     /// The memtables' answer, which a run of a newer epoch would override.
     recalled: Option<Answer>,
+    /// Present if the key's slot is damaged: the runs that have damage. Only a record from another run is then an answer.
+    unsound: Option<Arc<[RunId]>>,
+}
+
+impl Query {
+    /// The same look-up in a damaged slot, unless its answer would rest on keys being absent.
+    pub fn avoiding(self, unsound: &Arc<[RunId]>) -> Option<Self> {
+        let recalled = self.recalled.filter(|it| matches!(it, Answer::Found(_))).unwrap_or(Answer::Unavailable);
+        let query = Self { lookup: self.lookup, recalled: Some(recalled), unsound: Some(unsound.clone()) };
+        (!matches!(query.lookup.scope, Scope::Kin(_))).then_some(query)
+    }
 }
 
 /// Asks the filters about many keys at once, so that their cache misses overlap.
@@ -123,6 +134,8 @@ pub struct ColdRead {
     layout: Option<Arc<Layout>>,
     /// The last lead that was followed. Until they are merged, two of the locator's runs may give the same.
     followed: Option<EpochNumber>,
+    /// See [`Query::unsound`].
+    unsound: Option<Arc<[RunId]>>,
 }
 
 #[derive(Debug)]
@@ -239,12 +252,12 @@ impl Reader {
 impl ColdRead {
     #[inline]
     fn new(
-        Query { lookup: Lookup { key, scope }, recalled }: Query,
+        Query { lookup: Lookup { key, scope }, recalled, unsound }: Query,
         layout: &Arc<Layout>,
         effort: &mut Effort,
     ) -> Self {
         let otherwise = recalled.unwrap_or(Answer::Absent);
-        let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None };
+        let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None, unsound };
         let (slot, pattern) = (key.slot(), &Pattern::of(&key.0));
         match scope {
             Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
@@ -252,7 +265,7 @@ impl ColdRead {
                     .at(Place::Shelf(shelf), slot, |part| read.consider(part, pattern, Meaning::Record(shelf), effort));
             }
             Scope::Shelf(_) => {
-                read.otherwise = Answer::Archived;
+                read.otherwise = if read.unsound.is_some() { Answer::Unavailable } else { Answer::Archived };
                 tombstone_parts(&key, layout, |part, pattern| {
                     read.consider(part, &pattern, Meaning::Tombstone, effort)
                 });
@@ -352,6 +365,9 @@ impl ColdRead {
     #[inline]
     fn consider(&mut self, part: &Part, pattern: &Pattern, meaning: Meaning, effort: &mut Effort) {
         effort.runs += 1;
+        if self.unsound.as_ref().is_some_and(|unsound| unsound.contains(&part.run.id())) {
+            return;
+        }
         if part.filter.as_ref().is_none_or(|filter| filter.may_hold(pattern)) {
             self.candidates.push(Candidate { run: part.run.clone(), filter: part.filter.clone(), meaning });
         }
@@ -419,14 +435,14 @@ impl Engine {
             Scope::Kin(shelf) => {
                 let near = self.memtables().flat_map(|memtable| memtable.near(&key));
                 let best = near.filter(|it| it.shelf() == shelf && it.key.is_kin_from(&key)).min_by_key(|it| it.key);
-                return Continue(Query { lookup, recalled: best.map(found) });
+                return Continue(Query { lookup, recalled: best.map(found), unsound: None });
             }
             Scope::AllSerials => {
                 let best = records.filter(is_serial).max_by_key(|record| (!is_archived(record.epoch), record.epoch));
                 let recalled = best.map(|it| if is_archived(it.epoch) { Answer::Tombstone } else { found(it) });
-                return Continue(Query { lookup, recalled });
+                return Continue(Query { lookup, recalled, unsound: None });
             }
         };
-        answer.map_or(Continue(Query { lookup, recalled: None }), Break)
+        answer.map_or(Continue(Query { lookup, recalled: None, unsound: None }), Break)
     }
 }

@@ -91,7 +91,8 @@ impl Search {
 }
 
 impl Engine {
-    /// Starts some look-ups of a well-formed read. Keys outside `answerable` are unavailable.
+    /// Starts some look-ups of a well-formed read. Keys outside `answerable` are unavailable. So are keys in a
+    /// [damaged](Self::damaged) slot, unless a sound run or a memtable has their record.
     ///
     /// Their answers are as of now, whenever the search is run. The range must not cut a spend in two.
     pub fn search(&mut self, read: &Read, range: Range<usize>, answerable: &SlotSet) -> Search {
@@ -101,6 +102,8 @@ impl Engine {
         let mut findings = Findings { start: range.start, answers, cold: Vec::new(), spared: 0 };
         let mut queries = VecDeque::with_capacity(range.len());
         let mut spends = &read.spends[read.spends.partition_point(|spend| spend.all().start < range.start)..];
+        let damaged = SlotSet::from_iter(self.damaged());
+        let unsound: Option<Arc<[_]>> = (!damaged.is_empty()).then(|| self.known_damage().map(|it| it.run).collect());
         let mut start = range.start;
         while start < range.end {
             let (all, inputs) = match spends.split_first() {
@@ -114,7 +117,10 @@ impl Engine {
             for index in all.clone().filter(|index| answerable.contains(&read.lookups[*index].key)) {
                 let origin = Origin { index: index as u16, spend: start as u16, is_input: inputs.contains(&index) };
                 match self.recall(&read.lookups[index]) {
-                    Continue(query) => queries.push_back((origin, query)),
+                    Continue(query) => match unsound.as_ref().filter(|_| damaged.contains(&read.lookups[index].key)) {
+                        Some(unsound) => queries.extend(query.avoiding(unsound).map(|query| (origin, query))),
+                        None => queries.push_back((origin, query)),
+                    },
                     Break(answer) => {
                         let settles = origin.is_input && matches!(answer, Answer::Found(_));
                         findings.answers[index - range.start] = answer;
