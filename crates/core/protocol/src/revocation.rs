@@ -21,8 +21,7 @@ impl Epoch {
         if claim.provisos.is_retry {
             return self.state == EpochState::Archived;
         }
-        let issues = write.kind == Kind::Output && !write.is_filler();
-        let latest = if issues { EpochState::Issuing } else { EpochState::Retired };
+        let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
         self.state > latest || self.bars(write, claim)
     }
 
@@ -33,7 +32,7 @@ impl Epoch {
         self.revoked
             && match write.kind {
                 Kind::Coin => !claim.writes.iter().rev().any(is_voucher),
-                Kind::Output => !write.is_filler(),
+                Kind::Output => true,
                 Kind::Note => false,
             }
     }

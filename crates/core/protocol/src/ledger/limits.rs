@@ -17,7 +17,7 @@ impl Ledger {
         if let Some(&PayoutStep::Add(amount) | &PayoutStep::Owe(MeltQuote { amount, .. })) = step {
             view.allows(Service::Payouts, amount.into())?;
         }
-        if let Some(PayoutStep::Refile(quote)) = step.filter(|_| claim.provisos.is_repair) {
+        if let Some(PayoutStep::Refile(quote)) = step {
             view.allows(Service::Payouts, quote.amount.into())?;
         }
         // The bank owes a deposit once it is reported, so a limit that was lowered since does not keep it from its owner.

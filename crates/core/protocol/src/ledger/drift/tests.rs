@@ -241,7 +241,10 @@ fn only_a_proven_retry_passes_what_holds_new_payments_back() {
         let of = |is_retry| if is_melt { refile(&ledger, writes, is_retry) } else { repair(writes.to_vec(), is_retry) };
         assert_eq!([false, true].map(|is_retry| ledger.check(&of(is_retry))), [Err(objection), Ok(())]);
     }
-    assert_eq!(lossy.check(&refile(&lossy, &[coin], false)), Ok(()));
+    let paid = refile(&lossy, &[coin], false);
+    assert_eq!(lossy.check(&paid), Ok(()));
+    // Its coin would pass for a fee.
+    assert_eq!(lossy.check(&Claim { provisos: Provisos::default(), ..paid }), Err(Objection::CreatesValue));
 }
 
 #[test]
