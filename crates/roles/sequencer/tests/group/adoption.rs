@@ -67,3 +67,13 @@ fn an_empty_store_cannot_follow_a_generation_that_begins_from_the_stores_at_posi
         assert_eq!(holdings(&mut rig, id, None).after_min, 1, "an empty store passes for complete");
     }
 }
+
+/// The parent's books may count that payout already.
+#[test]
+fn a_recovery_that_adopts_a_payout_step_is_refused() {
+    let (mut rig, old, _) = with_a_tail();
+    rig.adopted[0].payout = Some(tallow_protocol::PayoutStep::Add(8).into());
+    rig.recover_with(Some(Vec::new()), &lineage(1, &[]), old, [old, old]);
+    rig.run(ms(100));
+    assert_eq!(holdings(&mut rig, old, None).settled.generation().number, 0);
+}
