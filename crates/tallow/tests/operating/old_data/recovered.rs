@@ -65,13 +65,18 @@ fn it_opens_with_its_loss_and_its_hold_on_mints() {
     }
 }
 
-/// Its retries now write the outputs that the loss took, which the books count already.
+/// The raise set the fork's outputs off against lost ones, and took the fork's inputs for fees. Retries now write the lost outputs.
 #[test]
 fn a_bank_with_fillers_and_a_raise_keeps_its_books() {
     let bank = Bank::start_in(unpack("mended-0.6.0"), &["--no-restart"]);
     let [before, now] = keeps_its_word(&bank);
     assert_eq!([&before["deficit"], &now["honoured_twice"], &now["unmatched"]], [64, 64, 0]);
-    assert_eq!(bank.run(&["audit", "--json"]).parse::<Value>().unwrap()["money"], now);
+    let mended = bank.run(&["audit", "--json"]).parse::<Value>().unwrap()["money"].take();
+    let sum = |field: &str| mended[field].as_i64().unwrap();
+    // There were 15 issues of 127, a swap, and 14 melts of 64 for a payout of 31 and change of 32. Each paid a fee of 1.
+    // One melt took the coin of the swap.
+    assert_eq!(sum("outstanding"), 15 * 127 - 1 - 14 * 32 + 64);
+    assert_eq!([sum("payouts_owed") + sum("paid_out"), sum("fees") - sum("deficit")], [14 * 31, 15 - 64]);
 }
 
 #[test]
