@@ -1,6 +1,6 @@
 # gusset-1: a removed node is a member again, though a zone that returns remembers its removal
 
-**Found by** a tester of recovery (a model). It is what the fixes of relic-11 and [crank-1](crank-1-remedies-without-a-spend-are-not-pooled.md) left. It is partly **open**.
+**Found by** a tester of recovery (a model). It is what the fixes of relic-11 and [crank-1](crank-1-remedies-without-a-spend-are-not-pooled.md) left. It is fixed.
 
 **How it showed.**
 
@@ -14,13 +14,13 @@
 
 **Cause.** `recover` passed over a revocation if the latest view of the leading history listed the node.
 
-**Fix.** A signer or gateway is dropped if any view in reach has revoked it, unless none of its role would be left.
+**Fix.** A node of any role is dropped if any view in reach has revoked it. The leader follows each removal with an entry that counts as a remedy, so a history in which nothing else happened is pooled too.
+A change of members could not count itself, since a new address would then stop the bank.
 
-**Cost.** If two histories gave one id to different nodes and one revoked it, the other's signer or gateway is dropped too. `recover` names it, and the nodes that saved the revocation would refuse it anyway.
+A node stays only if no other can take its place: the last signer or gateway, or the last store or sequencer of its zone. `recover` names it (`removed_kept`), and says to replace it.
 
-**What is left.** Neither of these was tried.
+**The first fix** dropped only signers and gateways, for fear that a store might hold records which the leading history needs. But a dropped store is still read as a donor.
 
-- A store or sequencer stays listed. It may hold records or a vote that the leading history needs, and the other history's replacement is no member.
-- Without the spend in step 2, zone c rejoins unread, and the signer stays. A change of members is no remedy, since the command does not show whether it removes anybody. Counting all would stop the bank for a new address too.
+**Cost.** If two histories gave one id to different nodes and one revoked it, the other's node is dropped too. `recover` names it, and the nodes that saved the revocation would refuse it anyway.
 
-**Tests.** `a_signer_or_gateway_that_a_pooled_history_has_removed_stays_out`. Marked as expected to fail: `a_store_that_a_pooled_history_has_removed_stays_out`.
+**Tests.** `a_signer_or_gateway_that_a_pooled_history_has_removed_stays_out`, `a_store_that_a_pooled_history_has_removed_stays_out` and `the_last_sequencer_or_store_of_a_zone_stays_and_the_report_says_to_replace_it`.

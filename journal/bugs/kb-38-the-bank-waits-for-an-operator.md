@@ -1,6 +1,6 @@
 # kb-38, kb-40: the bank waits for an operator
 
-**Found by** a reader of the manual and the journal (a model). A damaged slot now [serves what is left](kb-40-a-damaged-slot-served-nothing.md). The rest is **open**.
+**Found by** a reader of the manual and the journal (a model). A damaged slot now [serves what is left](kb-40-a-damaged-slot-served-nothing.md). kb-38 has no fix, and the last row is **open**.
 
 | Id | The bank waits | Why | Test that is expected to fail |
 |---|---|---|---|
@@ -8,3 +8,10 @@
 | kb-38 | After a restart of containers that get new boot ids, or a second reboot within a minute of a zone's loss | [vouch-5](vouch-5-a-new-boot-id-loses-the-marker.md) | None |
 | kb-38 | In `recover`, while `bank.toml` names sequencers that were never added | [rescue-2](rescue-2-nodes-that-could-not-be-started.md) | None |
 | kb-40 | In `recover`, for a log file that cannot be read, or a store that kept `access` | [salvage-5](salvage-5-an-unreadable-file-was-waited-for.md), [heir-6](heir-6-apply-unlisted-the-only-holders.md) | None |
+
+**Why kb-38 has no fix.** In one run, every machine loses power and comes back. In the other, the machines are copied at that same moment, the bank runs on and a coin is spent, and the copies are then put back.
+Every disk and clock is the same, and so is an archive that had not yet been sent that spend. A bank that starts by itself in the first run honours the coin twice in the second.
+So it waits for somebody who can tell. With `at_risk` the archive bounds what the second run can lose, and the bank starts by itself.
+
+The other two rows are the same question. A container with a new boot id looks like a machine that was rebooted to end its marker after a restore. A sequencer that was only planned looks like one that was added and is out of reach.
+Their files have the two runs.

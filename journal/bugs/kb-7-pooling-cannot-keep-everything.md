@@ -1,13 +1,31 @@
 # kb-7: pooling cannot keep all of two histories
 
-**Found by** a reader of the manual and the journal (a model).
+**Found by** a reader of the manual and the journal (a model). It has three parts, and each needs a disaster first.
 
-**Open.** It has three parts. No fix was built for them; these are the reasons.
+## An answered claim that only a tail holds
 
-- **An answered claim that only a tail holds, and whose coins another history spent.** With no mark, the disks are the same whether the claim was answered or
-  never committed. In the second case the bank may have refused it for good. Keeping it breaks that promise, and dropping it the other, so no rule is right in both.
-- **The other version of a term that was written twice.** That takes a resumed image, which is [kb-9](kb-8-a-rollback-that-nobody-remembers.md).
-- **Two keysets with one number.** Records and totals are filed by number, so the coins of both would share books and stages. A fix must refile one history's
-  records. Numbers jump since [pool-4](pool-4-a-rival-keyset-is-stranded.md), so it takes a rotation by 0.4.0 or one chance in a million.
+**No fix exists.** Take two runs. In both, a leader and one follower are given a claim, the leader syncs it, and the bank later goes on without the leader. Another spend then takes the claim's coin.
 
-**Test.** `two_keysets_with_one_number_are_both_kept` is expected to fail.
+| | First run | Second run |
+|---|---|---|
+| The follower | Syncs the claim, and the client gets its signatures | Never gets it, and the client's retry is later refused for good |
+| Then | The follower's disk is lost, and the power fails before any mark is saved | The same |
+
+The disks in reach are equal. The first run needs the claim kept, so that a retry gets the same bytes. The second needs it dropped, or a refusal is undone and one coin pays for two sets of outputs.
+`recover` drops it, which creates no money. The first run has lost two copies of a confirmed spend, so it is within the loss that the operator accepted.
+Under `at_risk = 0` no claim is answered before the archive has it, so the first run cannot happen.
+
+## The other version of a term that was written twice
+
+That takes a sequencer that is resumed from an image of its memory, which is [kb-9](kb-8-a-rollback-that-nobody-remembers.md). While any log or mark has a hash of that term, the fork is seen and pooled.
+Once none has, a store of the other version gives the same outline as one that is merely behind. `recover` could tell them apart only by reading every store whole in every recovery.
+
+## Two keysets with one number
+
+Records, totals and keys are filed under an epoch's number. Release 0.4.0 numbered a new seed's epochs in order, so two histories that each rotated gave one number to different keysets. Both wrote their coins' records under it.
+An output's record names no keyset, so nothing on the disks says which of the two should sign it, and a restore that signed under both would create money. No upgrade reaches the disks of a zone that is away.
+
+Since [pool-4](pool-4-a-rival-keyset-is-stranded.md) the numbers jump at random, which leaves a chance of one in a million for each pair of rival rotations. That chance could be made smaller, but never nil, since the two histories cannot hear each other.
+`recover` names the sum to repay (`lost_keysets`) before it changes anything.
+
+**Test.** `two_keysets_with_one_number_are_both_kept` is expected to fail. The first part has no test that could pass in both runs.

@@ -29,7 +29,7 @@ word of a ready signer or of any other catalogue, before it compares editions, s
 **What still gets a 503, and must.** A spend that is not in the zone at all. And one in the last write of a log that ends *below* the store's mark, so that no hash can be compared. An equal term nearly
 shows that this write committed. But a leader that was resumed from an image writes its term twice, and a retry would then be signed for a claim that never committed. The list of promises now says so.
 
-**Why no fix exists.** Take a follower that syncs a claim, and is cut off before it hears more. In one history the leader syncs it too, and the client is told. In another the leader dies before its own
+**Why no fix exists (kb-35).** Take a follower that syncs a claim, and is cut off before it hears more. In one history the leader syncs it too, and the client is told. In another the leader dies before its own
 sync, the other two go on without the claim, and its coin can pay somebody else. The follower's zone has heard the same in both, so it answers a retry the same in both. Signatures would make money from nothing in
 the second, and a refusal would burn the outputs in the first. That leaves a 503.
 
@@ -42,4 +42,4 @@ A leader could hold its verdict until two zones knew of the commit, for a second
 and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
 
 `crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one` shows that the
-follower's messages are equal in the two, and that the lost claim is withheld. What is left is the open bug kb-35, and `a_lone_sequencer_feeds_a_confirmed_claim_that_it_has_synced` is expected to fail.
+follower's messages are equal in the two, and that the lost claim is withheld. What is left is kb-35, which has no fix, and `a_lone_sequencer_feeds_a_confirmed_claim_that_it_has_synced` is expected to fail.

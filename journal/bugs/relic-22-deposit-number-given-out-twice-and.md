@@ -1,6 +1,6 @@
 # relic-22: A deposit number is given out twice, and after the recovery a reader still never sees the second deposit
 
-**Found by** a tester of recovery (a model). It is **open**, and is part of kb-23.
+**Found by** a tester of recovery (a model). It is part of kb-23. An archive prevents it, and a real bank now has one.
 
 **How it showed.** Deposit A was read as number 1. Every disk was restored, an operator wrongly gave `--disks-are-current`, and deposit B got number 1. The reader's mark then stopped the bank.
 After the recovery the reader resumed after 1, and never met B. It was told that numbers were missing, and to compare with its own records.
@@ -15,6 +15,16 @@ After the recovery the reader resumed after 1, and never met B. It was told that
 | Renumber all since the last `--disks-are-current` | Every later restore would renumber all deposits since the last power cut. |
 | Skip numbers at `--disks-are-current` | Readers would hear of missing numbers after each power cut. |
 
-The first would be complete if that flag also raised the term's number past any that a lost history could have reached. That is the fix to try.
+**With an archive.** The core system is shown no deposit or payout that the archive lacks, and an archive that is ahead of the log stops the bank. So no number that a reader has seen is given out again.
 
-**Test.** `a_reader_meets_a_deposit_whose_number_a_lost_history_had_used` is expected to fail.
+**Why nothing else can prevent it.** Take [kb-8](kb-8-a-rollback-that-nobody-remembers.md)'s two runs, a power cut and a restore that is called one. The bank gives the next deposit the same number in both, and only the second has used that number before.
+The three ideas above all act in both runs, or only after the second reader has been misled. It breaks the assumption that somebody in reach remembers what a disk has lost.
+
+**What is left of kb-23.** Each is within an accepted loss, and has the same proof: a run in which the lost entry was never written leaves the same disks and the same archive.
+
+| Lost | The other run | So |
+|---|---|---|
+| A payout that the core system had not read, in the archive's lag | The melt never committed | Its coins are unspent again, and the customer's retry files it anew. |
+| A cancellation, if the archive is given up too | The deposit was never cancelled | Mints are held until the core system has repeated its cancellations. |
+
+**Test.** `a_reader_meets_a_deposit_whose_number_a_lost_history_had_used` is expected to fail. Its bank has no archive.

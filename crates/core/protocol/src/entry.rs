@@ -179,6 +179,7 @@ impl Command {
                 | Self::Freeze { frozen: true, .. }
                 | Self::Pause { paused: true, .. }
                 | Self::SetTerms(_)
+                | Self::SetAtRisk(Some(_))
                 | Self::Operators(_)
                 | Self::RetireArchiveKeys(_)
                 | Self::Removed

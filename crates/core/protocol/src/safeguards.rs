@@ -49,6 +49,18 @@ impl Keys {
     }
 }
 
+impl Safeguards {
+    /// The treasury's keys that work.
+    pub fn treasury_keys(&self) -> &[Point] {
+        &self.treasury.live
+    }
+
+    /// Counts the treasury's other keys as replaced.
+    pub fn keep_treasury_keys(&mut self, is_kept: impl Fn(&Point) -> bool) {
+        self.treasury.replaced.extend(self.treasury.live.extract_if(.., |key| !is_kept(key)));
+    }
+}
+
 impl Ledger {
     /// What a recovery must keep of this ledger, whichever history goes on.
     pub fn safeguards(&self) -> Safeguards {

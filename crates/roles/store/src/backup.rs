@@ -47,6 +47,12 @@ impl Backup {
         Ok(backup)
     }
 
+    /// Whether the store whose file `manifest` has these contents [has records of tails](tallow_protocol::Pooled::has_tails).
+    pub fn has_tails(manifest: &[u8]) -> bool {
+        let note = tallow_runs::note_in(manifest).and_then(|bytes| Note::read(&bytes).ok());
+        note.and_then(|note| note.pooled).is_some_and(|pooled| pooled.has_tails)
+    }
+
     /// A chunk of all that can be read. There is none if it meets new damage, which the next try passes over.
     fn export(&mut self, slots: Slots, cursor: Cursor) -> Option<Chunk> {
         let chunk = self.remains.snapshot.export(slots, cursor, CHUNK_BYTES);

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::{Archive, Page};
 use tallow_disk::Disk;
-use tallow_protocol::message::recover::{Find, Found};
+use tallow_protocol::Message;
+use tallow_protocol::message::recover::{Counted, Find, Found};
 use tallow_protocol::{Mark, Peer, Pool, Position, Record, Records, Slots};
 use tallow_runs::{Chunk, Cursor, Damage, Error, Import, Snapshot, Tally, Task};
 
@@ -70,6 +71,12 @@ pub(crate) enum Work {
         find: Find,
         snapshot: Snapshot,
     },
+    /// Adds up part of a source's records for a recovery.
+    CountFor {
+        to: Peer,
+        id: u64,
+        scan: Scan,
+    },
     Count {
         position: Position,
         scan: Scan,
@@ -90,7 +97,7 @@ pub(crate) enum Outcome {
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Pooled { id: u64, import: Box<Import>, result: Result<Vec<Record>, Error> },
     Downloaded { id: u64, result: Result<Option<(Page, Bytes)>, tallow_archive::Error> },
-    Found { to: Peer, result: Result<Found, Damage> },
+    Answered { to: Peer, result: Result<Box<Message>, Damage> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
     Archive(crate::exporter::Done),
@@ -165,7 +172,17 @@ impl tallow_protocol::Job for Job {
             }
             Work::Find { to, find: Find { id, lookups }, snapshot } => {
                 let found: Result<Vec<_>, _> = lookups.iter().map(|lookup| snapshot.find(lookup)).collect();
-                Outcome::Found { to, result: found.map(|found| Found { id, records: found.concat() }) }
+                Outcome::Answered {
+                    to,
+                    result: found.map(|found| Box::new(Found { id, records: found.concat() }.into())),
+                }
+            }
+            Work::CountFor { to, id, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
+                let answer = |(tally, next): (Tally, Option<Cursor>)| {
+                    let next = next.map(|it| borsh::to_vec(&it).expect("it fits in memory").into());
+                    Box::new(Counted { id, totals: tally.of_range(slots).totals, next }.into())
+                };
+                Outcome::Answered { to, result: snapshot.count(slots, cursor, bytes_max).map(answer) }
             }
             Work::Count { position, scan: Scan { snapshot, slots, cursor, bytes_max } } => {
                 Outcome::Counted { position, slots, result: snapshot.count(slots, cursor, bytes_max) }

@@ -5,6 +5,7 @@ use crate::directory::Directory;
 use crate::exporter::Exporter;
 use crate::feed::Feed;
 use crate::feed::reread::{self, Reread};
+use crate::job::Scan;
 use crate::job::{Outcome, Work};
 use crate::reads::Reads;
 use crate::recount::{Finding, Recounts};
@@ -17,12 +18,13 @@ use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::copy::{DescentReply, Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
-use tallow_protocol::message::recover::{Backfill, Holdings, Inspect, Inspected, RecordHoldings, Unpooled};
+use tallow_protocol::message::recover::{Backfill, Count, Holdings, Inspect, Inspected, RecordHoldings, Unpooled};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{
     ChainHash, Command, Event, Generation, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
 };
+use tallow_runs::Cursor;
 
 /// How often sequencers are told what is durable.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
@@ -219,6 +221,12 @@ impl Store {
             Message::Find(find) => {
                 cx.spawn(Work::Find { to: from, find, snapshot: self.replica.engine.snapshot() }.into())
             }
+            Message::Count(Count { id, slots, cursor }) => {
+                let (snapshot, bytes_max) = (self.replica.engine.snapshot(), 16 * self.config.chunk_bytes);
+                let scan =
+                    Scan { snapshot, slots, cursor: borsh::from_slice(&cursor).unwrap_or(Cursor::START), bytes_max };
+                cx.spawn(Work::CountFor { to: from, id, scan }.into());
+            }
             Message::StoreQuery(query) => cx.reply(from, StoreStatus { id: query.id, ..self.status() }),
             Message::Inspect(inspect) => {
                 self.backfiller.forget_spoilt(self.replica.damaged(), cx);
@@ -299,8 +307,8 @@ impl Store {
             }
             Outcome::Pooled { id, import, result } => self.backfiller.finish(id, import, result, cx)?,
             Outcome::Downloaded { id, result } => self.backfiller.finish_download(id, result),
-            Outcome::Found { to, result: Ok(found) } => cx.reply(to, found),
-            Outcome::Found { result: Err(damage), .. } => replica.engine.report_damage(damage),
+            Outcome::Answered { to, result: Ok(answer) } => cx.reply(to, *answer),
+            Outcome::Answered { result: Err(damage), .. } => replica.engine.report_damage(damage),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
             Outcome::Counted { position, slots, result } => self.recounts.finish(position, slots, result, replica),
             Outcome::Archive(done) => self.exporter.finish(done, replica, cx.now),

@@ -1,6 +1,7 @@
 //! The archive as one more donor of a recovery.
 
 use crate::end::End;
+use crate::log::{Tip, TipState};
 use crate::reader::PAGE_BYTES;
 use crate::{Archive, Catalogue, Error, Page, Reader};
 use bytes::Bytes;
@@ -43,6 +44,8 @@ struct Contents {
     through: u64,
     /// An object after that one which is missing or damaged.
     lost: Option<u64>,
+    /// The [bound](TipState::loss_bound) that the bank last wrote. The objects with which recoveries close the archive have none.
+    banks_bound: Option<u64>,
 }
 
 impl Contents {
@@ -53,10 +56,26 @@ impl Contents {
             None => Ok(None),
             Some((through, summary)) => {
                 let lost = (summary.history.head() != catalogue.tip.state.mark).then_some(through + 1).or(lost);
-                Ok(Some(Self { catalogue, summary, through, lost }))
+                let banks_bound = state_before_closings(archive, &catalogue.tip)?.loss_bound();
+                Ok(Some(Self { catalogue, summary, through, lost, banks_bound }))
             }
         }
     }
+}
+
+/// The state of the last object that does more than [close](Archive::close) the archive.
+fn state_before_closings(archive: &Archive, tip: &Tip) -> Result<TipState, Error> {
+    let (mut number, mut state) = (tip.number, tip.state.clone());
+    while state.fence > state.mark.generation() && number > 1 {
+        let is_closed_by_next = |(at, it): &(u64, crate::log::LogObject)| {
+            *at == number - 1
+                && it.state.fence < state.fence
+                && state == TipState { fence: state.fence, at_risk: None, ..it.state.clone() }
+        };
+        let Some((at, before)) = archive.last_sound(number - 1)?.filter(is_closed_by_next) else { break };
+        (number, state) = (at, before.state);
+    }
+    Ok(state)
 }
 
 impl ArchiveDonor {
@@ -92,10 +111,13 @@ impl ArchiveDonor {
 
     /// The most that the inputs of the commits which it lacks can be worth, if that is known.
     pub fn loss_bound(&self) -> Option<u64> {
-        let is_whole = matches!(self.holdings(), Holdings::Records(held) if held.complete.covers(Slots::ALL));
+        self.contents.catalogue.tip.state.loss_bound().filter(|_| self.is_whole())
+    }
+
+    fn is_whole(&self) -> bool {
+        let is_complete = matches!(self.holdings(), Holdings::Records(held) if held.complete.covers(Slots::ALL));
         // During a move, the other place may have later commits.
-        let is_moving = self.summary().ledger.next_archive.is_some();
-        self.contents.catalogue.tip.state.loss_bound().filter(|_| is_whole && !is_moving && !self.skips_damage)
+        is_complete && self.summary().ledger.next_archive.is_none() && !self.skips_damage
     }
 
     /// The outline and the books as of its end.
@@ -148,6 +170,10 @@ impl Donor for ArchiveDonor {
 
     fn is_archive(&self) -> bool {
         !self.contents.catalogue.tip.state.is_abandoned
+    }
+
+    fn precedes_commits(&self) -> bool {
+        self.contents.banks_bound == Some(0) && self.is_whole()
     }
 
     fn seen(&self) -> Seen {

@@ -75,3 +75,8 @@ pub(crate) fn take_back(disk: &dyn Disk, runs: impl Iterator<Item = RunId>) -> i
 pub fn discard_aside(disk: &dyn Disk) -> io::Result<()> {
     disk.list()?.iter().filter(|name| name.starts_with(ASIDE)).try_for_each(|name| disk.remove(name))
 }
+
+/// The owner's note in the contents of a folder's file `manifest`. An engine may be using that folder.
+pub fn note_in(manifest: &[u8]) -> Option<Vec<u8>> {
+    Some(crate::format::Manifest::decode(manifest).ok()?.settled.note?.to_vec())
+}

@@ -53,4 +53,4 @@ pub use engine::{
     TOMBSTONES_FILTERED_DIVISOR, Task, Usage,
 };
 pub use error::{Damage, Error};
-pub use folder::{discard_aside, set_aside};
+pub use folder::{discard_aside, note_in, set_aside};

@@ -40,6 +40,13 @@ pub struct Options {
     /// After a reboot of every sequencer's machine: no disk was restored from a backup, so nothing is missing
     #[arg(long)]
     disks_are_current: bool,
+    // It restores with no loss recorded, so mints are not held and no numbers jump. It is off since a wrong answer lets
+    // spent coins clear again, so turn it on only when you know the bucket. See journal/bugs/relic-14-a-whole-restore-reports-a-loss.md.
+    /// For a restore under `at_risk = 0`: the bank wrote to this archive until it stopped, so nothing is missing
+    ///
+    /// Never give it for a copy of the bucket, a bucket that was restored, or one that the bank had given up.
+    #[arg(long)]
+    archive_is_current: bool,
     /// Keep the records in this copy of a store's or sequencer's data folder. May be given for several
     ///
     /// The folder is only read. Whoever could change it can forge money, so give none from a machine that was stolen.
@@ -80,12 +87,12 @@ fn parse_amount(text: &str) -> Result<Amount> {
 }
 
 pub fn run(options: Options) -> Result<ExitCode> {
-    let skips_damage = options.skip_damaged_objects;
+    let (skips_damage, archive_is_current) = (options.skip_damaged_objects, options.archive_is_current);
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
     let folder = bank.open()?;
     // A named operator can end a power cut, so that admin/ and the vault may stay in the safe.
-    let is_power_cut = disks_are_current && accept_loss.is_none() && store_backup.is_empty();
+    let is_power_cut = disks_are_current && accept_loss.is_none() && store_backup.is_empty() && !archive_is_current;
     let is_named = is_power_cut && !folder.holds(Role::Admin) && folder.holds(Role::Operator);
     let role = if is_named { Role::Operator } else { Role::Admin };
     let operator = Operator { is_dry_run: dry_run, ..Operator::open(folder)?.acting_as(role)? };
@@ -95,7 +102,7 @@ pub fn run(options: Options) -> Result<ExitCode> {
         Some(Amount::Whole(amount)) => Some(amount),
         None => None,
     };
-    let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current };
+    let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current, archive_is_current };
     let mut recover = prepare(&operator, role, options, &store_backup)?;
     let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
     for name in nodes {

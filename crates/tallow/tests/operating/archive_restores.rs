@@ -253,6 +253,8 @@ fn a_backup_makes_up_for_the_objects_that_a_restore_passes_over() {
 fn a_disk_from_before_a_restore_unseats_no_sequencer() {
     let place = Place::new();
     let mut rig = Rig::new(&[&place.flag()]);
+    // `recover` refuses an archive that the bank has not begun yet.
+    await_archived(&rig);
     for _ in 0..3 {
         rig.reboot("sequencer");
         until("the power cut to end", || tallow(rig.dir(), &["recover", "--disks-are-current"]).status.success());
@@ -334,6 +336,29 @@ fn no_loss_is_accepted_from_a_folder_that_is_older_than_the_archive() {
         rig.start("all");
     });
     refuses();
+}
+
+/// relic-14
+#[test]
+fn a_restore_from_an_archive_that_is_called_current_loses_nothing_and_holds_no_mints() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(limited_bank(&place, 0));
+    let paid = Paid::new(&rig.client(), rig.issue(255));
+    until("a whole archive", || tallow(rig.dir(), &["verify-archive"]).status.success());
+    lose_region(&mut rig);
+    // A run that is interrupted leaves the archive closed.
+    let archive = tallow_setup::BankFolder::new(rig.dir()).unwrap().archive().unwrap().unwrap().open().unwrap();
+    archive.close(tallow_protocol::Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+    let report: Value = rig.run(&["recover", "--archive-is-current", "--json"]).parse().unwrap();
+    assert_eq!([&report["loss"], &report["ending"]], ["nothing", "recovered"]);
+    assert_eq!((&report["mints_held"], &report["last_payout"]), (&false.into(), &Value::Null));
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend is lost");
+    Paid::new(&rig.client(), paid.coins);
+
+    rig.edit_plan(|plan| plan.replace("at_risk = 0", "at_risk = 5"));
+    rig.run(&["apply", "--overwrite"]);
+    lose_region(&mut rig);
+    fail(rig.dir(), &["recover", "--archive-is-current"], "`at_risk = 0`");
 }
 
 #[test]

@@ -4,7 +4,11 @@ use crate::bank::{PATIENCE, Paid, copy_folder, tallow, until, verdict};
 use crate::rig::Rig;
 use rustix::process::Signal;
 use serde_json::Value;
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
 use tallow_cashu::token::Coin;
+use tallow_protocol::{Key, Shelf, Slots};
 use tempfile::TempDir;
 
 /// Accepts an unknown loss, once enough nodes answer, and returns the report.
@@ -230,4 +234,52 @@ fn a_pooled_seed_that_nobody_has_can_be_given_up_until_it_is_found() {
     Paid::new(&rig.client(), stranded);
     let audit: Value = serde_json::from_str(&rig.run(&["audit", "--json"])).unwrap();
     assert_eq!(audit["epochs"][1]["books"]["outstanding"], 0, "{audit}");
+}
+
+/// The keys that can be read of a copy of a stopped store's folder, if it lacks this file.
+fn keys_without(folder: &Path, file: &str) -> BTreeSet<(Key, Shelf)> {
+    let copy = TempDir::new().unwrap();
+    copy_folder(folder, copy.path());
+    _ = fs::remove_file(copy.path().join(file));
+    let disk = std::sync::Arc::new(tallow_disk::OsDisk::new(copy.path()).unwrap());
+    let mut engine = tallow_runs::Engine::open(disk, tallow_runs::Config::default()).unwrap();
+    loop {
+        match engine.remains(&[], true).export(Slots::ALL, tallow_runs::Cursor::START, usize::MAX) {
+            Ok(chunk) => return chunk.records().map(|record| (record.key, record.shelf())).collect(),
+            Err(damage) => engine.report_damage(damage),
+        }
+    }
+}
+
+/// Deletes a run that has some records, none of which are among those `lost` already. Returns their keys.
+fn lose_a_run(folder: &Path, lost: &BTreeSet<(Key, Shelf)>) -> BTreeSet<(Key, Shelf)> {
+    let (all, names) = (keys_without(folder, "no file"), fs::read_dir(folder).unwrap());
+    let runs = names.map(|it| it.unwrap().file_name().into_string().unwrap()).filter(|name| name.ends_with(".run"));
+    let mut losses = runs.map(|name| (&all - &keys_without(folder, &name), name));
+    let (keys, name) =
+        losses.find(|(keys, _)| !keys.is_empty() && keys.is_disjoint(lost)).expect("shelves have their own runs");
+    fs::remove_file(folder.join(name)).unwrap();
+    keys
+}
+
+/// shelf-4
+#[test]
+fn damaged_stores_that_have_every_record_between_them_are_recovered_with_no_loss() {
+    let mut rig = Rig::new(&[]);
+    let paid = Paid::new(&rig.client(), rig.issue(255));
+    rig.run(&["audit"]);
+    // This leaves logs that do not reach back to the payment.
+    rig.erase("sequencer");
+    rig.start("sequencer");
+    recover(&rig, &[]);
+    rig.run(&["audit"]);
+    rig.end("store", Signal::TERM);
+    let lost = lose_a_run(&rig.node("a-store").data_dir, &BTreeSet::new());
+    ["b-store", "c-store"].into_iter().for_each(|store| _ = lose_a_run(&rig.node(store).data_dir, &lost));
+    rig.start("store");
+    let report: Value = rig.run(&["recover", "--json"]).parse().unwrap();
+    assert_eq!([&report["ending"], &report["loss"]], ["recovered", "nothing"]);
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend is lost");
+    paid.still_stands(&rig.gateways());
+    rig.run(&["audit", "--recount"]);
 }

@@ -167,7 +167,9 @@ fn a_named_operator_ends_a_power_cut_but_not_a_loss() {
     let paid = Paid::new(&rig.client(), rig.issue(3));
     rig.reboot("all");
     fail(desk.path(), &["recover", "--disks-are-current"], "--without archive");
-    succeed(desk.path(), &["recover", "--disks-are-current", "--without=archive"]);
+    // The word ends a power cut only once every node answers.
+    let confirm = || crate::bank::tallow(desk.path(), &["recover", "--disks-are-current", "--without=archive"]);
+    crate::bank::until("the power cut to end", || confirm().status.success());
     paid.still_stands(&rig.gateways());
     for sequencer in ["a-sequencer", "b-sequencer"] {
         rig.issue(1);

@@ -313,7 +313,9 @@ impl Operator {
     }
 
     pub fn poll(&mut self, world: &mut World) {
-        if self.admin.is_none() && world.observer.tree.branches.len() > 1 && world.now() >= self.rests_until {
+        // A recovery takes no treasury key that only the archive knows, and says to rotate it.
+        let may_lack_change = world.observer.tree.branches.len() > 1 || world.log().view().treasury_keys.is_empty();
+        if self.admin.is_none() && may_lack_change && world.now() >= self.rests_until {
             self.rests_until = world.now() + Duration::from_millis(100);
             self.find_lost_change(world).into_iter().for_each(|task| self.tasks.push_front(task));
             if !self.tasks.is_empty() {

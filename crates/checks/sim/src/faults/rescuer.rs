@@ -171,7 +171,12 @@ impl Rescuer {
             let is_raced = has_mishap && world.random.percent(35);
             case.mishaps_left -= u32::from(has_mishap);
             case.runs_at = if is_raced { now + world.random.millis(1, 1500) } else { Duration::MAX };
+            let is_restore = world.setup.disaster == Some(crate::Disaster::RegionLost);
+            // The bucket never goes back in a run that has a disaster.
+            let archive_is_current = is_restore && world.log().ledger().at_risk == Some(0) && world.random.percent(70);
+            world.coverage.add("recover: the archive is called current", archive_is_current.into());
             let options = RecoverOptions {
+                archive_is_current,
                 dry_run: world.random.percent(15),
                 accepted_loss: case.accepted,
                 last_payout: None,

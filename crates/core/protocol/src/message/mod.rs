@@ -135,4 +135,6 @@ messages! {
     56 Find(recover::Find): Admin => Store;
     57 Found(recover::Found): Store => Admin;
     58 Unpooled(recover::Unpooled): Sequencer | Store => Sequencer;
+    59 Count(recover::Count): Admin => Store;
+    60 Counted(recover::Counted): Store => Admin;
 }

@@ -116,6 +116,12 @@ pub trait Donor {
         false
     }
 
+    /// Whether nothing could commit before this copy had it, as with a whole archive at `at_risk = 0`. It then has every
+    /// commit, unless the bank has gone on without it or it has gone back.
+    fn precedes_commits(&self) -> bool {
+        false
+    }
+
     /// The commits that it knows of, and their lineage.
     fn seen(&self) -> Seen;
 
@@ -152,6 +158,28 @@ pub struct Found {
     pub id: u64,
     /// Every record that any look-up met.
     pub records: Vec<Record>,
+}
+
+/// Asks a source to add up the next part of its records in some slots, whether or not it is complete.
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Count {
+    /// Comes back in the answer.
+    pub id: u64,
+    /// The slots.
+    pub slots: crate::Slots,
+    /// From the last [`Counted`], or empty at the start.
+    pub cursor: Bytes,
+}
+
+/// The answer to a [`Count`].
+#[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct Counted {
+    /// From the question.
+    pub id: u64,
+    /// The value of that part's records, for each epoch that is not archived.
+    pub totals: BTreeMap<EpochNumber, Totals>,
+    /// Where the next part starts, unless this is the last.
+    pub next: Option<Bytes>,
 }
 
 /// The answer to an [`Inspect`].

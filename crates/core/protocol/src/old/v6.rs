@@ -145,6 +145,17 @@ mod tests {
     use super::*;
     use crate::{Command, fixture};
 
+    #[test]
+    fn a_store_that_had_pooled_a_tail_is_known_by_its_note() {
+        let [fork, tail] = [5, 6].map(|position| Mark { position, ..Mark::default() });
+        for (origins, has_tails) in [(vec![fork], false), (vec![fork, tail], true)] {
+            let (no_epochs, no_payouts, no_safeguards) = (0u32, 0u32, 0u32);
+            let bequest = (no_epochs, no_payouts, vec![tail], SlotSet::default(), no_safeguards);
+            let bytes = borsh::to_vec(&(SlotSet::default(), origins, bequest)).unwrap();
+            assert_eq!(super::super::v5::whole(&bytes, pooled).unwrap().has_tails, has_tails);
+        }
+    }
+
     /// For a fee of 1 each, a fork swapped 63 coins of 2, and one of 64 that is spent here too (trail-9).
     #[test]
     fn a_raise_replays_to_the_fees_and_the_deficit_that_its_release_showed() {

@@ -90,7 +90,7 @@ impl Manifest {
         self.next_run.0 < u64::MAX / 2 && parts().all(is_sound)
     }
 
-    fn decode(file: &[u8]) -> Result<Self, Error> {
+    pub fn decode(file: &[u8]) -> Result<Self, Error> {
         // If the file has been cut short, only the second half's magic shows where the first ends.
         let magics = (1..file.len()).filter(|at| file[*at..].starts_with(&MAGIC));
         let halves = [file.len() / 2].into_iter().chain(magics).flat_map(|at| <[&[u8]; 2]>::from(file.split_at(at)));

@@ -134,7 +134,7 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     // The log may know of another history whose holders have since been lost.
     doubts.extend((!lead.ledger.unpooled.is_empty() && !doubts.contains(&Doubt::Rival)).then_some(Doubt::Rival));
     doubts.extend(damaged_beyond(inventory, lead, &lineage).map(Doubt::Damaged));
-    doubts.extend(lone_entrant(inventory).filter(|_| !has_proof).map(Doubt::Undone));
+    doubts.extend(lone_entrant(inventory).filter(|_| !has_proof && !inventory.has_whole_archive).map(Doubt::Undone));
     let mut silent = inventory.known.silent(Some(&later), |node| inventory.answers.contains_key(&node));
     // Those voters would have seen a node join, so one that only the plan names has never been added.
     silent.retain(|node| node.id.is_some() || !has_proof || !doubts.is_empty());
@@ -144,6 +144,8 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let is_voter = |node: &Silent| node.id.is_some_and(|id| inventory.old_voters(&lineage).contains(&id));
     let awaits_voter = awaited(&silent, Role::Sequencer).any(is_voter);
     match proof {
+        // The archive shows all that logs could have shown. The marks can still refute it.
+        _ if inventory.has_whole_archive => {}
         Proof::ByWord if !awaits_voter && !inventory.are_disks_current => doubts.push(Doubt::Outage),
         Proof::None if !awaits_voter && doubts.is_empty() => {
             let entered = inventory.sequencers().filter(|(_, log)| log.report.lineage.generation > lineage.generation);

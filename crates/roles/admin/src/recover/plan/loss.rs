@@ -7,7 +7,9 @@ use super::sources::{Books, Replica};
 use crate::recover::choose::Doubt;
 use serde::Serialize;
 use std::cmp::Reverse;
-use tallow_protocol::{EpochNumber, FeedGap, Generation, Loss, Position, SlotSet, Slots, Summary, Timestamp, Totals};
+use tallow_protocol::{
+    EpochNumber, EpochState, FeedGap, Generation, Loss, Position, SlotSet, Slots, Summary, Timestamp, Totals,
+};
 
 /// What may have been lost: spends that were answered and are not on record, so that their coins can be spent again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -92,6 +94,23 @@ impl Plan {
         self.choice.doubts.retain(|doubt| !matches!(doubt, Doubt::Uncounted | Doubt::Unreadable));
         self.choice.unfinished.clear();
         Self { unrecorded: Books::new(), ..self }
+    }
+
+    /// Whether a count of the sources' records could show that nothing is lost, once they have pooled.
+    ///
+    /// The books count the claims of a tail before any store has them, and do not count tombstones.
+    pub fn may_prove_whole(&self) -> bool {
+        let ledger = &self.choice.parent.ledger;
+        self.choice.doubts == [Doubt::Unreadable]
+            && (self.choice.unfinished.is_empty() && self.missed.is_empty() && self.tails.is_empty())
+            && !ledger.awaits_recount()
+            && ledger.view.epochs.iter().all(|epoch| epoch.state != EpochState::Archived)
+    }
+
+    /// The plan, once that count has shown it.
+    pub fn proven_whole(mut self) -> Self {
+        self.choice.doubts.clear();
+        Self { unrecorded: Books::new(), are_books_short: false, ..self }
     }
 
     /// Whether nothing shows a loss, even if nothing rules one out.

@@ -5,7 +5,7 @@ mod text;
 pub(super) use text::describe_unlisted;
 
 use super::choose::{Doubt, Rival};
-use super::plan::{Base, Exposure, LostKeyset, Numbering, Plan, describe};
+use super::plan::{Base, Exposure, LostKeyset, Numbering, Plan};
 use super::survey::{Known, Silent};
 use crate::{LostPayouts, Raised};
 use serde::Serialize;
@@ -102,6 +102,8 @@ pub struct RecoveryReport {
     pub backups_damaged: Vec<String>,
     /// The removed nodes that run, and whose history or records are taken.
     pub removed_used: Vec<String>,
+    /// The removed nodes that stay members, since no other can take their places.
+    pub removed_kept: Vec<String>,
     /// The stores that must copy records from their peers.
     pub refilling: Vec<String>,
     /// After an unknown loss, the number after which payouts go on.
@@ -154,8 +156,7 @@ impl RecoveryReport {
             Doubt::Silence => "a node that is not answering may know of later spends".into(),
             Doubt::Uncounted => "the books do not count all of the records that are kept".into(),
             Doubt::Unreadable => {
-                "copies are damaged, and only the recount after they are pooled shows whether anything is missing"
-                    .into()
+                "copies are damaged, and no count has shown that they have every record between them".into()
             }
             Doubt::Empty => "every disk is empty, so every coin that was ever spent could be spent again".into(),
             Doubt::Outage => format!(
@@ -204,13 +205,14 @@ impl RecoveryReport {
                 && plan.may_be_whole()
                 && plan.missed.is_empty(),
             may_be_restored: choice.doubts.contains(&Doubt::Outage),
-            changes_kept: describe(&choice.parent.ledger.view, view),
+            changes_kept: plan.changes_kept(),
             in_force: in_force(view),
             unlisted: unlisted(&choice.silent),
             unrecorded: Totals::spent_in(&plan.unrecorded),
             missed: names(&mut plan.missed.iter()),
             backups_damaged: writers(&plan.backups_damaged),
             removed_used: names(&mut plan.removed_used.iter()),
+            removed_kept: names(&mut view.members.iter().map(|it| &it.id).filter(|id| known.is_removed(**id, None))),
             backups_used: writers(&plan.backups_used),
             silent: choice.silent.iter().map(|node| node.name.clone()).collect(),
             refilling: stores.filter(refills).map(|node| known.name(node)).collect(),
@@ -244,6 +246,7 @@ impl RecoveryReport {
         add(&mut self.lost_keysets, earlier.lost_keysets);
         add(&mut self.changes_kept, earlier.changes_kept);
         add(&mut self.missed, earlier.missed);
+        add(&mut self.removed_kept, earlier.removed_kept);
         add(&mut self.lost_payouts, earlier.lost_payouts);
     }
 
@@ -273,6 +276,7 @@ impl RecoveryReport {
             backups_used: Vec::new(),
             backups_damaged: Vec::new(),
             removed_used: Vec::new(),
+            removed_kept: Vec::new(),
             refilling: Vec::new(),
             last_payout: None,
             lost_payouts: Vec::new(),

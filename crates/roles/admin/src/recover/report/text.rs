@@ -160,13 +160,14 @@ impl RecoveryReport {
             about(&self.silent, |names| format!("Not answering: {names}{}.", describe_unlisted(&self.unlisted))),
             about(&self.refilling, |names| format!("To be refilled from their peers while payments go on: {names}.")),
             about(&self.removed_used, |names| format!("It takes what {names} hold, though they have been removed. First cut off any that was stolen.")).filter(|_| !is_done),
+            about(&self.removed_kept, |names| format!("These nodes were removed, but stay members since no other can take their places: {names}. Replace each with `tallow apply`.")),
             about(&self.backups_used, |names| format!("The records of {names} are kept.")),
             about(&self.backups_damaged, |names| format!("What was given of {names} is damaged or incomplete, so only what can be read is kept. Copy a backup again, or add another zone's.")),
             about(&self.missed, |names| format!("Records that no other node has may be on {names}. Those have been removed since, and do not answer or cannot be used.")),
             (!self.missed.is_empty() && !is_done).then(|| format!("To do without them, give `--accept-loss` at least {}.", self.unrecorded.max(1))),
             (self.may_be_restored && self.ending == Ending::Declined).then(|| "If no disk was restored, add `--disks-are-current`.".into()),
             self.awaits_recount.then(|| RECOUNT_DUE.into()),
-            self.deficit.filter(|it| *it > 0).map(|it| format!("Coins worth {} have been honoured twice. The books show that as `deficit`.", show(it, &self.unit))),
+            self.deficit.filter(|it| *it > 0).map(|it| format!("Coins worth {} have been honoured twice. The books show that as `honoured_twice` or `deficit`.", show(it, &self.unit))),
             self.last_payout.filter(|_| is_done).map(|last| format!("Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again.")),
         ];
         [lead]

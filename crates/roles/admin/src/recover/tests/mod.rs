@@ -21,7 +21,9 @@ use std::time::Duration;
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::operation::{Ping, Pong};
 use tallow_protocol::message::peer::{LogId, Report};
-use tallow_protocol::message::recover::{Find, Found, Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal};
+use tallow_protocol::message::recover::{
+    Backfill, Count, Counted, Find, Found, Holdings, Inspect, Inspected, LogHoldings, RecordHoldings, Seal,
+};
 use tallow_protocol::message::sequencer_admin::{Action, Install, Order};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Command, Context, Event, Machine, Message, NoJob, Route, SlotSet, Slots};
@@ -95,7 +97,7 @@ impl Inventory<'_> {
 struct Bank {
     busy: Position,
     answers: BTreeMap<NodeId, Inspected>,
-    /// What any store finds when it is asked.
+    /// What any store finds when it is asked. If there is anything, the stores also take their lots at once.
     stored: Vec<tallow_protocol::Record>,
 }
 
@@ -210,6 +212,7 @@ impl Bank {
             growing: None,
             expects_replay: true,
             are_disks_current: false,
+            has_whole_archive: false,
         }
     }
 
@@ -237,6 +240,25 @@ impl Bank {
             Message::Find(Find { id, lookups }) => {
                 let records = self.stored.iter().filter(|it| lookups.iter().any(|lookup| lookup.key == it.key));
                 admin.handle(Event::Message(to, Found { id, records: records.cloned().collect() }.into()), cx);
+                None
+            }
+            Message::Backfill(Backfill { generation, lots, .. }) if !lots.is_empty() && !self.stored.is_empty() => {
+                self.store_of(to.node.0).taken = (generation, lots);
+                None
+            }
+            // Each part has one record, and every answer comes twice.
+            Message::Count(Count { id, slots, cursor }) => {
+                let mut rest = self
+                    .stored
+                    .iter()
+                    .filter(|it| slots.first <= it.key.slot() && it.key.slot() <= slots.last)
+                    .skip(cursor.len());
+                let mut totals = BTreeMap::<_, tallow_protocol::Totals>::new();
+                rest.next()
+                    .into_iter()
+                    .for_each(|it| totals.entry(it.epoch).or_default().add(it.kind, it.denomination));
+                let answer = Counted { id, totals, next: rest.next().map(|_| vec![0; cursor.len() + 1].into()) };
+                (0..2).for_each(|_| admin.handle(Event::Message(to, answer.clone().into()), cx));
                 None
             }
             Message::Ping(Ping { id, .. }) if self.answers.contains_key(&to.node) => {

@@ -17,6 +17,20 @@ enum Disk {
     Silent,
 }
 
+/// relic-14
+#[test]
+fn a_current_archive_stands_in_for_lost_logs_unless_a_node_is_silent_or_has_seen_more() {
+    let exposure = |bank: &Bank| {
+        let known = bank.known(&[]);
+        Inventory { has_whole_archive: true, ..bank.inventory(&known) }.plan().unwrap().exposure()
+    };
+    let mut bank = bank_on([Disk::Empty; 3]);
+    assert_eq!(exposure(&bank), Exposure::Nothing);
+    bank.answer(4, vec![summary(1, 5, 21).history.head()], Holdings::Nothing);
+    assert_eq!(exposure(&bank), Exposure::Unknown);
+    assert_eq!(exposure(&bank_on([Disk::Empty, Disk::Empty, Disk::Silent])), Exposure::Unknown);
+}
+
 /// A bank in which every other node answers. Every store and signer has seen position 20, and no node has seen more.
 fn bank_on(disks: [Disk; 3]) -> Bank {
     let mut bank = Bank::new(5, 20);

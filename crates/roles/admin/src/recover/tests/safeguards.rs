@@ -1,6 +1,8 @@
 //! Keys, pauses and limits on which histories differ.
 
 use super::*;
+use crate::recover::RecoveryReport;
+use crate::recover::plan::Numbering;
 use tallow_cashu::{Hex, Point};
 use tallow_protocol::{Limits, NamedOperator, Pooled, Service, Terms, View};
 
@@ -139,9 +141,8 @@ fn a_replaced_feed_key_that_both_histories_recorded_revives_no_treasury_key() {
     assert_eq!(keys(&restored(&first, &between)), [51]);
 }
 
+/// kb-24
 #[test]
-#[ignore = "known bug: kb-24"]
-#[should_panic(expected = "the limit on what is at risk is lifted")]
 fn a_recovery_keeps_the_lowest_at_risk_of_histories_that_share_an_archive() {
     let (mut bank, _) = forked(&[], &[]);
     for id in 10..=15 {
@@ -152,6 +153,30 @@ fn a_recovery_keeps_the_lowest_at_risk_of_histories_that_share_an_archive() {
     let recovery = Recovery { amendment: bank.plan().unwrap().amendment, ..Recovery::new(Term::default(), Vec::new()) };
     ledger.apply_recovery(11, &recovery);
     assert!(ledger.at_risk == Some(0), "the limit on what is at risk is lifted");
+
+    let bequest = bank.plan().unwrap().bequest;
+    bank.store_of(15).summary.ledger.archive = Some(Hex([4; 16]));
+    assert_eq!(bank.plan().unwrap().changes_kept(), [""; 0], "the limit was for another archive");
+    bank.silence(&[15]);
+    let origins = [summary(2, 5, 30).history.head()].into();
+    bank.store_of(13).pooled = Some(Pooled { bequest, origins, ..Pooled::default() });
+    assert_eq!(bank.plan().unwrap().changes_kept(), ["`at_risk` is 0"], "an interrupted run forgets the limit");
+}
+
+/// kb-18
+#[test]
+fn a_treasury_key_that_only_a_backup_has_is_not_taken_even_by_a_second_run() {
+    let (mut bank, _) = forked(&[], &[Command::TreasuryKeys(vec![Hex([66; 33])])]);
+    assert_eq!(keys(&bank.plan().unwrap().view()), [66, 50], "a store that runs is believed");
+    bank.give_folder(15);
+    let first = bank.plan().unwrap();
+    assert_eq!(keys(&first.view()), [50]);
+
+    // A source has saved what the backup said, and the run is repeated without the backup.
+    bank.silence(&[FOLDERS + 15]);
+    let origins = first.lots.into_values().flatten().flat_map(|lot| lot.origins).collect();
+    bank.store_of(13).pooled = Some(Pooled { bequest: first.bequest, origins, ..Pooled::default() });
+    assert_eq!(keys(&bank.plan().unwrap().view()), [50], "a changed backup let a stranger issue money");
 }
 
 /// The members after a recovery that pools a fork in which these were removed. The lead's view has changed too.
@@ -168,11 +193,21 @@ fn a_signer_or_gateway_that_a_pooled_history_has_removed_stays_out() {
     assert!(members_after_a_fork_without(&[4, 5, 6]).contains(&4), "no signer is left");
 }
 
+/// gusset-1
 #[test]
-#[ignore = "known bug: gusset-1"]
-#[should_panic(expected = "a removed store is a member again")]
 fn a_store_that_a_pooled_history_has_removed_stays_out() {
     assert!(!members_after_a_fork_without(&[13]).contains(&13), "a removed store is a member again");
+}
+
+/// gusset-1
+#[test]
+fn the_last_sequencer_or_store_of_a_zone_stays_and_the_report_says_to_replace_it() {
+    let left = fixture::view(2).members.into_iter().filter(|it| ![3, 10, 13, 14].contains(&it.id.0));
+    let (bank, _) = forked(&rotations(60), &[Command::Members(left.collect())]);
+    let (known, numbering) = (bank.known(&[]), Numbering { last_payout: None, clock: 0 });
+    let report = RecoveryReport::of_plan(Ending::Recovered, &bank.plan().unwrap(), &known, numbering);
+    assert_eq!(report.removed_kept, [3, 10, 13].map(|id| known.name(NodeId(id))));
+    assert!(report.to_string().contains("Replace each with `tallow apply`"));
 }
 
 /// gusset-2

@@ -45,6 +45,40 @@ fn no_amount_is_demanded_for_records_that_damaged_stores_may_have_between_them()
     assert!(plan.are_books_short, "no recount would show what is missing");
 }
 
+/// shelf-4
+#[test]
+fn damaged_stores_lose_nothing_if_their_pooled_records_add_up_to_the_books() {
+    let losses = |missing: usize, is_archived: bool| {
+        let mut bank = Bank::new(20, 10);
+        (13..=15).for_each(|id| bank.partial(id, 5).damaged = Slots::ALL.into());
+        for id in 1..=3 {
+            let log = bank.log(id, 10, 10);
+            log.after_min = 1;
+            log.ledger.view.epochs.extend(is_archived.then(|| tallow_protocol::Epoch {
+                number: 0,
+                state: tallow_protocol::EpochState::Archived,
+                ..log.ledger.view.epochs[0]
+            }));
+        }
+        bank.prove();
+        let claims = (1..=10).map(|at| claim([write(Kind::Note, 1, at, 8), write(Kind::Output, 1, at, 8)]));
+        bank.stored = claims.flat_map(tallow_protocol::Claim::into_records).skip(missing).collect();
+        let command = recover(RecoverOptions::default());
+        let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
+        for tick in 0..1000 {
+            cx.now = Duration::from_millis(25 * tick);
+            if let Some(install) = bank.serve(&mut admin, &mut cx) {
+                assert_eq!(install.recovery.loss, None);
+                return Exposure::Nothing;
+            }
+        }
+        admin.finish().unwrap().loss
+    };
+    assert_eq!(losses(0, false), Exposure::Nothing);
+    assert_eq!(losses(1, false), Exposure::Unknown, "a lost record goes unnoticed");
+    assert_eq!(losses(0, true), Exposure::Unknown, "no books count tombstones");
+}
+
 /// operator-6
 #[test]
 fn no_loss_is_offered_while_a_log_that_reaches_back_to_its_start_can_make_the_stores_whole() {
