@@ -22,7 +22,21 @@ A proven retry of a melt has four cases.
 | Is lost | A rival holds an input | Gets 11001, and writes nothing. A 200 would make the wallet drop its other freed coins. |
 | Was paid for again by other coins, or is of a quote of 0.5.0 and has no tab | | Gets 200, and writes nothing. It would take coins for a payout that it cannot file. |
 
-A quote is paid while any record of it is left, so it takes no second coin.
+## A quote whose payout is lost
+
+A question about a quote names no coins. If only the quote's outputs in the books are left, the bank cannot tell whether the melt's coins are on record.
+
+| The quote is | If its coins were freed | If they are on record |
+|---|---|---|
+| `PAID` while any record of it is left, and refuses other coins | A wallet that asks, and does not retry, drops good coins and gets no payout. | It has paid once, for no payout. |
+| `UNPAID`, and any valid melt completes it. **Chosen.** | The wallet pays once, with either set of coins, and gets its payout. | With other coins it pays twice, for one payout. |
+
+The first was the plan, and was built first. The script of ledger-1 then stopped at its own check that such a quote is unpaid, which made us look again. The two lose the same in the last column, and only the first loses in the other.
+It also says that the bank owes a payout which is in no list, and that was relic-21. A retry of the first melt loses nothing under either.
+
+A quote still has one payout, since every melt writes the same two tabs. After other coins have completed it, the first melt's retry writes nothing. It gets its first answer if one of its coins is on record, and otherwise 20006.
+
+Outputs with no tag do make a quote paid. They may be release 0.5.0's, whose payout is on file with no tab.
 
 ## The change
 

@@ -20,11 +20,11 @@ Each case needs a loss that an operator has accepted, and costs no more than the
 In one bank, coin A paid for output X, and only X's record is left. In another, coin B paid for X, and only X's record is left. That record has no tag, so the two hold the same bytes.
 A swap of A for X must get 200 in the first. In the second it must get 11003, since a 200 would burn A for a coin that its owner already has. No upgrade can add the tag, since no record links an output to its spend.
 
-The same holds for a melt's outputs in the books, with 20006. The coins are unspent in both banks, so send them with new outputs or a new quote.
+The same holds for a melt's outputs in the books, with 20006. Such a quote also reads `PAID`, though its payout may be lost. The coins are unspent in both banks, so send them with new outputs or a new quote.
 
 **Test.** `a_retry_is_known_by_an_output_that_an_earlier_release_wrote`, which is marked.
 
-### A sale or a quote of which no record is left (kb-22)
+### A lost sale, or a lost payout (kb-22)
 
 In one bank, a swap collected sale N, and the range with N's record is lost. In another, the same swap named no sale. The spend id covers no name, so the two hold the same bytes.
 A new swap that names N must get 90002 in the first, and 200 in the second.
@@ -32,9 +32,10 @@ A new swap that names N must get 90002 in the first, and 200 in the second.
 A retry does not write the name either. The same two banks get the retry with N. The manual says that a retry records no name, and in the second bank a 200 that recorded N would refuse N's real payment for good.
 Writing more copies of a name would only move the case to a loss that takes them all.
 
-A quote of which no record is left is like one that was never melted, by the same argument, and takes other coins. The core system pays each quote once.
+A quote whose payout is lost takes other coins too. In one bank the first melt's coin is on record, and in another the loss has freed it. A request with other coins names neither, and no record leads from a quote to its coins.
+The first bank should refuse it. The second should not, since its customer has paid nothing and is owed nothing. [Either answer costs one of them](../torn-spends.md#a-quote-whose-payout-is-lost). The core system pays each quote once.
 
-So after an accepted loss, let a shop's own records say whether an order is paid.
+So after an accepted loss, let a shop's own records say whether an order is paid, and repeat a melt before paying its quote with other coins.
 
 **Test.** `a_sale_whose_name_is_lost_is_not_collected_again`, which is marked.
 

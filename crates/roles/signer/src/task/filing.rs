@@ -8,8 +8,8 @@ use super::Known;
 use super::deal::{self, Booking};
 use tallow_cashu::Denomination;
 use tallow_cashu::treasury::{MeltQuote, PasswordSource};
-use tallow_protocol::message::read::Lookup;
-use tallow_protocol::{Kind, TABS, Write, payout_file};
+use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::{BOOKS, Kind, Record, TABS, Write, payout_file};
 
 /// What a melt writes beside its payout.
 pub(super) fn tabs(quote: &MeltQuote, known: &Known) -> [Write; 2] {
@@ -25,7 +25,19 @@ pub(super) fn surely_has_tabs(quote: &MeltQuote) -> bool {
     PasswordSource::of(&quote.nonce) != PasswordSource::Unnamed
 }
 
-/// The quote is paid if any of these is found. A loss may have left only one, and the quote must take no second coin.
+/// Whether this is a melt's output in the books that says nothing of its payout, once a loss may have taken that.
+///
+/// A melt that tagged its outputs also wrote tabs, so those tell. One with no tag may be release 0.5.0's, which wrote none.
+pub(super) fn defers_to_tabs(record: &Record) -> bool {
+    record.epoch == BOOKS && record.witness.is_some()
+}
+
+/// Whether the answers to [`lookups`] show the quote to be paid.
+pub(super) fn is_paid(answers: &[Answer], known: &Known) -> bool {
+    answers.iter().any(|it| matches!(it, Answer::Found(it) if !(known.may_have_lost_records() && defers_to_tabs(it))))
+}
+
+/// Looks for every record that follows from the quote alone.
 pub(super) fn lookups(quote: &MeltQuote, known: &Known) -> Vec<Lookup> {
     // An amount of zero has no records to look up, and is never booked.
     let mut lookups = Vec::from_iter(Booking { amount: quote.amount.max(1), ..Booking::payout(quote) }.lookups(known));

@@ -140,13 +140,16 @@ impl Mending {
     }
 }
 
-/// Whether an earlier commit of this spend seems to have left the record that stands where it would write an output.
+/// Whether this spend, or another melt of its quote, seems to have left the record that stands where it would write an output.
 ///
 /// A tag is short enough to be forged. That gains nothing, since the forger still pays for every output in full.
 pub(super) fn is_remnant(write: &Write, answer: &Answer, spend: &SpendId) -> bool {
     let Answer::Found(record) = answer else { return false };
-    // A stub's key follows from the quote and the coins, so it needs no tag.
-    refund::is_stub(write) || record.has_tag_of(spend) && record.denomination == write.denomination
+    // A stub's key follows from the quote and the coins, so it needs no tag. Any valid melt may complete a quote whose payout
+    // is lost. If the payout is on file, its tabs stand in the way.
+    refund::is_stub(write)
+        || filing::defers_to_tabs(record)
+        || record.has_tag_of(spend) && record.denomination == write.denomination
 }
 
 /// Turns the claim of a new spend into the repair claim that completes these remnants.

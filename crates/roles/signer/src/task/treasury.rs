@@ -11,7 +11,6 @@ use tallow_cashu::treasury::{MintQuoteResponse, QuoteState, QuoteVersion};
 use tallow_cashu::{Code, Digest, Hex, Refusal, Signature, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::payouts::PayoutNumbers;
-use tallow_protocol::message::read;
 use tallow_protocol::{Claim, PayoutStep, Position, Service, Timestamp, View};
 
 #[derive(Default)]
@@ -91,7 +90,7 @@ impl Treasury {
                 let need = self.survey.advance(progress);
                 let refund = self.refund.as_ref().expect("it began with that");
                 let (traces, payout) = self.survey.answers.split_at(refund.count());
-                let is_paid = payout.iter().any(|answer| matches!(answer, read::Answer::Found(_)));
+                let is_paid = filing::is_paid(payout, known);
                 let rejected = refund.read(traces).1.is_paid;
                 let state = if is_paid { QuoteState::Paid } else { QuoteState::Unpaid };
                 let response = MeltQuoteResponse::new(quote.clone(), &view.charter.unit, state);

@@ -215,14 +215,14 @@ fn a_recoup_of_which_only_the_voucher_is_left_brings_another() {
     assert!(rig.claim.unwrap().writes.iter().any(|write| write.epoch == VOUCHERS));
 }
 
-/// A retry once took a freed coin and gave no change for it (ledger-2), and a quote whose payout was lost took a second
-/// coin (kb-22). This also covers relic-21, relic-24, stitch-1 and stitch-4.
+/// A retry once took a freed coin and gave no change for it (ledger-2). This also covers relic-21, relic-24, stitch-1 and
+/// stitch-4.
 #[test]
 fn whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one_payout() {
     let (answer, records) = whole(melt);
     let check = |rig: &mut Rig, is_proven: bool| {
         let (tabs, left, _) = (count(rig, is_tab), rig.records.len(), rig.claim.take());
-        let is_paid = tabs > 0 || rig.records.iter().any(|it| it.epoch == BOOKS);
+        let is_paid = tabs > 0;
         assert_eq!(rig.melt_quote(Call::MeltQuote(quote())).state == QuoteState::Paid, is_paid);
         assert!(!is_paid || code(melt_as(rig, quote(), ["y", "z"], ["x", "w", "v"])) == Code::QuotePaid);
         assert_eq!(rig.records.len(), left);
@@ -241,6 +241,38 @@ fn whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one
         assert_eq!((melt(rig), kind_of_claim(rig)), (answer.clone(), None));
     };
     after_each_loss(|rig| _ = melt(rig), |it| it.spend.is_some(), check);
+}
+
+/// The first melt's retry then takes no freed coin, and is answered only if one of its coins is on record.
+#[test]
+fn other_coins_complete_a_quote_whose_payout_is_lost_and_it_is_filed_once() {
+    let answer = whole(melt).0;
+    let check = |rig: &mut Rig, is_filed: bool| {
+        if is_filed {
+            return;
+        }
+        let has_coin = count(rig, is_input) > 0;
+        assert!(matches!(melt_as(rig, quote(), ["y", "z"], ["x", "w", "v"]), Outcome::Treasury(_)));
+        let before = rig.records.clone();
+        match melt(rig) {
+            retry if has_coin => assert_eq!(retry, answer),
+            retry => assert_eq!(code(retry), Code::QuotePaid),
+        }
+        assert_eq!(code(melt_as(rig, quote(), ["s", "t"], ["p", "q", "r"])), Code::QuotePaid);
+        assert_eq!((&rig.records, count(rig, is_tab)), (&before, 2));
+    };
+    after_each_loss(|rig| _ = melt(rig), is_tab, check);
+}
+
+/// Release 0.5.0 wrote no tabs even for a quote that a later wallet had made, and any recovery reopened such a quote (kb-22).
+#[test]
+fn a_quote_that_an_earlier_release_melted_is_paid_without_tabs() {
+    let mut rig = Rig::new();
+    melt(&mut rig);
+    lose(&mut rig, is_tab);
+    rig.records.iter_mut().filter(|it| it.kind == Kind::Output).for_each(|output| output.witness = None);
+    assert_eq!(rig.melt_quote(Call::MeltQuote(quote())).state, QuoteState::Paid);
+    assert_eq!(code(melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"])), Code::QuotePaid);
 }
 
 #[test]
@@ -298,16 +330,6 @@ fn a_retry_files_no_payout_for_a_freed_coin_that_has_been_redeemed() {
     assert_eq!((code(melt(&mut rig)), count(&rig, is_tab)), (Code::AlreadySpent, 0));
 }
 
-#[test]
-fn a_retry_takes_no_freed_coin_for_a_payout_that_other_coins_have_paid_for() {
-    let mut rig = Rig::new();
-    let (answer, kept) = (melt(&mut rig), rig.records[0].key.slot());
-    lose(&mut rig, |record| record.key.slot() != kept);
-    melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"]);
-    let before = rig.records.clone();
-    assert_eq!((melt(&mut rig), &rig.records), (answer, &before));
-}
-
 /// Release 0.6.0 kept one allotment for all inputs, so a loss could take it and leave a coin (ledger-2).
 #[test]
 fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change() {
@@ -351,9 +373,7 @@ fn a_pause_stops_every_melt_that_is_not_proven_to_be_a_retry() {
     lose(&mut rig, |record| record.epoch != BOOKS);
     rig.apply(1, &Command::Pause { service: Service::Payouts, paused: true });
     let paused = tallow_protocol::Restriction::Paused(Service::Payouts);
-    assert_eq!(melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"]), Outcome::Unknown(paused.into()));
-
-    melt(&mut rig);
+    melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"]);
     let mut ledger = Ledger::new(rig.view.clone());
     ledger.apply_command(1, &Command::RaiseLoss(16));
     let claim = ledger.file_payout(&rig.claim.unwrap(), Default::default()).unwrap();
