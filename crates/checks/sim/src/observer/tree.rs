@@ -273,7 +273,7 @@ impl Tree {
             let is_remedy = matches!(sent.entry(), Some(Entry::Command(it)) if it.is_remedy());
             let mut records = sent.claims().flat_map(|(_, claim)| claim.into_records());
             match log.holds(sent.mark) {
-                true => records.any(|record| !log.has_key_of(&record, log.position()) || log.has_lost(&record)),
+                true => records.any(|record| !log.has_key_of(&record, log.position()) || log.may_have_lost(sent.mark)),
                 false => is_remedy || sent.claims().next().is_some(),
             }
         };
