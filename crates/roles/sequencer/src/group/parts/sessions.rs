@@ -43,8 +43,8 @@ struct Session {
     edition: Option<Edition>,
     /// What it said of the archive in that same recent hello.
     archiving: Archiving,
-    /// The first end of the archive that it has told us of in its latest term as the leader.
-    first_end: Option<Mark>,
+    /// The end of its log in the first such hello. Whatever it has appended since is younger than this process.
+    first_head: Option<Mark>,
 }
 
 impl Sessions {
@@ -91,10 +91,12 @@ impl Sessions {
     }
 
     /// The end of the archive as the peer last told it, if the peer wrote that while this process was listening.
+    ///
+    /// An end that merely advances does not show that, since a write can be in the bucket long before its writer hears so.
     pub fn witnessed_end(&self, node: NodeId) -> Option<ArchiveEnd> {
         let session = self.peers.get(&node)?;
-        let (Archiving::Leading { end, .. }, first) = (session.archiving, session.first_end?) else { return None };
-        end.filter(|end| end.mark.term == first.term && end.mark > first)
+        let (Archiving::Leading { end, .. }, first) = (session.archiving, session.first_head?) else { return None };
+        end.filter(|end| end.mark > first)
     }
 
     pub fn hears_a_peer(&self, now: Duration) -> bool {
@@ -128,9 +130,7 @@ impl Sessions {
             if echo.is_some_and(|echo| now.saturating_sub(Duration::from_millis(echo)) < CONTACT_LIFE) {
                 session.clocks = Some((hello.clocks, now));
                 session.archiving = hello.archiving;
-                if let Archiving::Leading { end: Some(ArchiveEnd { mark, .. }), .. } = hello.archiving {
-                    session.first_end = session.first_end.filter(|first| first.term >= mark.term).or(Some(mark));
-                }
+                session.first_head.get_or_insert(hello.report.history.head());
             }
             if hello.is_synced && hello.incarnations.of(self.id) == self.own {
                 session.report = Some(hello.report);
@@ -181,5 +181,40 @@ impl Sessions {
             view: is_behind.then(|| Box::new(self.directory.clone())),
         };
         cx.reply(to, Box::new(hello));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_protocol::{History, Message, Term, fixture};
+
+    const LEADER: NodeId = NodeId(1);
+
+    /// A log of one term, with this many entries.
+    fn history(entries: u8) -> History {
+        let mut history = History::default();
+        (1..=entries).for_each(|at| history.push((at == 1).then_some(Term { number: 1, ..Term::default() }), [at; 16]));
+        history
+    }
+
+    /// Has the follower hear from a leader whose log and archive end there. Returns how far it has witnessed the archive.
+    fn hear(follower: &mut Sessions, log: u8, archived: u8) -> Option<u64> {
+        let (leader, mut cx) = (Sessions::new(LEADER, Incarnations::default(), &fixture::view(1)), Context::new(1));
+        let report = Report { history: history(log), ..Report::default() };
+        let end = Some(ArchiveEnd { mark: history(archived).head(), spent: 0, at_risk: Some(8) });
+        let archiving = Archiving::Leading { end, is_stuck: false };
+        leader.greet((Peer::dialled(follower.id), false), true, report, Vec::new(), archiving, &mut cx);
+        let Some((_, Message::Hello(hello))) = cx.messages.pop() else { panic!("it sent no hello") };
+        follower.handle_hello(Peer::dialled(LEADER), Hello { echo: Some(0), ..*hello }, Duration::ZERO);
+        follower.witnessed_end(LEADER).map(|end| end.mark.position)
+    }
+
+    #[test]
+    fn a_process_witnesses_no_object_whose_write_may_have_been_under_way_at_its_start() {
+        let mut follower = Sessions::new(NodeId(2), Incarnations::default(), &fixture::view(1));
+        assert_eq!(hear(&mut follower, 9, 5), None);
+        assert_eq!(hear(&mut follower, 12, 9), None, "the bucket may have had that object before the first hello");
+        assert_eq!(hear(&mut follower, 12, 10), Some(10));
     }
 }
