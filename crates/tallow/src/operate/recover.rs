@@ -28,8 +28,8 @@ pub struct Options {
     /// Go on although spends may be lost, and let keysets take back up to this much more than they issued
     ///
     /// The coins of lost spends can be spent again. The amount is no limit on what that costs: it does not cover lost payouts
-    /// that your core system has paid. On a running bank that has had a loss, it raises the sum of all accepted losses to
-    /// this much.
+    /// that your core system has paid. On a bank that has had a loss and has no new one, it raises the sum of all accepted
+    /// losses to this much.
     #[arg(long, value_name = "AMOUNT", value_parser = parse_amount)]
     accept_loss: Option<Amount>,
     /// The last payout that the core system has saved. Without it, numbers jump ahead after an unknown loss
@@ -130,8 +130,14 @@ pub fn run(options: Options) -> Result<ExitCode> {
         !is_named || report.ending != Ending::Declined,
         "more is wrong than a power cut, and nothing was changed; run `tallow recover` beside admin/ and vault/"
     );
-    if let (Ending::Healthy, Some(sum)) = (report.ending, options.accepted_loss) {
-        report.accepted = Some(operator.run(RaiseLoss::new(sum, dry_run))?);
+    // A run that records no loss of its own raises the sum, whether or not the bank had a leader when it looked.
+    let is_running = matches!(report.ending, Ending::Healthy | Ending::Recovered | Ending::Resumed);
+    if let Some(sum) = options.accepted_loss.filter(|_| is_running && report.loss == Exposure::Nothing) {
+        let raised = operator.run(RaiseLoss::new(sum, dry_run));
+        report.accepted = Some(
+            raised
+                .context("the bank needs no more recovery, but its accepted loss may not be raised; run this again")?,
+        );
     }
     if report.ending != Ending::Declined && !dry_run {
         super::mints::note_hold(&operator);

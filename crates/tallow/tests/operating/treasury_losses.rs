@@ -283,6 +283,25 @@ fn a_loss_that_is_accepted_on_the_running_bank_holds_mints() {
     assert_eq!((&bank.status()["mints_held"], try_mint(&bank, &cancelled)), (&json!(false), Err(20002)));
 }
 
+#[test]
+fn a_recovery_that_loses_nothing_raises_an_accepted_loss_as_a_running_bank_does() {
+    let mut rig = Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.restore(&backup);
+    accept(&rig, &["--accept-loss=100"]);
+    rig.run(&["resume-mints"]);
+    rig.reboot("all");
+    let mut said = String::new();
+    until("a recovery", || {
+        let output = tallow(rig.dir(), &["recover", "--disks-are-current", "--accept-loss=200", "--dry-run"]);
+        said = String::from_utf8_lossy(&output.stdout).into();
+        said.contains("Nothing is lost")
+    });
+    said = rig.run(&["recover", "--disks-are-current", "--accept-loss=200"]);
+    assert!(said.contains("Payments clear again") && said.contains("is raised from 100 to 200"), "{said}");
+    assert_eq!(rig.status()["mints_held"], true);
+}
+
 /// ledger-3
 #[test]
 fn a_round_that_reads_a_second_page_after_a_restore_loses_no_payout() {

@@ -4,6 +4,7 @@ use super::choose::rivals;
 use super::survey::{Holder, Inventory};
 use crate::Survey;
 use tallow_protocol::message::recover::LogHoldings;
+use tallow_protocol::message::sequencer_admin::Standing;
 use tallow_protocol::{Generation, Mark, Position, Retention, Role, SlotSet, Slots, Stoppage, View};
 
 /// Whether the bank that this log leads has the records of every copy in reach, and shuts no node out.
@@ -21,6 +22,12 @@ pub(super) fn is_whole(log: &LogHoldings, inventory: &Inventory) -> bool {
     rivals(inventory, &running).is_empty()
         && !logs.any(|(_, log)| is_stuck(log, running.generation))
         && !inventory.all_copies().filter(|copy| !known.is_withheld(copy.node)).any(is_apart)
+}
+
+/// Whether some voter leads, or says that it follows a leader.
+pub(super) fn is_led(bank: &Survey) -> bool {
+    let mut answers = bank.members().iter().filter_map(|member| bank.sequencer(member.id));
+    answers.any(|status| matches!(status.standing, Standing::Leader | Standing::Follower) && status.leader.is_some())
 }
 
 /// Whether only a recovery can bring this sequencer back.

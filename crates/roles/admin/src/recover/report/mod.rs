@@ -120,7 +120,7 @@ pub struct RecoveryReport {
     pub is_unchecked: bool,
     /// The value that has been honoured twice in all, if the command has raised the books.
     pub deficit: Option<u128>,
-    /// What came of `--accept-loss` on a bank that was running.
+    /// What came of `--accept-loss` in a run that found no new loss.
     pub accepted: Option<Raised>,
     /// The bank's unit.
     pub unit: String,

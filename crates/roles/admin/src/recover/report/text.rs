@@ -193,7 +193,10 @@ impl fmt::Display for RecoveryReport {
             _ if self.is_power_cut() => {
                 vec!["If a disk was restored, or the bank ran on after that time, do not run that. The loss is unknown then: follow \"Disks were restored\" in docs/recovery.md.".into()]
             }
-            _ => self.verdict().into_iter().chain(self.findings()).collect::<Vec<_>>(),
+            _ => {
+                let raised = self.accepted.iter().filter(|it| it.after.is_some()).map(ToString::to_string);
+                self.verdict().into_iter().chain(raised).chain(self.findings()).collect::<Vec<_>>()
+            }
         };
         let paragraphs =
             [self.opening()].into_iter().chain(self.warnings()).chain(self.advice()).chain([details.join("\n")]);

@@ -91,6 +91,53 @@ fn a_run_states_its_loss_though_it_has_lost_sight_of_the_leader_since() {
     }
 }
 
+/// Looks at a whole bank. By the time, `leader` gives the end of its leader's log, or nothing if that node is silent. Ten
+/// entries are committed. Returns how the run ends, or when it fences.
+fn look_at_slow_bank(leader: impl Fn(Duration) -> Option<Position>) -> Result<Ending, Duration> {
+    let (mut bank, (mut admin, mut cx), view) = (Bank::new(5, 10), command(), fixture::view(2));
+    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    bank.prove();
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(50);
+        admin.flush(&mut cx);
+        let end = leader(cx.now);
+        cx.messages.retain(|(to, _)| to.node != NodeId(1) || end.is_some());
+        for (to, message) in cx.messages.clone() {
+            let answer: Message = match message {
+                Message::Inspect(Inspect { fence: Some(_), .. }) => return Err(cx.now),
+                Message::Order(Order { id, action: Action::Status }) => {
+                    let standing = if to.node.0 == 1 { Standing::Leader } else { Standing::Follower };
+                    let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None }).into();
+                    // The entries that waited for a sync commit when it ends.
+                    let (last, status) = (end.unwrap_or(10), crate::fixture::leader_status(NodeId(1), view.clone()));
+                    let committed = if last > 11 { last } else { 10 };
+                    let status = Status { standing, replicas, committed, last, ..status };
+                    OrderReply { id, outcome: Outcome::Status(status.into()) }.into()
+                }
+                Message::StoreQuery(StoreQuery { id }) => {
+                    StoreStatus { id, position: 12, complete: Slots::ALL.into(), ..StoreStatus::default() }.into()
+                }
+                Message::Ping(Ping { id, .. }) => {
+                    Pong { id, ready: true, seeds: vec![view.active_epoch().seed], ..Pong::default() }.into()
+                }
+                _ => continue,
+            };
+            admin.handle(Event::Message(to, answer), &mut cx);
+        }
+        bank.serve(&mut admin, &mut cx);
+    }
+    Ok(admin.finish().unwrap().ending)
+}
+
+#[test]
+fn a_bank_whose_leader_is_only_slow_is_not_fenced() {
+    let is_slow = |now| now < Duration::from_secs(6);
+    assert_eq!(look_at_slow_bank(|now| Some(if is_slow(now) { 11 } else { 12 })), Ok(Ending::Healthy), "a long sync");
+    assert_eq!(look_at_slow_bank(|now| (!is_slow(now)).then_some(10)), Ok(Ending::Healthy), "late answers");
+    let fenced_at = look_at_slow_bank(|_| Some(11)).expect_err("a leader that never commits is no leader");
+    assert!(fenced_at < Duration::from_secs(11), "{fenced_at:?}");
+}
+
 /// The fence of a recovery while the first sequencer is silent, by an operator whose folder has seen this generation.
 fn fence_after(generation: Generation) -> Fence {
     let (mut bank, mut cx) = (Bank::new(20, 10), Context::new(1));
