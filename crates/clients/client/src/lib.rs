@@ -5,6 +5,7 @@
 
 mod call;
 mod client;
+mod connections;
 mod core_system;
 mod deliver;
 mod error;

@@ -1,12 +1,15 @@
 //! How one gateway is reached: its URL, any password in that, and the proxy that the environment names.
 
+use crate::connections::Connections;
 use crate::text::escaped;
 use crate::{ClientError, tls};
 use ipnet::IpNet;
 use std::net::IpAddr;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
 use ureq::http::Uri;
 use ureq::tls::TlsConfig;
+use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Proxy, ProxyProtocol};
 
 /// A reply's status and bytes, or why there is none.
@@ -49,7 +52,6 @@ fn proxy_setting(uri: &Uri, environment: Environment) -> Option<(String, String)
 /// domain cover itself and all below it, with or without a dot at either end.
 fn exempts(entry: &str, uri: &Uri) -> bool {
     let host = uri.host().unwrap_or_default();
-    let address = |text: &str| text.trim_matches(['[', ']']).parse::<IpAddr>().ok();
     let domain = |text: &str| format!(".{}", text.trim_matches('.').to_ascii_lowercase());
     let is_covered = match address(host) {
         Some(host) => address(entry) == Some(host) || entry.parse::<IpNet>().is_ok_and(|it| it.contains(&host)),
@@ -58,10 +60,14 @@ fn exempts(entry: &str, uri: &Uri) -> bool {
     is_covered || Proxy::builder(ProxyProtocol::Http).no_proxy(entry).build().is_ok_and(|it| it.is_no_proxy(uri))
 }
 
+fn address(text: &str) -> Option<IpAddr> {
+    text.trim_matches(['[', ']']).parse().ok()
+}
+
 /// Its `Debug` and its errors leave out the password.
 #[derive(Clone)]
 pub struct Route {
-    agent: Agent,
+    connections: Arc<Connections>,
     url: String,
     /// The variable that named its proxy.
     proxy: Option<String>,
@@ -86,6 +92,16 @@ impl Route {
     }
 
     pub fn new(url: &str, uri: &Uri, tls: TlsConfig, environment: Environment) -> Result<Self, ClientError> {
+        Self::with_resolver(url, uri, tls, environment, DefaultResolver::default())
+    }
+
+    fn with_resolver(
+        url: &str,
+        uri: &Uri,
+        tls: TlsConfig,
+        environment: Environment,
+        resolver: impl Resolver,
+    ) -> Result<Self, ClientError> {
         let setting = proxy_setting(uri, environment);
         let proxy =
             setting.as_ref().map(|(name, value)| Proxy::new(value).map_err(|_| ClientError::Proxy(name.clone())));
@@ -97,12 +113,18 @@ impl Route {
             .proxy(proxy.transpose()?)
             .tls_config(tls);
         let url = url.trim_end_matches('/').to_owned();
-        Ok(Self { agent: config.build().into(), url, proxy: setting.map(|(name, _)| name), takes_authority: true })
+        let connections = Arc::new(Connections::new(config.build(), uri.host().and_then(address).is_none(), resolver));
+        Ok(Self { connections, url, proxy: setting.map(|(name, _)| name), takes_authority: true })
     }
 
     /// Makes one request, a POST if there is a body.
     pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
-        self.send(path, body, timeout).map_err(|error| {
+        let began = Instant::now();
+        let reply = self.send(path, body, timeout);
+        if !matches!(reply, Ok((200..300 | 400, _))) {
+            self.connections.leave(began, Instant::now());
+        }
+        reply.map_err(|error| {
             let way = self.way();
             // A payee chooses its own path.
             format!(
@@ -111,6 +133,12 @@ impl Route {
                 tls::certificate_fault(&error, self.takes_authority).unwrap_or_else(|| error.to_string())
             )
         })
+    }
+
+    /// Moves to the next address of the host's name, after a reply that looked sound and was of no use.
+    pub fn try_next_address(&self) {
+        let now = Instant::now();
+        self.connections.leave(now, now);
     }
 
     /// Names its proxy's variable, if it has one, for the end of an error that may be the proxy's own.
@@ -126,16 +154,12 @@ impl Route {
 
     fn send(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<(u16, Vec<u8>), ureq::Error> {
         let (url, timeout) = (format!("{}{path}", self.url), Some(timeout));
+        let agent = self.connections.agent(Instant::now());
         let mut reply = match body {
-            Some(body) => self
-                .agent
-                .post(url)
-                .content_type("application/json")
-                .config()
-                .timeout_global(timeout)
-                .build()
-                .send(body),
-            None => self.agent.get(url).config().timeout_global(timeout).build().call(),
+            Some(body) => {
+                agent.post(url).content_type("application/json").config().timeout_global(timeout).build().send(body)
+            }
+            None => agent.get(url).config().timeout_global(timeout).build().call(),
         }?;
         Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?))
     }
@@ -144,6 +168,24 @@ impl Route {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::connections::tests::{Name, server};
+
+    /// The old address is a proxy that has lost its gateway, and keeps its connections open (field-10).
+    #[test]
+    fn a_client_that_keeps_asking_follows_a_name_away_from_an_address_that_gives_errors() {
+        let (name, url) = (Name::default(), "http://bank.test");
+        let route =
+            Route::with_resolver(url, &url.parse().unwrap(), TlsConfig::default(), &|_| None, name.clone()).unwrap();
+        let status = || route.exchange("/v1/time", None, Duration::from_secs(60)).unwrap().0;
+        name.point(&[server(502).0]);
+        assert_eq!(status(), 502);
+        name.point(&[server(200).0]);
+        let has_followed = (0..50).any(|_| {
+            std::thread::sleep(Duration::from_millis(100));
+            status() == 200
+        });
+        assert!(has_followed, "the client stayed with the old address");
+    }
 
     #[test]
     fn only_the_user_and_password_are_left_out() {

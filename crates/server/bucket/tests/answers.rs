@@ -29,6 +29,10 @@ fn slow_bucket(status: &'static str, body: &'static str, pause: Duration) -> Rea
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     std::thread::spawn(move || listener.incoming().for_each(|it| _ = serve(&it.unwrap(), status, body, pause)));
+    bucket_at(endpoint)
+}
+
+fn bucket_at(endpoint: String) -> RealBucket {
     let access = S3Access {
         endpoint,
         region: "here".into(),
@@ -111,4 +115,23 @@ fn a_download_may_take_over_a_minute_while_its_bytes_arrive() {
     let object = "An object of more than sixty bytes, at one byte in each second.";
     let read = slow_bucket("200 OK", object, Duration::from_secs(1)).read(&["k/1".into()]);
     assert_eq!(read.unwrap(), [Some(object.into())]);
+}
+
+/// The first connection stands for an old address of the server's name, which stays open and gives only errors (field-10).
+#[test]
+fn a_connection_that_gives_errors_is_given_up() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let bucket = bucket_at(format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || {
+        let old = listener.accept().unwrap().0;
+        for _ in BufReader::new(&old).lines().map_while(Result::ok).filter(String::is_empty) {
+            _ = (&old).write_all(b"HTTP/1.1 503 Unavailable\r\ncontent-length: 0\r\n\r\n");
+        }
+        listener.incoming().for_each(|it| _ = serve(&it.unwrap(), "200 OK", "x", Duration::ZERO));
+    });
+    let has_moved = (0..20).any(|_| {
+        std::thread::sleep(Duration::from_millis(200));
+        bucket.read(&["k/1".into()]).is_ok()
+    });
+    assert!(has_moved, "the bucket stayed with a connection that gives only errors");
 }
