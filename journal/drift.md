@@ -30,6 +30,12 @@ A property test of the real ledger adds fees, melts, deposits, mints and cancell
 - **Order within an entry.** An acknowledgement clears what repairs made owed. So the summary that stores get of an entry keeps repairs and payout steps in order.
 - **Old logs.** Nodes replay them from different checkpoints, so an old raise keeps its effect and counts as claims do. The old running deficit always equalled the imbalance, so it needs no place.
 
+## Wrong guess
+
+We expected the retries of a bank from 0.6.0 to leave its figures alone. In its fixture they raised `outstanding` from 1,424 to 1,520, which is what its clients hold.
+That release's raise had set 127 of pooled outputs off against lost ones, and booked their inputs as fees. Those fees stay, since old entries must replay alike, and now show in `deficit` too.
+The same steps under the new rule end with the same 1,520, fees of 14 and a deficit of 63.
+
 ## Costs
 
 - Another history's fees show as `unmatched`, and not as income. They also lower `deficit`, so `honoured_twice` is shown apart.
