@@ -107,7 +107,9 @@ impl Judge<'_> {
             | Question::Deposits { key, .. }
             | Question::Payouts { key, .. }
             | Question::Doubtful { key, .. }
-            | Question::Acknowledge { key, .. } => refused.is(Code::SignatureInvalid) && self.is_replaced(key),
+            | Question::Acknowledge { key, .. } => {
+                refused.is(Code::SignatureInvalid) && (self.is_replaced(key) || self.was_dropped(key, exchange))
+            }
             _ => false,
         };
         require!(has_grounds, WrongAnswer, "{question:?} got {refused} without grounds");
@@ -116,6 +118,13 @@ impl Judge<'_> {
 
     pub(super) fn is_replaced(&self, treasury_key: &Point) -> bool {
         self.lost.has_key_change || !self.world.log().view().treasury_keys.contains(treasury_key)
+    }
+
+    /// A recovery takes no key that only the archive or a backup knows, and the operator may put that very key back.
+    pub(super) fn was_dropped(&self, treasury_key: &Point, exchange: &Exchange) -> bool {
+        let mut inquiries = self.world.observer.excuses.inquiries.values();
+        inquiries.any(|it| it.has_only_folders_word_for(treasury_key))
+            && self.world.log().had_dropped_key(treasury_key, exchange.sent_at..=exchange.answered_at)
     }
 
     /// The clients' sums against each other and against the bank's books.

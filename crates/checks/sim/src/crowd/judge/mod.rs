@@ -340,6 +340,7 @@ impl Judge<'_> {
             || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(lacks_origin)
             || refused.is(Code::KeysetRevoked) && self.lost.revoked_at.is_some_and(|at| at <= exchange.answered_at) && has_bare_coin
             || self.lost.has_key_change && is_about_treasury_key
+            || is_about_treasury_key && matches!(spend.standing, Standing::Note(key) if self.was_dropped(&key, exchange))
             // Its output was found on one side of a fork, and its input was absent on the other.
             || (refused.is(Code::AlreadySigned) || refused.is(Code::SaleCollected)) && self.is_on_other_side(index, exchange)
         {
