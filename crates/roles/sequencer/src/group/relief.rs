@@ -34,10 +34,12 @@ impl Group {
     }
 
     /// Whether its leader has ceased to archive, and this node could be elected in its place.
+    ///
+    /// It need not be serving yet, since under `at_risk` the first commit after a recovery waits for the archive.
     pub fn may_relieve(&self, now: Duration) -> bool {
         let is_stuck =
             |leader| matches!(self.sessions.archiving(leader, now), Archiving::Leading { is_stuck: true, .. });
-        self.leader().is_some_and(is_stuck) && self.standing() == Standing::Follower && self.may_stand()
+        self.leader().is_some_and(is_stuck) && self.standing() != Standing::Forked && self.may_stand()
     }
 
     /// The voters that say that the archive works for them.

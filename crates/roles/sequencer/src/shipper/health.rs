@@ -118,7 +118,7 @@ impl Shipper {
         };
         let ledger = &group.replicated().ledger;
         let is_next = ledger.next_archive == Some(self.archive.as_ref().map(Archive::fingerprint));
-        if self.is_misplaced(ledger) && !is_next && group.is_serving() {
+        if self.is_misplaced(ledger) && !is_next && (group.is_serving() || group.may_ship()) {
             if self.archive.as_ref().is_some_and(|archive| !archive.is_stamped()) {
                 let cause =
                     "its bundle is from an earlier release, and the log does not confirm the archive that it names";

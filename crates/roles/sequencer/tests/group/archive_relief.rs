@@ -4,6 +4,7 @@ use crate::archive::{archived_keys, bank, clears, is_archived, sorted};
 use crate::at_risk::limited_bank;
 use crate::rig::{Rig, VOTERS, keys_of, ms};
 use tallow_archive::Condition;
+use tallow_protocol::Generation;
 
 fn term(rig: &Rig) -> u64 {
     VOTERS.iter().filter(|id| rig.is_up(**id)).map(|id| rig.status(*id).term).max().unwrap()
@@ -84,4 +85,20 @@ fn a_leader_whose_calls_hang_hands_over() {
     bucket.set_latency(ms(0));
     rig.run(ms(14_000));
     assert!(rig.leader() != leader && archived_keys(&bucket) == sorted(keys_of(0..1)));
+}
+
+/// Under `at_risk`, a generation's first commit waits for the archive, and until then no follower serves (dusk-1).
+#[test]
+fn the_first_leader_after_a_recovery_hands_over_too() {
+    for seed in 0..8 {
+        let (mut rig, bucket) = limited_bank(seed, seed / 4 * 1000);
+        rig.commit(0..1);
+        rig.run(ms(500));
+        let [one, other, third] = rig.roles();
+        rig.kill(third);
+        bucket.archive().close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+        bucket.cut_off([if seed % 2 == 0 { one } else { other }]);
+        rig.recover_from(one, [one, other]);
+        assert!(clears(&mut rig, 1, 8000), "the recovery does not end with seed {seed}");
+    }
 }
