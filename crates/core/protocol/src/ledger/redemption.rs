@@ -4,12 +4,20 @@
 //! filed in the keyset's [epoch of redemptions](crate::redemptions_of), which is kept for ever. That epoch issues nothing.
 //! It may spend what its keyset had outstanding at its expiry.
 
-use crate::{Claim, Epoch, EpochState, Kind, Ledger, Objection, Write, redeemed_keyset};
+use crate::{Claim, Epoch, EpochState, Kind, Ledger, Objection, View, Write, redeemed_keyset};
 
 impl Epoch {
-    /// Whether its coins may be redeemed, unless it is frozen. Anyone who has a revoked keyset's keys could forge them.
+    /// Whether its coins may be redeemed, unless there is a freeze. Anyone who has a revoked keyset's keys could forge them.
     pub fn is_redeemable(&self) -> bool {
         self.state >= EpochState::Expired && !self.revoked
+    }
+}
+
+impl View {
+    /// Whether a freeze stops redemptions. That of any keyset does, since a thief of its keys has those of archived keysets
+    /// too, and an operator is not shown them.
+    pub fn freezes_redemptions(&self) -> bool {
+        self.epochs.iter().any(|epoch| epoch.frozen)
     }
 }
 
@@ -19,7 +27,9 @@ impl Ledger {
     pub(super) fn check_redeemed(&self, write: &Write, claim: &Claim) -> Result<(), Objection> {
         let keyset = redeemed_keyset(write.epoch).and_then(|number| self.view.epoch(number));
         let is_retry = claim.provisos.is_retry;
-        if write.kind != Kind::Coin || !keyset.is_some_and(|it| (is_retry || it.is_redeemable()) && !it.frozen) {
+        let allows =
+            |it: &Epoch| if is_retry { !it.frozen } else { it.is_redeemable() && !self.view.freezes_redemptions() };
+        if write.kind != Kind::Coin || !keyset.is_some_and(allows) {
             return Err(Objection::Epoch(write.epoch));
         }
         // The loss may have taken the record that this coin was spent or redeemed.
@@ -71,11 +81,12 @@ mod tests {
     #[test]
     fn only_a_keyset_that_is_expired_and_neither_frozen_nor_revoked_is_redeemed() {
         let (keep, receipt_key) = (Hex([9; 16]), Hex([3; 33]));
-        let [early, mut frozen, mut revoked] = [-1, 0, 0].map(ledger);
+        let [early, mut frozen, mut other_frozen, mut revoked] = [-1, 0, 0, 0].map(ledger);
+        other_frozen.apply_command(2, &Command::Freeze { epoch: 2, frozen: true });
         frozen.apply_command(2, &Command::Freeze { epoch: 1, frozen: true });
         revoked.apply_command(2, &Command::Reseed(keep));
         revoked.apply_command(3, &Command::Revoke { keep, receipt_key });
-        for ledger in [early, frozen, revoked] {
+        for ledger in [early, frozen, other_frozen, revoked] {
             assert_eq!(ledger.check(&redeem(4, &ledger)), Err(Objection::Epoch(redemptions_of(1))));
         }
         let into_it = claim([write(Note, redemptions_of(1), 5, 4), write(Output, redemptions_of(1), 6, 4)]);

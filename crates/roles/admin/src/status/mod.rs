@@ -132,7 +132,7 @@ impl Look<'_> {
             ranges_moving: view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count(),
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
             zones: zones.into_iter().map(|zone| reachable.zone(zone)).collect(),
-            epochs: EpochStatus::all(ledger).filter(|epoch| has_totals && !epoch.archived).collect(),
+            epochs: EpochStatus::all(ledger).filter(|epoch| has_totals && (epoch.frozen || !epoch.archived)).collect(),
             stoppages: self.stoppages(ledger),
             restart_risk: self.restart_risk(),
             alarms: self.alarms(),

@@ -58,7 +58,7 @@ pub(super) fn objection(deal: Deal, names: &[KeyName], view: &View) -> Option<Ou
     } else if !keysets().all(|keyset| keyset.is_some_and(|it| it.is_redeemable())) {
         Some(Outcome::Unknown(Doubt::NotExpired))
     } else {
-        keysets().flatten().any(|keyset| keyset.frozen).then_some(Outcome::Unknown(Doubt::Frozen))
+        (deal.is_redemption() && view.freezes_redemptions()).then_some(Outcome::Unknown(Doubt::Frozen))
     }
 }
 

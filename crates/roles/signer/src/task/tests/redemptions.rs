@@ -110,6 +110,19 @@ fn a_redemption_needs_the_treasury_a_genuine_coin_and_a_keyset_that_is_neither_f
     assert!(rig.records.is_empty());
 }
 
+/// After a theft the operator freezes what `tallow status` lists, which leaves out archived keysets (ember-3).
+#[test]
+fn a_freeze_of_any_keyset_stops_every_redemption() {
+    let mut rig = Rig::new();
+    let coin = rig.coin("a", 8);
+    rig.expire();
+    let epoch = rig.view.epochs.last().unwrap().number;
+    rig.apply(EXPIRED_AT + 1, &Command::Freeze { epoch, frozen: true });
+    assert_eq!(rig.redeem(&coin, "b"), Outcome::Unknown(Doubt::Frozen));
+    rig.apply(EXPIRED_AT + 2, &Command::Freeze { epoch, frozen: false });
+    assert!(matches!(rig.redeem(&coin, "b"), Outcome::Swapped(_)));
+}
+
 #[test]
 fn a_locked_secret_needs_its_witness_and_is_opened_once_whichever_twin_is_redeemed() {
     let payee = schnorr::SecretKey::new(&[5; 32]).unwrap();
