@@ -15,6 +15,7 @@ mod sizing;
 mod supervisor;
 mod terminal;
 mod treasury;
+mod treasury_attempts;
 mod treasury_mark;
 mod treasury_payouts;
 mod treasury_redeem;

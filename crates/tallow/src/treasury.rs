@@ -124,6 +124,12 @@ pub fn run(folder: &BankFolder, order: Order) -> Result<ExitCode> {
         (Some(Failure::Refused(refused)), Order::Cancel { .. }) if !refused.is(Code::QuoteIssued) => {
             bail!("the request must be corrected: {refused}")
         }
+        // Any other refusal of a redemption is about how it was written, and its coins may still be good.
+        (Some(Failure::Refused(refused)), Order::Redeem { .. })
+            if ![Code::AlreadySpent, Code::KeysetRevoked, Code::ProofInvalid].into_iter().any(|it| refused.is(it)) =>
+        {
+            bail!("the token or swap must be corrected: {refused}")
+        }
         (Some(Failure::Refused(_)), _) => EXIT_REFUSED,
         (None, _) => return Err(error),
     };

@@ -1,42 +1,38 @@
 //! `tallow treasury redeem`: new coins for ones that expired unspent.
 //!
 //! The bank judges each redemption, and lets a coin be redeemed once. This command only sorts a token's coins, so that one
-//! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none. Their secrets are
-//! saved before they are sent and are never deleted, so neither a crash nor a gateway's false refusal can lose the new coins.
+//! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none.
 
 use crate::terminal::print;
+use crate::treasury_attempts::{Attempt, Attempts, Minting, digest};
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
-use std::fs::{self, File};
-use std::os::unix::fs::DirBuilderExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use tallow_cashu::amount::show;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::Redemption;
-use tallow_cashu::{Code, KeysetId, Proof, Refusal, StatusRequest};
-use tallow_client::{Failure, Keyset, Swap, random, read_text, serial, unix_now};
-use tallow_setup::{BankFolder, write_atomically};
+use tallow_cashu::{BlindedMessage, Code, Digest, KeysetId, Proof, Refusal, StatusRequest, lock};
+use tallow_client::{Failure, Output, Swap, random, read_text, serial, unix_now};
+use tallow_setup::BankFolder;
 
-/// The folder in `treasury/` that has a file for each redemption, for ever.
-const REDEEMED: &str = "redeemed";
+/// What can be spent only once: a secret, and the keyset within which that holds.
+type CoinName = (Option<KeysetId>, String);
 
-/// A redemption that may have been sent.
-#[derive(Serialize, Deserialize)]
-struct Attempt {
-    swap: Swap,
-    keyset: Keyset,
-    /// The new coins, once it has cleared.
-    coins: Option<Vec<Coin>>,
+/// One secret under two keysets is two coins, unless it is a lock that names no coin. That is spent once in all.
+fn name(input: &Proof) -> CoinName {
+    let may_have_twins = lock::is_condition(&input.secret) && !lock::is_bound(&input.secret);
+    ((!may_have_twins).then_some(input.id), input.secret.clone())
 }
 
-/// One secret under two keysets is two coins.
-type CoinName = (KeysetId, String);
+fn has_any(attempt: &Attempt, names: &BTreeSet<CoinName>) -> bool {
+    attempt.inputs.iter().any(|input| names.contains(&name(input)))
+}
 
-fn name(input: &Proof) -> CoinName {
-    (input.id, input.secret.clone())
+fn refusal(code: Code, detail: &'static str) -> anyhow::Error {
+    Failure::Refused(Refusal::new(code, detail).into()).into()
 }
 
 /// The coins of a token, by what can be done with them.
@@ -52,41 +48,63 @@ struct Sorted {
 /// Redeems what `text` holds, which is a token or the JSON of a swap.
 pub fn run(treasury: &Treasury, folder: &BankFolder, text: &str, is_file: bool) -> Result<()> {
     let text = if is_file { read_text(Path::new(text))? } else { text.into() };
+    let desk = Desk { treasury, folder, unit: folder.plan()?.unit };
     if text.trim_start().starts_with('{') {
         // The parser's error could quote a secret.
         let request = serde_json::from_str(&text).ok().context("this JSON is no swap with inputs and outputs")?;
         let Redemption { inputs, outputs, .. } = request;
-        return print(serde_json::to_string(&treasury.ask(|core| core.redeem(&inputs, &outputs))?)?);
+        return desk.redeem_swap(inputs, outputs);
     }
-    let token = tallow_wallet::find_token(&text)?;
-    let path = folder.treasury_key_path().with_file_name(REDEEMED);
-    Desk { treasury, path, unit: folder.plan()?.unit }.redeem(token)
+    desk.redeem_token(tallow_wallet::find_token(&text)?)
 }
 
 struct Desk<'a> {
     treasury: &'a Treasury,
-    path: PathBuf,
+    folder: &'a BankFolder,
     unit: String,
 }
 
 impl Desk<'_> {
-    fn redeem(&self, mut token: Token) -> Result<()> {
+    fn redeem_swap(&self, inputs: Vec<Proof>, outputs: Vec<BlindedMessage>) -> Result<()> {
+        let attempts = Attempts::open(self.treasury, self.folder)?;
+        let names = BTreeSet::from_iter(inputs.iter().map(name));
+        let points =
+            |outputs: &[BlindedMessage]| BTreeSet::from_iter(outputs.iter().map(|it| (it.id, it.amount, it.b)));
+        // The bank may have lost the record of a redemption whose holder has been paid.
+        let earlier = attempts.find(|it| it.reply.is_some() && has_any(it, &names))?;
+        if earlier.iter().any(|it| points(&it.outputs) != points(&outputs)) {
+            return Err(refusal(Code::AlreadySpent, "an input was redeemed to other outputs"));
+        }
+        let same = earlier.into_iter().find(|it| it.inputs == inputs && it.outputs == outputs);
+        let mut attempt = same.unwrap_or(Attempt { inputs, outputs, minting: None, reply: None });
+        attempts.send(&mut attempt)?;
+        drop(attempts);
+        print(serde_json::to_string(&attempt.reply)?)
+    }
+
+    fn redeem_token(&self, mut token: Token) -> Result<()> {
         // In this order, a keyset that expires between the calls is in one list at least.
         let listed = self.treasury.ask(|core| core.client.keysets())?;
         let expired = self.treasury.ask(|core| core.expired_keysets())?;
         let known = BTreeSet::from_iter(listed.iter().map(|it| it.id).chain(expired.iter().map(|it| it.id)));
         token.resolve(&Vec::from_iter(known)).ok().context("the token has coins that are not of this bank")?;
+        // Of two twins, the dearer is kept.
+        token.coins.sort_by_cached_key(|coin| (Reverse(coin.amount), coin.id, coin.secret.clone()));
         let mut names = BTreeSet::new();
         token.coins.retain(|coin| names.insert(name(&coin.to_input())));
+        let total = token.coins.iter().try_fold(0u64, |sum, coin| sum.checked_add(coin.amount));
+        total.context("the coins add up to more than 64 bits; give fewer at a time")?;
+        let id = digest(&Vec::from_iter(token.coins.iter().map(Coin::to_input)))?;
 
-        let turn = self.take_turn()?;
-        let (mut tokens, taken) = self.finish_earlier(&names)?;
+        let attempts = Attempts::open(self.treasury, self.folder)?;
+        let (mut own, taken) = self.finish_earlier(&attempts, id, &names)?;
+        let paid = BTreeSet::from_iter(own.iter().flat_map(|attempt| &attempt.inputs).map(name));
         let mut sorted = Sorted::default();
         for (coin, is_spent) in self.with_states(&token.coins)? {
             let input = coin.to_input();
             let is_locked = || !Swap::new(vec![input.clone()], Vec::new()).opens_at().is_ok_and(|at| at <= unix_now());
             let part = match expired.iter().find(|keyset| keyset.id == coin.id) {
-                _ if tokens.iter().any(|it| it.swap.inputs.iter().any(|own| name(own) == name(&input))) => continue,
+                _ if paid.contains(&name(&input)) => continue,
                 _ if is_spent || taken.contains(&name(&input)) => &mut sorted.spent,
                 None => &mut sorted.unexpired,
                 Some(keyset) if keyset.revoked => &mut sorted.revoked,
@@ -98,13 +116,24 @@ impl Desk<'_> {
         self.tell(&sorted.spent, "is spent, or was redeemed with another token");
         self.tell(&sorted.revoked, "is of a revoked keyset, so that it cannot be told from a forgery");
         self.tell(&sorted.locked, "is locked, and the token has no witness that opens it now");
+        // The bank takes only so many coins at once. Its refusal of one part must not hide the new coins of another.
+        let mut refused = None;
         for coins in sorted.redeemable.chunks(ARRAY_ITEMS_MAX) {
-            tokens.push(self.begin(coins)?);
-            self.tell(coins, "is redeemed");
+            match self.begin(&attempts, id, coins) {
+                Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => {
+                    self.tell(coins, &format!("is not redeemed, since one of those coins is {error}"));
+                    refused = Some(error);
+                }
+                attempt => {
+                    own.push(attempt?);
+                    self.tell(coins, "is redeemed");
+                }
+            }
         }
-        drop(turn);
+        drop(attempts);
 
-        if tokens.is_empty() {
+        if own.is_empty() {
+            refused.map_or(Ok(()), Err)?;
             ensure!(
                 sorted.unexpired.len() < token.coins.len(),
                 "no coin of this token has expired, so it can be spent"
@@ -112,100 +141,79 @@ impl Desk<'_> {
             ensure!(sorted.locked.is_empty(), "nothing was redeemed");
             if sorted.unexpired.is_empty() {
                 let code = if sorted.spent.is_empty() { Code::KeysetRevoked } else { Code::AlreadySpent };
-                return Err(Failure::Refused(Refusal::new(code, "no coin of this token can be redeemed").into()).into());
+                return Err(refusal(code, "no coin of this token can be redeemed"));
             }
         }
+        own.sort_by_cached_key(|attempt| attempt.inputs.first().map(name));
+        let new = own.iter().map(Attempt::coins).collect::<Result<Vec<_>, _>>()?;
         // A wallet would refuse the whole of the old token, so its good coins come back apart.
         self.tell(&sorted.unexpired, "has not expired, and is the last token, unchanged");
-        let lists = tokens.into_iter().filter_map(|attempt| attempt.coins).chain([sorted.unexpired]);
-        lists.filter(|coins| !coins.is_empty()).try_for_each(|coins| {
+        new.into_iter().chain([sorted.unexpired]).filter(|coins| !coins.is_empty()).try_for_each(|coins| {
             print(Token { mint: self.treasury.url().into(), unit: self.unit.clone(), memo: None, coins })
         })
     }
 
-    /// Finishes each saved attempt that has any of these coins. Returns those that cleared and have no other coin, and the
-    /// coins of all that cleared. The bank may have lost their records, but their holders have been paid.
-    fn finish_earlier(&self, names: &BTreeSet<CoinName>) -> Result<(Vec<Attempt>, BTreeSet<CoinName>)> {
-        let mut paths = fs::read_dir(&self.path)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
-        // A write that was interrupted leaves a file without this ending.
-        paths.retain(|path| path.extension().is_some_and(|it| it == "json"));
-        paths.sort();
-        let (mut own, mut taken) = (Vec::new(), BTreeSet::new());
-        for path in paths {
-            let attempt = fs::read(&path).map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?));
-            let mut attempt: Attempt = attempt.with_context(|| format!("cannot read {}", path.display()))?;
-            let inputs = BTreeSet::from_iter(attempt.swap.inputs.iter().map(name));
-            if inputs.is_disjoint(names) {
+    /// Sends again each saved attempt for this token, and returns those that have cleared. Also returns the coins of all
+    /// attempts that have cleared and overlap it. The bank may have lost their records, but their holders have been paid.
+    ///
+    /// Another token's attempt is never this holder's, even if this token has all its coins, as their payer's does.
+    fn finish_earlier(
+        &self,
+        attempts: &Attempts,
+        token: Digest,
+        names: &BTreeSet<CoinName>,
+    ) -> Result<(Vec<Attempt>, BTreeSet<CoinName>)> {
+        let earlier = attempts.find(|attempt| has_any(attempt, names))?;
+        let cleared = earlier.iter().filter(|attempt| attempt.reply.is_some());
+        let mut taken = BTreeSet::from_iter(cleared.flat_map(|attempt| &attempt.inputs).map(name));
+        let mut own = Vec::new();
+        for mut attempt in earlier.into_iter().filter(|it| it.minting.as_ref().is_some_and(|it| it.token == token)) {
+            let is_repeat = attempt.reply.is_some();
+            if !is_repeat && has_any(&attempt, &taken) {
                 continue;
             }
-            match self.finish(&mut attempt, &path) {
-                Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => continue,
-                finished => finished?,
+            match attempts.send(&mut attempt) {
+                Err(Failure::Refused(_)) => continue,
+                sent => sent?,
             }
-            // Someone who knows only some of the coins, such as their payer, must not get the value of all.
-            if inputs.is_subset(names) {
-                self.tell(
-                    attempt.coins.as_deref().unwrap_or_default(),
-                    "was redeemed before, and its token is the same",
-                );
-                own.push(attempt);
-            }
-            taken.extend(inputs);
+            let fate = if is_repeat { "was redeemed before, and its token is the same" } else { "is redeemed" };
+            self.tell(&attempt.coins()?, fate);
+            taken.extend(attempt.inputs.iter().map(name));
+            own.push(attempt);
         }
         Ok((own, taken))
     }
 
-    fn begin(&self, coins: &[Coin]) -> Result<Attempt> {
-        let amount = coins.iter().try_fold(0u64, |sum, coin| sum.checked_add(coin.amount));
-        let amount = amount.context("the coins add up to more than 64 bits; give fewer at a time")?;
+    fn begin(&self, attempts: &Attempts, token: Digest, coins: &[Coin]) -> Result<Attempt> {
         let keyset = self.treasury.ask(|core| core.client.active_keyset())?;
-        let mut attempt = Attempt { swap: Swap::exchange(coins, keyset.info.id, amount, random), keyset, coins: None };
-        let path = self.path.join(format!("{}.json", attempt.swap.id().0));
-        write_atomically(&path, &serde_json::to_vec(&attempt)?)?;
-        match self.finish(&mut attempt, &path) {
+        let secrets = Output::split(keyset.info.id, coins.iter().map(|coin| coin.amount).sum(), random);
+        let mut attempt = Attempt {
+            inputs: coins.iter().map(Coin::to_input).collect(),
+            outputs: secrets.iter().map(|output| output.message).collect(),
+            minting: Some(Minting { token, secrets, keyset }),
+            reply: None,
+        };
+        attempts.save(&attempt)?;
+        match attempts.send(&mut attempt) {
             // Only the outputs are refused, and the next run makes others.
-            Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(it)) if it.is(Code::KeysetInactive)) => {
+            Err(Failure::Refused(refused)) if refused.is(Code::KeysetInactive) => {
                 Err(Failure::Unknown("the active keyset has just changed".into()).into())
             }
-            finished => finished.map(|()| attempt),
+            sent => Ok(sent.map(|()| attempt)?),
         }
     }
 
-    fn finish(&self, attempt: &mut Attempt, path: &Path) -> Result<()> {
-        if attempt.coins.is_none() {
-            let request = attempt.swap.request();
-            let reply = self.treasury.ask(|core| core.redeem(&request.inputs, &request.outputs))?;
-            let coins = attempt.swap.finish(&attempt.keyset, &reply.signatures);
-            attempt.coins = Some(coins.map_err(|bad| Failure::Unknown(bad.to_string()))?);
-            write_atomically(path, &serde_json::to_vec(attempt)?).map_err(|error| {
-                Failure::Unknown(format!("it is redeemed, but that cannot be noted: {:#}", anyhow::Error::new(error)))
-            })?;
-        }
-        Ok(())
-    }
-
-    /// Each coin, and whether it is spent.
+    /// Each coin, and whether it or a twin of it is spent.
     fn with_states(&self, coins: &[Coin]) -> Result<Vec<(Coin, bool)>> {
+        let scope = |coin: &Coin| name(&coin.to_input()).0;
         let (mut coins, mut states) = (coins.to_vec(), Vec::new());
-        coins.sort_by_key(|coin| coin.id);
-        for coins in coins.chunk_by(|one, next| one.id == next.id).flat_map(|coins| coins.chunks(ARRAY_ITEMS_MAX)) {
+        coins.sort_by_cached_key(scope);
+        for coins in coins.chunk_by(|one, next| scope(one) == scope(next)).flat_map(|it| it.chunks(ARRAY_ITEMS_MAX)) {
             let ys = coins.iter().map(|coin| serial(&coin.secret)).collect();
-            let request = StatusRequest { ys, keyset: Some(coins[0].id), receipts: false };
+            let request = StatusRequest { ys, keyset: scope(&coins[0]), receipts: false };
             states.extend(self.treasury.ask(|core| core.client.status(&request))?.iter().map(Option::is_some));
         }
         Ok(coins.into_iter().zip(states).collect())
-    }
-
-    /// Runs take turns, so that two for one token print the same new one.
-    fn take_turn(&self) -> Result<File> {
-        fs::DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
-        File::open(self.path.parent().context("the treasury's key is in no folder")?)?.sync_all()?;
-        let turn = File::open(&self.path).with_context(|| format!("cannot open {}", self.path.display()))?;
-        if turn.try_lock().is_err() {
-            eprintln!("waiting for another `tallow treasury redeem` in {}", self.path.display());
-            turn.lock()?;
-        }
-        Ok(turn)
     }
 
     fn tell(&self, coins: &[Coin], fate: &str) {

@@ -27,7 +27,12 @@ pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     }
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;
-    operator.change(CorrectDeposits::default()).context("the totals of deposits are not corrected yet; run this again")
+    operator
+        .change(CorrectDeposits::default())
+        .context("the totals of deposits are not corrected yet; run this again")?;
+    // The bank takes no redemption during the hold, so these come after it.
+    crate::treasury_attempts::repeat_redemptions(&operator.folder)
+        .context("the redemptions in treasury/redeemed/ are not all repeated yet; run this again")
 }
 
 /// Notes the hold that `recover` is about to report. A full disk must not make a recovery look failed.

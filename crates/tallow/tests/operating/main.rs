@@ -40,6 +40,7 @@ mod powers;
 mod proxies;
 mod public;
 mod recover;
+mod redemptions;
 mod refused_plans;
 mod remedies;
 mod restarts;

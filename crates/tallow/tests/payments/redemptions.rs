@@ -5,9 +5,11 @@ use crate::user::{PROGRAM, Reply};
 use serde_json::{Value, json};
 use std::process::Command;
 use std::time::{Duration, Instant};
-use tallow_cashu::token::Token;
-use tallow_cashu::{KeysetId, StatusRequest, SwapResponse};
-use tallow_wallet::{Client, Swap, random, serial};
+use tallow_cashu::lock::{Condition, Witness, secret_digest};
+use tallow_cashu::token::{Coin, Token};
+use tallow_cashu::{Hex, KeysetId, StatusRequest, SwapResponse};
+use tallow_curve::schnorr::SecretKey;
+use tallow_wallet::{Client, Output, Swap, random, serial};
 
 /// A bank whose coins of today end soon, and whose later ones last.
 struct Ageing {
@@ -41,8 +43,10 @@ impl Ageing {
     }
 
     fn redeem(&self, token: &str) -> Reply {
-        let mut command = Command::new(PROGRAM);
-        command.args(["treasury", "redeem", token]).current_dir(self.town.path("bank")).output().unwrap().into()
+        let (mut command, file) = (Command::new(PROGRAM), tempfile::NamedTempFile::new().unwrap());
+        std::fs::write(&file, token).unwrap();
+        command.args(["treasury", "redeem", "--file"]).arg(file.path());
+        command.current_dir(self.town.path("bank")).output().unwrap().into()
     }
 
     fn money(&self) -> Value {
@@ -129,7 +133,72 @@ fn a_redemption_whose_answer_was_lost_is_found_by_the_next_run() {
     // This is all that a run has left if it got no answer, or a false one.
     let file = std::fs::read_dir(path).unwrap().next().unwrap().unwrap().path();
     let mut saved: Value = std::fs::read_to_string(&file).unwrap().parse().unwrap();
-    saved["coins"].take();
+    saved["reply"].take();
     std::fs::write(file, saved.to_string()).unwrap();
     assert_eq!((bank.redeem(&token).out, &bank.money()["redeemed"]), (first, &json!(21)));
+}
+
+/// A token with a coin of 1 sat for each secret, at a bank with a fee of 1 sat for each ten coins.
+fn token_with(town: &Town, secrets: impl IntoIterator<Item = String>) -> Token {
+    let (client, secrets) = (Client::new(std::slice::from_ref(&town.url), None).unwrap(), Vec::from_iter(secrets));
+    let mut token: Token = town.issue(secrets.len() as u64 + 1).parse().unwrap();
+    token.resolve(&Vec::from_iter(client.keysets().into_result().unwrap().iter().map(|it| it.id))).unwrap();
+    let keyset = client.active_keyset().into_result().unwrap();
+    let outputs = secrets.into_iter().map(|secret| Output::new(keyset.info.id, 1, secret, random())).collect();
+    let swap = Swap::new(token.coins.iter().map(Coin::to_input).collect(), outputs);
+    Token { coins: client.swap(&swap, &keyset).into_result().unwrap(), ..token }
+}
+
+fn payee() -> SecretKey {
+    SecretKey::new(&[5; 32]).unwrap()
+}
+
+/// A lock that names no coin, as a stock wallet makes it.
+fn locked_secret() -> String {
+    Condition::to_key(Hex(payee().public())).to_secret(&[7; 32]).unwrap()
+}
+
+fn signed(coin: &Coin) -> Coin {
+    Coin { witness: Some(Witness::new(&secret_digest(&coin.secret), &[&payee()], None).to_json()), ..coin.clone() }
+}
+
+fn amounts(reply: &Reply) -> Vec<u128> {
+    reply.out.lines().map(|line| line.parse::<Token>().unwrap().amount()).collect()
+}
+
+/// ember-1
+#[test]
+fn a_payer_is_not_shown_the_token_that_its_payee_was_given() {
+    let secrets = [locked_secret(), "paid".into(), "kept".into()];
+    let (bank, token) = Ageing::start("--retry-window=1h", |town| token_with(town, secrets));
+    bank.await_end(true);
+    let redeem = |coins: &[Coin]| bank.redeem(&Token { coins: coins.into(), ..token.clone() }.to_string());
+    let [locked, paid, kept] = token.coins.clone().try_into().unwrap();
+    for coin in [signed(&locked), paid.clone()] {
+        assert_eq!(amounts(&redeem(&[coin])), [1]);
+    }
+    assert_eq!(redeem(std::slice::from_ref(&locked)).status, 3, "a lock was passed without its witness");
+    assert_eq!(amounts(&redeem(&[paid, kept])), [1]);
+}
+
+/// ember-4
+#[test]
+fn a_coin_that_is_refused_hides_no_new_token_and_a_twin_holds_up_no_other_coin() {
+    let (bank, (large, twinned)) = Ageing::start("--retry-window=1h", |town| {
+        (token_with(town, (0..1000).map(|n| format!("{n:04}"))), token_with(town, [locked_secret(), "good".into()]))
+    });
+    bank.await_end(true);
+    let forged = Coin { secret: "forged".into(), ..large.coins[0].clone() };
+    let reply = bank.redeem(&Token { coins: [&large.coins[..], &[forged]].concat(), ..large }.to_string());
+    assert!(reply.status == 0 && amounts(&reply) == [1000] && reply.remarks.contains("1 sat is not"), "{reply:?}");
+
+    // A wallet's own swap pays a fee, which a redemption does not take.
+    let keyset = bank.client.active_keyset().into_result().unwrap();
+    let with_fee = Swap::exchange(&twinned.coins, keyset.info.id, 1, random);
+    assert_eq!(bank.redeem(&json!(with_fee.request()).to_string()).status, 1);
+
+    let twin = signed(&token_with(&bank.town, [locked_secret()]).coins[0]);
+    bank.client.swap(&Swap::exchange(&[twin], keyset.info.id, 0, random), &keyset).into_result().unwrap();
+    let coins = vec![signed(&twinned.coins[0]), twinned.coins[1].clone()];
+    assert_eq!(amounts(&bank.redeem(&Token { coins, ..twinned }.to_string())), [1]);
 }

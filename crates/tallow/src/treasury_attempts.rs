@@ -1,0 +1,123 @@
+//! The treasury's own record of redemptions, which has a file for each in `treasury/redeemed/`, for ever.
+//!
+//! The secrets of new coins are saved before they are sent and are never deleted, so neither a crash nor a gateway's false
+//! refusal can lose them. A loss can take the bank's record of a redemption. These files then keep its coins from being paid
+//! again, and let it be recorded anew.
+
+use crate::treasury_mark::Treasury;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+use sha2::{Digest as _, Sha256};
+use std::fs::{self, File};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::PathBuf;
+use tallow_cashu::token::Coin;
+use tallow_cashu::{BlindedMessage, Digest, Hex, Proof, SwapResponse};
+use tallow_client::{Failure, Keyset, Output, Swap};
+use tallow_setup::{BankFolder, write_atomically};
+
+/// A redemption that may have been sent.
+#[derive(Serialize, Deserialize)]
+pub struct Attempt {
+    pub inputs: Vec<Proof>,
+    pub outputs: Vec<BlindedMessage>,
+    /// It is absent if the holder brought the outputs.
+    pub minting: Option<Minting>,
+    /// The bank's answer, once it has cleared. From then on the holder may have been paid.
+    pub reply: Option<SwapResponse>,
+}
+
+/// The new coins that the treasury makes for the holder of a token.
+#[derive(Serialize, Deserialize)]
+pub struct Minting {
+    /// The [`digest`] of all the old token's coins. No other token is shown the new ones.
+    pub token: Digest,
+    pub secrets: Vec<Output>,
+    pub keyset: Keyset,
+}
+
+/// Names a value by the hash of its JSON.
+pub fn digest(value: &impl Serialize) -> Result<Digest> {
+    Ok(Hex(Sha256::digest(serde_json::to_vec(value)?).into()))
+}
+
+impl Attempt {
+    /// The new coins, if it has cleared and the treasury made its outputs.
+    pub fn coins(&self) -> Result<Vec<Coin>, Failure> {
+        let (Some(minting), Some(reply)) = (&self.minting, &self.reply) else { return Ok(Vec::new()) };
+        let coins = Swap::new(Vec::new(), minting.secrets.clone()).finish(&minting.keyset, &reply.signatures);
+        coins.map_err(|bad| Failure::Unknown(bad.to_string()))
+    }
+}
+
+/// The folder of attempts. Runs take turns at it, so that two for one token print the same new one.
+pub struct Attempts<'a> {
+    treasury: &'a Treasury,
+    path: PathBuf,
+    _turn: File,
+}
+
+fn path_in(folder: &BankFolder) -> PathBuf {
+    folder.treasury_key_path().with_file_name("redeemed")
+}
+
+impl<'a> Attempts<'a> {
+    pub fn open(treasury: &'a Treasury, folder: &BankFolder) -> Result<Self> {
+        let path = path_in(folder);
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        File::open(path.parent().context("the treasury's key is in no folder")?)?.sync_all()?;
+        let turn = File::open(&path).with_context(|| format!("cannot open {}", path.display()))?;
+        if turn.try_lock().is_err() {
+            eprintln!("waiting for another `tallow treasury redeem` in {}", path.display());
+            turn.lock()?;
+        }
+        Ok(Self { treasury, path, _turn: turn })
+    }
+
+    /// The saved attempts that pass a test.
+    pub fn find(&self, is_wanted: impl Fn(&Attempt) -> bool) -> Result<Vec<Attempt>> {
+        let mut paths = fs::read_dir(&self.path)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
+        // A write that was interrupted leaves a file without this ending.
+        paths.retain(|path| path.extension().is_some_and(|it| it == "json"));
+        paths.sort();
+        let mut found = Vec::new();
+        for path in paths {
+            let attempt = fs::read(&path).map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?));
+            found.extend(Some(attempt.with_context(|| format!("cannot read {}", path.display()))?).filter(&is_wanted));
+        }
+        Ok(found)
+    }
+
+    pub fn save(&self, attempt: &Attempt) -> Result<()> {
+        let name = digest(&(&attempt.inputs, &attempt.outputs))?;
+        Ok(write_atomically(&self.path.join(format!("{name}.json")), &serde_json::to_vec(attempt)?)?)
+    }
+
+    /// Sends an attempt, and saves its first answer. One that has cleared is sent too, since the bank may have lost it.
+    pub fn send(&self, attempt: &mut Attempt) -> Result<(), Failure> {
+        match (self.treasury.ask(|core| core.redeem(&attempt.inputs, &attempt.outputs)), &attempt.reply) {
+            (Err(Failure::Refused(refused)), Some(_)) => {
+                eprintln!("warning: the bank has lost a redemption, and cannot record it again: {refused}");
+                Ok(())
+            }
+            (answer, Some(_)) => answer.map(drop),
+            (answer, None) => {
+                attempt.reply = Some(answer?);
+                attempt.coins()?;
+                let unsaved = |error| Failure::Unknown(format!("it is redeemed, but that cannot be noted: {error:#}"));
+                self.save(attempt).map_err(unsaved)
+            }
+        }
+    }
+}
+
+/// Sends again each redemption that has cleared and is noted in `treasury/`, if that is here.
+pub fn repeat_redemptions(folder: &BankFolder) -> Result<()> {
+    if !path_in(folder).try_exists()? {
+        return Ok(());
+    }
+    let treasury = Treasury::open(folder)?;
+    let attempts = Attempts::open(&treasury, folder)?;
+    let cleared = attempts.find(|attempt| attempt.reply.is_some())?;
+    Ok(cleared.into_iter().try_for_each(|mut attempt| attempts.send(&mut attempt))?)
+}

@@ -1,0 +1,85 @@
+//! Redemptions of expired coins, across a loss.
+
+use crate::bank::{Bank, exchange, read_token, tallow, until};
+use crate::pooling::{await_alarms, recover};
+use crate::rig::Rig;
+use crate::treasury::money;
+use crate::treasury_losses::{accept, restore};
+use rustix::process::Signal;
+use serde_json::json;
+use tallow_cashu::StatusRequest;
+use tallow_cashu::token::{Coin, Token};
+use tallow_wallet::{Swap, random, serial};
+
+/// Starts a bank, and issues a coin of each amount. Those expire after this time, and all later coins last.
+fn with_short_coins<const N: usize>(life: &str, amounts: [u64; N]) -> (Rig, [Token; N]) {
+    let rig = Rig::new(&["--epoch=5s", &format!("--spendable={life}"), "--retry-window=1h"]);
+    let tokens = amounts.map(|amount| read_token(&rig.client(), &rig.run(&["issue", &amount.to_string()])));
+    rig.edit_plan(|plan| plan.replace("\"5s\"", "\"1h\"").replace(&format!("\"{life}\""), "\"10h\""));
+    rig.run(&["apply", "--overwrite"]);
+    rig.run(&["rotate", "seed"]);
+    (rig, tokens)
+}
+
+fn await_expiry(bank: &Bank, tokens: &[Token]) {
+    until("the coins to expire", || {
+        let listed = bank.client().keysets().into_result().unwrap();
+        tokens.iter().all(|token| listed.iter().any(|it| it.id == token.coins[0].id && it.expired))
+    });
+}
+
+/// A swap of these coins for new outputs, as a holder would send it.
+fn swap_of(bank: &Bank, coins: &[Coin]) -> String {
+    let keyset = bank.client().active_keyset().into_result().unwrap();
+    json!(Swap::exchange(coins, keyset.info.id, coins.iter().map(|it| it.amount).sum(), random).request()).to_string()
+}
+
+/// ember-2
+#[test]
+fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
+    let (mut rig, tokens) = with_short_coins("15s", [1, 2]);
+    await_expiry(&rig, &tokens);
+    let backup = rig.back_up("all");
+    let requests = [tokens[0].to_string(), swap_of(&rig, &tokens[1].coins)];
+    let redeem_all = |bank: &Bank| requests.each_ref().map(|it| bank.run(&["treasury", "redeem", it]));
+    let first = redeem_all(&rig);
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
+
+    // The bank has forgotten both, but the treasury has not. So each is refused in its other form.
+    for request in [swap_of(&rig, &tokens[0].coins), tokens[1].to_string()] {
+        assert_eq!(tallow(rig.dir(), &["treasury", "redeem", &request]).status.code(), Some(3));
+    }
+    rig.run(&["resume-mints"]);
+    let ys = tokens.iter().map(|token| serial(&token.coins[0].secret)).collect();
+    let states = rig.client().status(&StatusRequest { ys, keyset: None, receipts: false }).into_result().unwrap();
+    assert!(states.iter().all(Option::is_some), "a coin that was paid for is unspent");
+    assert_eq!(redeem_all(&rig), first);
+    let books = money(&rig);
+    assert_eq!([&books["redeemed"], &books["outstanding"]], [3, 3]);
+}
+
+#[test]
+#[ignore = "known bug: ember-5"]
+#[should_panic(expected = "the books do not show")]
+fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
+    let (mut rig, tokens) = with_short_coins("45s", [1, 2]);
+    let backup = rig.back_up("a b");
+    rig.await_health();
+    exchange(&rig.client(), &tokens[0].coins).into_result().unwrap();
+    rig.run(&["audit"]);
+    rig.end("c", Signal::TERM);
+    rig.power_off("c");
+    rig.put_back(&backup, "a b");
+    rig.start("a b");
+    recover(&rig, &[]);
+    rig.run(&["resume-mints"]);
+    crate::bank::confirm_time(rig.dir());
+    await_expiry(&rig, &tokens);
+    rig.run(&["treasury", "redeem", &tokens[0].to_string()]);
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    rig.await_health();
+    assert_eq!(money(&rig)["deficit"], 1, "the books do not show that a coin was honoured twice");
+}
