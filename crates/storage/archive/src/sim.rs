@@ -25,6 +25,8 @@ pub enum Condition {
     Overwrites,
     /// Every listing is empty.
     ListsNothing,
+    /// Every listing fails.
+    FailsToList,
 }
 
 /// Its clones share its objects.
@@ -45,6 +47,8 @@ struct State {
     calls: u64,
     condition: Condition,
     latency: Duration,
+    /// What each job takes on top of that, by machine.
+    delays: BTreeMap<u32, Duration>,
     time: Option<Duration>,
 }
 
@@ -96,6 +100,11 @@ impl SimBucket {
     /// Sets how long each job that uses it takes.
     pub fn set_latency(&self, latency: Duration) {
         self.lock().latency = latency;
+    }
+
+    /// Has each job of this machine take so much longer.
+    pub fn delay(&self, machine: u32, delay: Duration) {
+        self.lock().delays.insert(machine, delay);
     }
 
     /// Gives it an independent clock, which shows this time until it is set again.
@@ -201,6 +210,9 @@ impl Bucket for SimBucket {
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {
         let (state, prefix) = (self.reach()?, format!("{folder}/"));
+        if state.condition == Condition::FailsToList {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         let inside = state.objects.range(prefix.clone()..).map_while(|(name, _)| name.strip_prefix(&prefix));
         let inside = inside.filter(|_| state.condition != Condition::ListsNothing);
         Ok(BTreeSet::from_iter(inside.filter_map(|rest| rest.split('/').next())).into_iter().map(Into::into).collect())
@@ -216,6 +228,7 @@ impl Bucket for SimBucket {
     }
 
     fn latency(&self) -> Option<Duration> {
-        Some(self.lock().latency)
+        let state = self.lock();
+        Some(state.latency + state.delays.get(&self.2).copied().unwrap_or_default())
     }
 }

@@ -77,8 +77,9 @@ impl Health {
         self.lag > LAG_MAX
     }
 
-    pub fn is_hopeless(&self) -> bool {
-        self.is_failing() || self.is_late()
+    /// Whether a query should not wait for the next write. A leader that knows where to write needs no look for that.
+    pub fn is_hopeless(&self, has_cursor: bool) -> bool {
+        self.write_error.is_some() || self.look_error.is_some() && !has_cursor || self.is_late()
     }
 }
 
@@ -133,6 +134,9 @@ impl Shipper {
         }
         let url = self.archive.as_ref()?.url();
         let what = match (write_error.as_ref().or(look_error.as_ref()), incident) {
+            (Some(error), _) if !self.health.is_hopeless(self.cursor.is_some()) => {
+                format!("cannot be listed from here: {error}")
+            }
             (Some(error), _) if group.is_elected() || is_awaited => format!("cannot be used, so {waits}: {error}"),
             (Some(error), _) => {
                 format!("cannot be used from here, so {waits} if no other sequencer can use it: {error}")

@@ -1,6 +1,6 @@
 //! A leader that cannot archive hands over to a sequencer that can, and to no other (field-11).
 
-use crate::archive::{archived_keys, bank, clears, is_archived, sorted};
+use crate::archive::{alarms, archived_keys, bank, clears, is_archived, sorted};
 use crate::at_risk::limited_bank;
 use crate::rig::{Rig, VOTERS, keys_of, ms};
 use tallow_archive::Condition;
@@ -101,4 +101,31 @@ fn the_first_leader_after_a_recovery_hands_over_too() {
         rig.recover_from(one, [one, other]);
         assert!(clears(&mut rig, 1, 8000), "the recovery does not end with seed {seed}");
     }
+}
+
+/// Such a leader is not stuck, and so keeps the lead (dusk-2).
+#[test]
+fn a_leader_that_writes_answers_the_core_system_though_its_listings_fail() {
+    let (mut rig, bucket) = bank(4);
+    rig.run(ms(1000));
+    bucket.set_condition(Condition::FailsToList);
+    rig.run(ms(12_000));
+    for n in 0..5 {
+        rig.commit(n..n + 1);
+        assert_eq!(is_archived(&mut rig, 500), Some(true));
+        assert_eq!(archived_keys(&bucket.undamaged()), sorted(keys_of(0..n + 1)));
+    }
+    assert!(alarms(&mut rig).contains("cannot be listed"));
+}
+
+#[test]
+#[ignore = "known bug: dusk-3"]
+#[should_panic(expected = "the core system still waits")]
+fn a_leader_whose_way_to_the_bucket_is_slow_hands_over() {
+    let (mut rig, bucket) = bank(5);
+    rig.run(ms(1000));
+    bucket.delay(rig.leader(), ms(5000));
+    rig.run(ms(60_000));
+    rig.commit(0..1);
+    assert_eq!(is_archived(&mut rig, 3000), Some(true), "the core system still waits");
 }
