@@ -39,5 +39,5 @@ The same steps under the new rule end with the same 1,520, fees of 14 and a defi
 ## Costs
 
 - Another history's fees show as `unmatched`, and not as income. They also lower `deficit`, so `honoured_twice` is shown apart.
-- Records that are lost for good hide pooled ones of the same keyset, whichever came first. The books are then lower bounds.
+- Records that are lost for good hide pooled ones of the same keyset, whichever came first. A spend that is lost whole and retried is [counted twice](bugs/quake-1-a-lost-spend-counts-twice.md).
 - A payment tests one more bit, and looks up its keyset in a map that is empty until a recovery.

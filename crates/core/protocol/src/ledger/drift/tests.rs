@@ -141,6 +141,20 @@ fn outputs_that_are_pooled_after_their_inputs_leave_no_fee_and_no_deficit() {
     }
 }
 
+/// With no record left, the retry is an ordinary claim. A backup that is pooled afterwards has the same records.
+#[test]
+#[ignore = "known bug: quake-1"]
+#[should_panic(expected = "the books count one melt twice")]
+fn a_melt_that_is_lost_whole_and_retried_counts_once_when_its_backup_is_pooled() {
+    let ((mut ledger, funding), (melt, ..)) = (funded(), spend(1));
+    ledger.apply_claim(&melt);
+    let before = shown(&ledger);
+    pool(&mut ledger, &funding);
+    ledger.apply_claim(&melt);
+    pool(&mut ledger, &[funding, melt.writes.to_vec()].concat());
+    assert_eq!(shown(&ledger), before, "the books count one melt twice");
+}
+
 /// For a fee of 1 each, a fork swapped 63 coins of 2, and one of 64 that is spent here too (trail-9).
 #[test]
 fn fees_hide_no_coin_that_was_honoured_twice() {

@@ -118,7 +118,7 @@ pub struct RecoveryReport {
     pub awaits_recount: bool,
     /// Whether `loss` is nothing only on the word of stores whose records have not passed a recount since.
     pub is_unchecked: bool,
-    /// The value that has been honoured twice in all, if the command has raised the books.
+    /// The value that has been honoured twice in all, or can be, if the command has raised the books.
     pub deficit: Option<u128>,
     /// What came of `--accept-loss` in a run that found no new loss.
     pub accepted: Option<Raised>,

@@ -167,7 +167,7 @@ impl RecoveryReport {
             (!self.missed.is_empty() && !is_done).then(|| format!("To do without them, give `--accept-loss` at least {}.", self.unrecorded.max(1))),
             (self.may_be_restored && self.ending == Ending::Declined).then(|| "If no disk was restored, add `--disks-are-current`.".into()),
             self.awaits_recount.then(|| RECOUNT_DUE.into()),
-            self.deficit.filter(|it| *it > 0).map(|it| format!("Coins worth {} have been honoured twice. The books show that as `honoured_twice` or `deficit`.", show(it, &self.unit))),
+            self.deficit.filter(|it| *it > 0).map(|it| format!("Coins worth {} have been honoured twice, or can be. The books show that as `honoured_twice` or `deficit`.", show(it, &self.unit))),
             self.last_payout.filter(|_| is_done).map(|last| format!("Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again.")),
         ];
         [lead]

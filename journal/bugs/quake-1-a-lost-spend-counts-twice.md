@@ -1,0 +1,18 @@
+# quake-1: a spend that a loss took whole is counted twice
+
+**Found by** a tester of recovery (a model), with random stories on real processes. It is open. No coin or payout is lost.
+
+**Steps.** Melt 512 of 1,024. Put every store back to a backup from before that and from before the logs' start, and accept the loss. Retry the melt. Then recover with a `--store-backup` that has it.
+
+**How it showed.** The books had 0 outstanding and 1,024 of payouts, for a true 512 of each, and `audit --recount` passed. With the backup pooled before the retry they were right.
+In another story, deposits that were reported again hid 6,050 of the 20,265 in payouts, since those were pooled later. The manual had called the figures lower bounds, in any order.
+
+**Cause.** With no record left, the retry is an ordinary claim. The first count stays as negative [drift](../drift.md), which looks like a record that is lost for good.
+
+**Why the retry must be counted.** Take two runs in which a melt of one coin is lost whole. In the first that melt is sent again. In the second it was for another quote of the same amount, which the core system has paid too.
+The bank has the same books and records in both, and gets the same request. Only the second has two payouts.
+
+**What could still be done.** That proof ends once a backup with every lost record is pooled, since whatever drift is then negative was counted twice. But no recovery knows today that it has them all, and the
+ledger would have to take back fees and payouts, which nothing else does. Old entries must also replay alike. We left it, and the manual now says to give every backup before payments clear.
+
+**Test.** `a_melt_that_is_lost_whole_and_retried_counts_once_when_its_backup_is_pooled` is expected to fail.
