@@ -39,6 +39,9 @@ pub struct Event {
     pub memo: Option<String>,
     /// Another copy of the wallet did it, or may have, and this one has only learnt of it.
     pub by_copy: bool,
+    /// It is `by_copy`, and its fee is no guess. Releases up to 0.6.0 wrote 0 for a fee that they did not know.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    knows_copys_fee: bool,
 }
 
 /// The kinds of event.
@@ -101,6 +104,9 @@ impl Shop<'_> {
             return Err(Error::Cursor);
         }
         let mut events: Vec<Event> = self.rows.list(Table::Events, &start, limit)?;
+        for event in events.iter_mut().filter(|event| event.by_copy && !event.knows_copys_fee) {
+            event.fee.take_if(|fee| *fee == 0);
+        }
         // A payment that a scan has rebuilt gets its names only when it is asked for again.
         for event in events.iter_mut().filter(|event| event.name.is_none() && matches!(event.key, Key::Out(_))) {
             if let Some(Order { name, task: Task::Pay(payment), .. }) = self.order(event.key)? {
@@ -135,7 +141,40 @@ impl Shop<'_> {
         let time = self.memory.facts.now().max(order.began_at);
         let refund = if let Task::Pay(payment) = &order.task { payment.refund.clone() } else { None };
         self.memory.changes.insert(key);
-        let event = Event { cursor, time, key, name, refund, kind, amount, fee, memo, by_copy };
+        let knows_copys_fee = by_copy && fee.is_some();
+        let event = Event { cursor, time, key, name, refund, kind, amount, fee, memo, by_copy, knows_copys_fee };
         self.rows.put(Table::Events, &number.to_be_bytes(), &event)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Seed, Settings, Wallet};
+    use serde_json::json;
+    use tallow_cashu::Hex;
+
+    /// purse-2
+    #[test]
+    fn a_fee_that_release_0_6_0_guessed_is_unknown() {
+        let folder = tempfile::tempdir().unwrap();
+        let fill = |turn: &mut crate::Turn| {
+            let (seed, receipt_key) = (Seed(Hex([1; 64])), Hex([2; 33]));
+            let shop =
+                &mut turn.add_shop("cafe", Settings { mint: "".into(), unit: "sat".into(), receipt_key, seed })?;
+            let key = Key::In(Hex([3; 12]));
+            for (number, (fee, by_copy)) in (1u64..).zip([(0, true), (2, true), (0, false)]) {
+                let row = json!({
+                    "cursor": { "number": number, "run": 1 }, "time": 1, "key": key, "name": null, "kind": "paid",
+                    "amount": 21, "fee": fee, "memo": null, "by_copy": by_copy,
+                });
+                shop.rows.put(Table::Events, &number.to_be_bytes(), &row)?;
+            }
+            shop.record(key, &Order::new(None, 1, Task::Refresh), EventKind::Paid, Sums::by_copy(21u64, Some(0)))?;
+            let fees = Vec::from_iter(shop.events(None, 10)?.iter().map(|event| event.fee));
+            assert_eq!(fees, [None, Some(2), Some(0), Some(0)]);
+            Ok(())
+        };
+        Wallet::create(&tallow_disk::OsDisk::new(folder.path()).unwrap(), [4; 32], fill).unwrap();
     }
 }
