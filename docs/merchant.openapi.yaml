@@ -472,6 +472,7 @@ components:
         price: { type: string }
         refund: { type: [string, "null"] }
         unspent: { const: true, description: A preview has it if the bank has not taken the token. }
+        ticketless: { const: true, description: "Release 0.6.0 or earlier ordered it. Ask for its refund without a `ticket`, so that its old links find the same token." }
         message: { type: string, description: "The limit, pause or freeze that would hold that payout up, in words for the customer." }
 
     Events:

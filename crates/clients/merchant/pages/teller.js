@@ -123,6 +123,8 @@ async function payOut(claim) {
   if (claim.refund !== payout.refund) {
     forget();
     claim.refund = payout.refund;
+    // Every link of one payout must lead to the same token.
+    if (payout.ticketless) delete claim.ticket;
     history.replaceState(null, "", (link = linkTo(claim)));
   }
   keep(`Payout of ${payout.price}`);
@@ -138,6 +140,7 @@ onCopy("copy-token", () => element("minted").value);
 onSubmit("top-up", async () => goTo({ amount: parseAmount(element("amount").value) }, newTicket()));
 onSubmit("payout", async () => {
   const [token, destination] = [element("token").value, element("destination").value.trim()];
+  if (!destination) throw new Error("Write the account to pay.");
   // The same ticket makes this the same payout, in case an earlier click has ordered that.
   goTo({ token, destination }, linksOf(token).map((href) => read(href).ticket).find(Boolean) ?? newTicket());
 });

@@ -260,6 +260,36 @@ fn every_link_of_one_payout_gives_the_same_refund() {
     assert_eq!(screens[0].read("minted"), screens[1].read("minted"));
 }
 
+/// purse-1
+#[test]
+#[ignore = "needs Chromium"]
+fn a_link_of_release_0_6_0_gives_its_refund_though_the_token_was_pasted_again() {
+    let (market, teller) = with_teller();
+    let token = crate::teller::pay_out_without_ticket(&market).to_string();
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    let mut pasted = Screen::open(&teller, SCREENS[1]);
+    pasted.browser.shows("Cash out");
+    pasted.submit("payout", &[("token", &token), ("destination", "account 7")]);
+    pasted.browser.shows("came back");
+
+    let mut bookmark = Screen::open(&format!("{teller}#token={token}&destination=account+7"), SCREENS[1]);
+    bookmark.browser.shows("account 7");
+    until("an outcome", || bookmark.read("minted") != "" || bookmark.read("problem") != "");
+    assert_eq!(bookmark.read("minted"), pasted.read("minted"));
+}
+
+/// purse-3
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_asks_for_an_account_in_place_of_spaces() {
+    let (market, teller) = with_teller();
+    let mut screen = Screen::open(&teller, SCREENS[1]);
+    screen.browser.shows("Cash out");
+    screen.submit("payout", &[("token", &market.issue(64).to_string()), ("destination", "  ")]);
+    assert_eq!(screen.url(), teller);
+    screen.browser.shows("Write the account to pay.");
+}
+
 /// screen-5
 #[test]
 #[ignore = "needs Chromium"]

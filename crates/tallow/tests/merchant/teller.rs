@@ -33,15 +33,19 @@ fn mint_unsigned(market: &Market, quote: MintQuote) -> Outcome<tallow_wallet::An
 }
 
 /// Release 0.6.0 derived a payout's quote from its token alone (assay-4).
-#[test]
-fn a_payout_from_before_tickets_can_be_repeated_and_refunded() {
-    let (market, till) = with_teller();
+pub fn pay_out_without_ticket(market: &Market) -> Token {
     let token = market.issue(64);
     let password = nonce(token.coins[0].secret.as_bytes(), "Tallow_TellerPayout_v1");
     let quote = MeltQuote::with_password(64, "account 7".into(), password);
     let melt = MeltRequest { quote, inputs: vec![token.coins[0].to_input()], outputs: None };
     market.client.perform(&Call::Melt(melt)).into_result().unwrap();
+    token
+}
 
+#[test]
+fn a_payout_from_before_tickets_can_be_repeated_and_refunded() {
+    let (market, till) = with_teller();
+    let token = pay_out_without_ticket(&market);
     let mut order = json!({ "token": token.to_string(), "destination": "account 7" });
     let payout = till.ok("POST", "/teller/cafe/payout", order.clone());
     order["ticket"] = json!(TICKET);

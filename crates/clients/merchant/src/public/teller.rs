@@ -110,6 +110,9 @@ pub struct PayoutView {
     /// A preview has found the token unspent.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     unspent: bool,
+    /// An earlier release ordered it, so its links have no ticket, and find only a token that was made without one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    ticketless: bool,
     /// What would hold that payout up, in words for the customer.
     #[serde(skip_serializing_if = "Option::is_none")]
     message: Option<Box<str>>,
@@ -318,7 +321,7 @@ impl Teller {
             let no_ticket = || Code::InvalidRequest.because("a new payout needs a `ticket`").saying(START_AGAIN);
             let (_, refund) = own.ok_or_else(no_ticket)?;
             let message = hindrance().and_then(|it| it.message);
-            return Ok(PayoutView { amount, price, refund, unspent: true, message });
+            return Ok(PayoutView { amount, price, refund, unspent: true, ticketless: false, message });
         }
         let input = |coin: &Coin| match coin.recoup().filter(|_| keyset_of(coin).is_some_and(|info| info.revoked)) {
             Some(backing) => tallow_cashu::Proof { backing, ..coin.to_input() },
@@ -331,7 +334,8 @@ impl Teller {
             match self.client.perform(&Call::Melt(MeltRequest { quote, inputs, outputs: None })).into_result() {
                 Ok(Answer::MeltQuote(melted)) => {
                     let refund = melted.refund.or(refund).ok_or_else(not_known_yet)?;
-                    return Ok(PayoutView { amount, price, refund, unspent: false, message: None });
+                    let ticketless = refund.pubkey.is_none();
+                    return Ok(PayoutView { amount, price, refund, unspent: false, ticketless, message: None });
                 }
                 Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {}
                 Err(Failure::Refused(refusal)) => {
