@@ -96,21 +96,24 @@ def run_in_python(marks: list[Mark]) -> bool:
 
 
 def compare_with_page(marks: list[Mark]) -> Iterator[str]:
+    """Each row of the known issues links to a file in the journal, which names the marked tests of those bugs."""
     section = (ROOT / PAGE).read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
     described: set[str] = set()
-    for lines in re.findall(r"(?ms)^- (.*?)(?=^- |^#|\Z)", section):
-        item = " ".join(lines.split())
-        heading = re.match(rf"\*\*({ID}(?:, {ID})*)\W?\*\*", item)
-        if heading is None:
-            yield f"This known issue does not begin with its ids in bold: {lines.splitlines()[0]}"
-            continue
-        ids = set(heading[1].split(", "))
-        described |= ids
-        tests = [mark.test for mark in marks if ids.intersection(mark.ids)]
-        if not tests and not re.search("No sure test|No test yet", item):
-            yield f"{heading[1]} is in {PAGE}, but has no marked test."
-        if tests and not any(f"`{test}`" in item for test in tests):
-            yield f"{PAGE} does not name the test of {heading[1]}, `{tests[0]}`."
+    for row in re.findall(r"(?m)^\| (?!If you \|).*", section):
+        links = re.findall(rf"\[({ID}(?:, {ID})*)\]\((journal/[^)#]+)", row)
+        if not links:
+            yield f"This known issue links no id to the journal: {row}"
+        for names, file in links:
+            ids = set(names.split(", "))
+            described |= ids
+            if not (ROOT / file).exists():
+                yield f"{PAGE} links {names} to {file}, which does not exist."
+                continue
+            text = " ".join((ROOT / file).read_text().split())
+            tests = [mark.test for mark in marks if ids.intersection(mark.ids)]
+            if not tests and not re.search("No sure test|No test yet", text):
+                yield f"{names} is in {PAGE}, but has no marked test, and {file} does not say why."
+            yield from (f"{file} does not name `{test}`, a test of {names}." for test in tests if test not in text)
     places = {bug: mark.file for mark in marks for bug in mark.ids}
     for bug in sorted(places.keys() - described):
         yield f"{bug} has a test in {places[bug]}, but is not in {PAGE}."
