@@ -1,6 +1,6 @@
 //! A wallet and a merchant's server that release 0.6.0 left with work under way open whole, and no retry pays twice.
 //!
-//! `fixtures/write.py` made the archive, and says what each has done. Never remove it.
+//! `fixtures/write_shop.py` made the archive, and says what each has done. Never remove it.
 
 use crate::calls::with;
 use crate::money_out::read_token;
