@@ -11,3 +11,5 @@
 
 By reading, the last has this cause if the signers' disks are slow too. A signer answers nothing once a write of its marks has taken 2 s, since it would forget what it met. So it does stop for much of each sync, and its own row in `status` says so.
 No fix was tried, for that or for `/ready`.
+
+**No sure test:** it depends on timing.

@@ -18,4 +18,4 @@ Two more runs failed in 19 plays, while other work starved them, so that payment
 
 **Cost.** Most scenarios no longer meet a real disk's delays in CI, so a second reader (a model) found the check less strict. `leader` was put back on the disk for that reason. A pause of the whole machine still fails a run.
 
-**Test.** None. CI now repeats each failed scenario's name, seed and reasons at the end of its output.
+**No sure test.** CI now repeats each failed scenario's name, seed and reasons at the end of its output.

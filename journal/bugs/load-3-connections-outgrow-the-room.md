@@ -45,3 +45,5 @@ that [rooms](../rooms.md) replaced, but on pings, which wait for no commit. Late
 while the link is calm would prevent that, and would slow a cold gateway.
 
 **Test.** `a_full_link_clears_nine_tenths_of_its_rate` clears 738 of 2,000 without the fix. On its link of 100 payments a second, a payment that came 2 s after the overload was still shed, so the test says nothing of recovery.
+
+**No sure test:** `bench/starve.py --part link` showed it in two runs of five.

@@ -90,3 +90,5 @@ Three rules now hold a flood, and the tests of honest suspects pass.
 The last column is of a later commit, with a cheaper gateway too. Our first test of the forgiveness did not keep the lane flooded, and hid that it never happened on a busy gateway.
 
 **What is open.** A connection's first spend cannot be told from a payment, and each address has a turn of its own. Honest large swaps share the threads of low priority with the flood, and took up to 1.8 s.
+
+**No sure test:** `bench/one_client.py` shows it on some machines.

@@ -9,3 +9,5 @@
 **Tried.** [Three rules](../../experiments/detours/README.md), each of which fails a test of unequal load.
 
 **Test.** None is sure. `bench/across.py` shows it with the shape `peak` and `zone-down`.
+
+**No sure test:** only `bench/across.py` shows it.

@@ -51,3 +51,5 @@ After two of four kills of a zone, and all four losses of power, the slowest pay
 - A generator's thread was 100% busy. In one second a generator had 136 payments waiting and another had 3,390, though both used the same gateways.
 
 A profile of the generator through a kill is the next step. No test is sure: it needs `bench/across.py host --generators-only`, and faults from outside.
+
+**No sure test:** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` showed it in one run of four, on a quiet machine of 32 cores.

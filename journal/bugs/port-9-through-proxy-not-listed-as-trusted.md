@@ -35,3 +35,5 @@ shipped files was not tried.
 
 On a quiet machine of 32 cores, three runs of that copy gave medians of 127, 87 and 96 ms on a kept connection, and 161, 85 and 147 on new ones, against 5 and 14 without the flood.
 No payment failed, but the longest took 352, 326 and 544 ms. To believe `X-Forwarded-For` without the list was weighed and not built: behind a proxy that only ends TLS, a stranger would get new credit with each request.
+
+**No sure test:** it needs a quiet machine.

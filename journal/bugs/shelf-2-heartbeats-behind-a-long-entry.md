@@ -27,3 +27,5 @@ no replies, and would report itself deaf.
 about 20 Mbit/s the largest entry still outlasts that second. A follower can relay only while the leader can dial it.
 
 **Tests.** `long_entries_on_narrow_links_depose_no_leader` and `long_claims_that_both_followers_relay_depose_no_leader`. `a_leader_whose_long_entry_never_arrives_is_replaced` guards the limit.
+
+**No test yet** for what is open: on links of 100 Mbit/s, one customer's largest swaps can hold other payments for 1.3 s.

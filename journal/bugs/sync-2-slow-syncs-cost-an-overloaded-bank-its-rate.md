@@ -18,3 +18,5 @@ is told to read at a position that has not committed, and then asks its store ev
 
 **On a quiet machine** of 32 cores we ran it three times with `--rate 14000 --overloaded`, and cut each run off at 80 s, before its verdict. Over 40 s after the load had ended, each still cleared only 2,200 to 3,800 a second, and 7,600 to 29,000 payments waited.
 That was not traced, and no fix was tried.
+
+**No sure test:** only `bench/lossy.py --sync 1000` shows it.
