@@ -45,7 +45,7 @@ pub enum Code {
     QuotePaid = 20006,
     /// The signature on a mint is missing or wrong. A call of the core system gets it too, but as a 403 and not a refusal.
     SignatureInvalid = 20008,
-    /// The key to which a mint quote is to be locked is not a public key.
+    /// The key to which a mint quote is to be locked is missing, or is not a public key.
     PubkeyInvalid = 20009,
     /// The core system's payment has funded another request. This code is Tallow's own.
     PaymentReused = 90001,

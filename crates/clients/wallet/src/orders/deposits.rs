@@ -3,10 +3,11 @@
 //! Every new quote is locked to a key of the seed (NUT-20). Releases up to 0.6.0 gave the same deposit an unlocked quote, and a
 //! lost copy may have had that one paid. So a shop that may have such a copy asks about both, and shows only the locked one.
 
+use super::events::Sums;
 use super::question::{Funding, Heard, Step};
 use super::selling::check_amount;
 use super::shop::Job;
-use super::{Ending, Error, EventKind, Key, Order, OrderId, Shop, Subject, Task};
+use super::{Ending, Error, EventKind, Key, Order, OrderId, Reason, Shop, Subject, Task};
 use crate::Id;
 use crate::invoice::id_of;
 use tallow_cashu::treasury::MintQuote;
@@ -118,7 +119,11 @@ impl Shop<'_> {
             return Ok(Some(ending));
         }
         let funding = heard.funding(quote)?;
-        self.mint(key, quote, funding, EventKind::Deposited, job, heard)
+        let ending = self.mint(key, quote, funding, EventKind::Deposited, job, heard)?;
+        if matches!(ending, Some(Ending::Refused(Reason::Bank(_)))) {
+            self.record(key, &job.order, EventKind::Failed, Sums::NONE)?;
+        }
+        Ok(ending)
     }
 
     /// Mints the deposit if a lost copy has had it paid. It gets no row otherwise.

@@ -68,7 +68,7 @@ pub enum EventKind {
     Withdrawn,
     /// A rejected payout has come back.
     Returned,
-    /// A withdrawal is not paid out, and its money cannot come back.
+    /// A withdrawal is not paid out, and its money cannot come back. Or the bank refuses to mint a deposit that is paid.
     Failed,
     /// Coins have been swapped for new ones.
     Refreshed,

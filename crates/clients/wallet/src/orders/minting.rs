@@ -9,7 +9,7 @@ use super::{Ending, EventKind, Key, Reason, Shop};
 use crate::{Output, Swap};
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::MintQuote;
-use tallow_cashu::{BlindedMessage, KeysetId};
+use tallow_cashu::{BlindedMessage, Code, KeysetId};
 
 impl Shop<'_> {
     /// Sees the order's saved mint through. Returns `None` if it has none, or the bank has refused it.
@@ -68,6 +68,10 @@ impl Shop<'_> {
                 self.keysets().active()?.counters.choose(amount.count_ones() as usize, room).ok_or(Pause::Wait)?;
                 let swap = Swap::new(Vec::new(), self.outputs(&fewest_coins(amount), false)?);
                 Err(self.save_swap(job, swap, heard))
+            }
+            // After a revocation the bank mints no quote without a key, and its operator must repay the money.
+            Funding::Paid if job.objection().is_some_and(|it| it.is(Code::PubkeyInvalid)) => {
+                Ok(job.objection().map(|refusal| Ending::Refused(Reason::of(refusal))))
             }
             Funding::Paid | Funding::Unpaid => Ok(None),
         }

@@ -34,6 +34,8 @@ pub struct Bank {
     pub payouts: Vec<MeltQuote>,
     /// Whether melts and mints go unanswered, as under a pause or a limit.
     pub is_paused: bool,
+    /// Whether a quote without a key is refused, as it is after a revocation.
+    pub refuses_unlocked_quotes: bool,
     killed: BTreeSet<Point>,
     /// How often it has been recovered.
     pub generation: u32,
@@ -66,6 +68,7 @@ impl Bank {
             deposits: BTreeMap::new(),
             payouts: Vec::new(),
             is_paused: false,
+            refuses_unlocked_quotes: false,
             killed: BTreeSet::new(),
             generation: 0,
             fees: 0,
@@ -278,6 +281,9 @@ impl Bank {
         match self.deposits.get(&quote.request().to_string()) {
             Some(None) if quote.pubkey.is_some() && outputs.iter().any(is_inactive) => {
                 return refused(Code::KeysetInactive);
+            }
+            Some(None) if quote.pubkey.is_none() && self.refuses_unlocked_quotes => {
+                return refused(Code::PubkeyInvalid);
             }
             None => return Outcome::Unknown("unpaid".into()),
             Some(Some(minted)) if minted != outputs => return refused(Code::QuoteIssued),

@@ -63,6 +63,20 @@ fn the_words_mint_an_unlocked_deposit_that_was_paid_and_show_no_second_request()
     assert_eq!(closed(heir.order(&mut bank, deposit).unwrap()), Ending::Cleared { amount: 100, by_copy: true });
 }
 
+/// kb-25
+#[test]
+fn an_unlocked_deposit_that_a_revocation_has_stopped_is_reported_and_not_called_unpaid() {
+    let mut bank = Bank::new(0);
+    let mut user = User::restore(&mut bank, 2, Origin::Current, 300);
+    bank.pay_in(unlocked_quote(&mut user));
+    bank.refuses_unlocked_quotes = true;
+    for _ in 0..2 {
+        assert!(matches!(closed(user.order(&mut bank, deposit).unwrap()), Ending::Refused(Reason::Bank(_))));
+    }
+    assert_eq!(Vec::from_iter(user.wallet.history().iter().map(|event| event.0)), [EventKind::Failed]);
+    assert_eq!((user.available(), user.wallet.unsettled()), (0, Vec::new()));
+}
+
 #[test]
 fn a_deposit_that_is_paid_under_both_its_requests_is_minted_twice_in_any_order() {
     for turns in [&[&[0][..], &[1]][..], &[&[1], &[0]], &[&[0, 1]]] {

@@ -13,7 +13,8 @@ use super::refund::{self, CoinsHash, Holder};
 use super::{Known, Stop};
 use crate::work::Check;
 use tallow_cashu::treasury::{
-    Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState, Redemption,
+    Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState, QuoteVersion,
+    Redemption,
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
@@ -147,6 +148,12 @@ impl<'a> Deal<'a> {
     pub(super) fn prerequisite(self) -> Option<DepositRequest> {
         let Self::Mint(mint) = self else { return None };
         Some(mint.quote.request())
+    }
+
+    /// Whether it mints a quote that has neither a key nor a password. A signer's thief may know any such quote.
+    pub(super) fn mints_bare_quote(self) -> bool {
+        let Self::Mint(MintRequest { quote, .. }) = self else { return false };
+        quote.pubkey.is_none() && !matches!(quote.version, QuoteVersion::PasswordRefund { .. })
     }
 
     pub(super) fn stub_lookup(self, known: &Known) -> Option<Lookup> {

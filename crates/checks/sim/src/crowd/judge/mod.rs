@@ -336,9 +336,13 @@ impl Judge<'_> {
             let paid_by = lost::origin(input).and_then(|name| self.outputs.get(&name));
             self.lost.has_origin_of(input) || paid_by.is_some_and(|(payer, _)| self.is_on_other_side(*payer, exchange))
         };
+        let is_for_bare_quote = refused.is(Code::PubkeyInvalid)
+            && matches!(spend.form, Form::Mint(quote) if quote.pubkey.is_none() && !matches!(quote.version, tallow_cashu::treasury::QuoteVersion::PasswordRefund { .. }));
+        let has_lost_revocation = self.lost.revoked_at.is_some_and(|at| at <= exchange.answered_at);
         if self.lost.explains(refused, &inputs, &outputs, exchange.answered_at)
             || refused.is(Code::ProofInvalid) && spend.inputs.iter().any(lacks_origin)
-            || refused.is(Code::KeysetRevoked) && self.lost.revoked_at.is_some_and(|at| at <= exchange.answered_at) && has_bare_coin
+            || refused.is(Code::KeysetRevoked) && has_lost_revocation && has_bare_coin
+            || is_for_bare_quote && has_lost_revocation
             || self.lost.has_key_change && is_about_treasury_key
             || is_about_treasury_key && matches!(spend.standing, Standing::Note(key) if self.was_dropped(&key, exchange))
             // Its output was found on one side of a fork, and its input was absent on the other.
@@ -390,6 +394,8 @@ impl Judge<'_> {
         } else if refused.is(Code::KeysetRevoked) {
             let mut bare = spend.inputs.iter().map(|input| &input.proof).filter(|it| it.backing.factor().is_none());
             bare.any(|coin| view.epochs.iter().any(|it| it.revoked && it.expires_at == self.expiry(&coin.id)))
+        } else if is_for_bare_quote {
+            view.epochs.iter().any(|epoch| epoch.revoked)
         } else if refused.is(Code::ProofInvalid) && self.has_twin(spend, exchange) {
             true
         } else {

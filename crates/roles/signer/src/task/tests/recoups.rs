@@ -133,14 +133,38 @@ fn a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quot
 }
 
 #[test]
-#[ignore = "known bug: kb-25"]
-#[should_panic(expected = "what a robbed signer knew minted a deposit")]
 fn a_revocation_keeps_an_unlocked_deposit_of_an_earlier_release_from_the_thief() {
     let rig = Rig::new();
     // The thief has the keys, and the numbers that the signer gave its tasks.
     let quote =
         MintQuote { version: api::QuoteVersion::V2, amount: 8, nonce: rig.tools.secrets.nonce([1, 2]), pubkey: None };
     assert!(!is_minted_by_thief(rig, quote), "what a robbed signer knew minted a deposit");
+}
+
+/// The core system knows who paid such a deposit, so its owner loses nothing by the refusal (kb-25).
+#[test]
+fn after_a_revocation_an_unlocked_deposit_keeps_its_retry_or_can_be_repaid() {
+    let mut rig = Rig::new();
+    (1..=2).for_each(|n| assert_eq!(rig.report(n, &n.to_string()), deposits::recorded()));
+    let mint = |rig: &Rig, n| {
+        let id = rig.keyset(rig.view.active_epoch().number);
+        let outputs = [1, 4].map(|amount| BlindedMessage { id, ..rig.output(&format!("{n}-{amount}"), amount) }).into();
+        deposits::call(Call::Mint(api::MintRequest { quote: deposits::quote(n), outputs, signature: None }))
+    };
+    let early = mint(&rig, 1);
+    let minted = rig.run(early.clone());
+    assert!(matches!(minted, Outcome::Swapped(_)));
+    rig.reseed();
+    let late = mint(&rig, 2);
+    let (mut task, read) = rig.start(late);
+    let Progress::Read(reading) = rig.read(&read, &[]) else { unreachable!() };
+    let claim = rig.give(&mut task, Progress::Read(Reading { absent_at: NOW + 1, ..reading }));
+    assert!(matches!(claim, Need::Claim(NOW, _)), "the leader would not send this back after a revocation: {claim:?}");
+    rig.revoke();
+    let again = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(NOW)));
+    assert_eq!(code(rig.finish(&mut task, again)), Code::PubkeyInvalid);
+    assert_eq!(rig.run(early), minted);
+    assert!(deposits::is_cancelled(rig.cancel(2)));
 }
 
 #[test]
