@@ -5,7 +5,7 @@
 //! tie its swaps together anyway. A wallet asks only about its smallest of each keyset, since a payment takes its smallest coins first.
 
 use super::counters::REACH;
-use super::purse::key_of;
+use super::purse::{Kept, key_of};
 use super::question::{Heard, Pause, Question, Step};
 use super::{Shop, Subject};
 use tallow_cashu::KeysetId;
@@ -30,6 +30,14 @@ impl Shop<'_> {
         self.memory.exchanges.remove(&Subject::Probe);
     }
 
+    /// Has a wallet's payment wait while another order holds coins that it could use. That order's swap may never reach the
+    /// bank, and a payment that had passed over its coins would then have spent none that a snapshot asks about.
+    pub(super) fn await_turn(&self) -> Step<()> {
+        let is_in_the_way = |kept: &Kept| kept.holder.is_some() && self.keysets().worth(&kept.coin) > 0;
+        let must_wait = self.memory.stored.reach == REACH && self.memory.purse.iter().any(is_in_the_way);
+        if must_wait { Err(Pause::Wait) } else { Ok(()) }
+    }
+
     pub(super) fn probe_if_due(&mut self) {
         if self.memory.stored.reach == REACH {
             return;
@@ -51,6 +59,11 @@ impl Shop<'_> {
         let active = self.keysets().active()?;
         let (id, next) = (active.info.id, active.counters.choose(1, u64::MAX).expect("it is within any reach")[0]);
         if self.memory.probe.asked.is_none() {
+            // A copy may have finished a swap that was saved here, and spent its outputs.
+            let is_swapping = self.working().any(|(key, order)| order.swap.is_some() && !self.is_blocked(key));
+            if is_swapping && self.memory.stored.reach == REACH {
+                return Err(Pause::Wait);
+            }
             let mut coins = Vec::from_iter(self.memory.purse.free().filter(|it| self.keysets().worth(it) > 0).cloned());
             // Fees and freezes decide which keyset a payment begins with, and they may have changed since the copy's.
             coins.sort_by_key(|coin| (coin.id, coin.amount));

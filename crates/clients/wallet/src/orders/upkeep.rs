@@ -160,10 +160,26 @@ impl Shop<'_> {
         let stuck = self.memory.jobs.iter().filter(|(key, job)| is_making(job) && is_unanswered(key));
         for key in stuck.map(|(key, _)| *key).collect::<Vec<_>>() {
             let inputs = self.memory.purse.held_by(key);
-            let rival = inputs.iter().filter(|coin| self.keysets().worth(coin) >= 1000).min_by_key(|coin| coin.amount);
-            if let Some(rival) = rival.filter(|_| inputs.iter().any(|coin| self.keysets()[coin.id].is_frozen())) {
+            if !inputs.iter().any(|coin| self.keysets()[coin.id].is_frozen()) {
+                continue;
+            }
+            // The smallest is the one that a snapshot asks about. If it is worth less than the fee, it needs company.
+            let worth = |coin: &&Coin| self.keysets().worth(coin);
+            let Some(smallest) = inputs.iter().filter(|coin| worth(coin) > 0).min_by_key(worth) else { continue };
+            let mut others = Vec::from_iter(
+                inputs.iter().chain(self.memory.purse.free()).filter(|it| *it != smallest && worth(it) > 0),
+            );
+            others.sort_by_key(worth);
+            let (mut rivals, mut bought) = (vec![key_of(smallest)], worth(&smallest));
+            for coin in others {
+                if bought < 1000 {
+                    bought += worth(&coin);
+                    rivals.push(key_of(coin));
+                }
+            }
+            if bought >= 1000 {
                 self.memory.jobs.entry(key).and_modify(|job| job.has_raced = true);
-                self.begin_refresh(vec![key_of(rival)]);
+                self.begin_refresh(rivals);
             }
         }
     }

@@ -394,3 +394,68 @@ fn a_copy_tells_the_true_fee_of_a_payment_or_none() {
         assert_eq!(fees(&mut copy), [sent, withdrawn, None]);
     }
 }
+
+/// What a snapshot's `balance` shows, and what the words find. Tokens that are out count in neither.
+fn balances_of_snapshot_and_words(bank: &mut Bank, mut snapshot: User) -> (u128, u128) {
+    snapshot.wallet.read(|shop| shop.probe());
+    snapshot.work(bank).unwrap();
+    (snapshot.available(), User::restore(bank, 2, Origin::Current, 300).available())
+}
+
+/// kc-12
+#[test]
+fn no_payment_escapes_a_snapshot_by_overtaking_one_that_never_reached_the_bank() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.fund(&mut bank, 1000);
+    let disk = lost.copy_of_disk();
+    lost.wallet.send(1).unwrap();
+    let never_sent = lost.next_swap(&mut bank);
+    let second = lost.wallet.shop(|shop| shop.send(Some(&name("s")), 16)).unwrap();
+    lost.work_but_for(&mut bank, &never_sent);
+    let snapshot = User::open(&mut bank, disk);
+    let (shown, found) = balances_of_snapshot_and_words(&mut bank, snapshot);
+    assert_eq!(shown, found, "a snapshot counts a spent coin");
+    assert!(matches!(lost.finish(&mut bank, second), Ok(Standing::Handed(_))));
+}
+
+/// kc-12. The only coin that the freeze has left of the unanswered swap is worth less than a fee.
+#[test]
+fn a_payment_gets_past_a_frozen_swap_and_a_snapshot_notices() {
+    let (mut bank, _, mut lost) = world(100);
+    lost.fund(&mut bank, 9);
+    bank.now += 1;
+    bank.rotate();
+    lost.restart(&mut bank);
+    lost.fund(&mut bank, 66);
+    let disk = lost.copy_of_disk();
+    lost.wallet.send(3).unwrap();
+    let never_sent = lost.next_swap(&mut bank);
+    let Call::Swap(swap) = &never_sent.call else { panic!("no swap") };
+    assert_eq!(Vec::from_iter(swap.inputs.iter().map(|coin| coin.amount)), [1, 8]);
+    bank.frozen = Some(0);
+    lost.wallet.look_for_new_keysets();
+    lost.work_but_for(&mut bank, &never_sent);
+    lost.wallet.handle(never_sent.ticket, Outcome::Unknown("frozen or lost".into())).unwrap();
+    lost.restart(&mut bank);
+    assert!(matches!(lost.order(&mut bank, |shop| shop.send(Some(&name("s")), 16)), Ok(Standing::Handed(_))));
+    bank.frozen = None;
+    let snapshot = User::open(&mut bank, disk);
+    let (shown, found) = balances_of_snapshot_and_words(&mut bank, snapshot);
+    assert_eq!(shown, found, "a snapshot counts a spent coin");
+}
+
+/// kc-12. The snapshot learns of that change only when it has sent its saved swap again.
+#[test]
+fn a_snapshot_from_during_a_swap_notices_an_exact_payment_of_its_change() {
+    let (mut bank, _, mut lost) = world(0);
+    lost.fund(&mut bank, 1000);
+    let first = lost.wallet.shop(|shop| shop.send(Some(&name("first")), 7)).unwrap();
+    lost.next_swap(&mut bank);
+    let disk = lost.copy_of_disk();
+    assert!(matches!(lost.finish(&mut bank, first), Ok(Standing::Handed(_))));
+    assert!(matches!(lost.order(&mut bank, |shop| shop.send(Some(&name("second")), 1)), Ok(Standing::Handed(_))));
+    let mut snapshot = User { wallet: Driver::open(&disk), disk };
+    snapshot.wallet.read(|shop| shop.probe());
+    snapshot.work(&mut bank).unwrap();
+    assert_eq!(snapshot.available(), 992, "a snapshot counts a spent coin");
+}
