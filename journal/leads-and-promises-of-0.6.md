@@ -44,3 +44,11 @@ Four were lost in one commit, `6c926b76`, which shortened the manual. The code h
 | After `revoke`, every honest coin is recouped with no operator. | Cannot be kept. A thief's swaps make forged coins into real ones, whose recoups look like anyone's. Paying them all was [coffer-4](bugs/coffer-4-revoking-lifts-the-limit.md), a loss without a limit. |
 | A signature covers its whole request. | It never did. Cashu's signed messages leave out the outputs' keysets: see [kc-13](bugs/kc-13-what-the-bank-cannot-tell.md). |
 | The core system waits only while the bucket is down or behind. | Cannot be kept together with a stronger one, that the archive holds all that the core system was told. An incomplete archive cannot restore the payout, and answering then was [relic-1](bugs/relic-1-a-payout-is-told-before-its-base.md). |
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat the claim that [the payer's signature](#the-payers-signature) has no fix.
+
+- **Refuse every melt of a locked coin.** The holder then swaps first, and no refund goes astray. But that refuses the first run, which 0.6.0 clears and which is the way to keep a refund from a carrier.
+
+**Verdict:** it stands. The payer of such a coin can take it back at any time before the melt, so the refund gives it nothing new.

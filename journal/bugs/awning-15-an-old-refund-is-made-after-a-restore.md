@@ -20,3 +20,12 @@ reach differs. For a payment that 0.5.0 called off, the second run is one in whi
 Ask the payee before paying an old invoice from a restored wallet. A payee that still has its folder refuses the second token, which stays the payer's.
 
 **Tests.** The wallet's `upgrade.rs`. `the_words_do_not_pay_again_what_a_release_without_names_paid` is the lost folder, and is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Have restored words answer "unknown" for an invoice in the form of 0.3.0.** That release can also pay today's invoices, and can be run at any time. So the words would have to say it of every invoice, and could pay none.
+- **Look among the signed counters for a token of the invoice's amount.** Invoices A and B have the same amount, so it finds one in both runs.
+
+**Verdict:** it stands.

@@ -10,3 +10,13 @@
 - **What a lease would do.** The bank could clear only within some seconds of its last write, and a restore could wait that long. That stops the first run too, which `"unlimited"` exists to avoid. It also rests on clocks, which an image takes back.
 - **What to do.** `at_risk = N` bounds the harm by N, and 0 removes it, with no trust in clocks. A new bank must now choose. Stop the old region before a restore if you can, and take no images of memory.
 - **Test.** `a_region_clears_nothing_once_a_restore_has_taken_its_archive`, which is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **A lease that the restore waits out.** The bank would stop with its bucket, which is the first run. An operator who wants that has `at_risk`.
+- **Have the restored bank tell the old nodes.** The second run has no path between them.
+- **Have wallets carry the new generation to the old region.** Stock wallets carry nothing, and a cheat would not.
+
+**Verdict:** it stands for `at_risk = "unlimited"`, and for any N up to N.

@@ -18,3 +18,16 @@
 
 - **What to do.** Back up `bank.toml` after giving an archive up, delete the old one if it returns, and compare the time that `recover` prints with the time of the disaster.
 - **Test.** `a_restore_refuses_an_archive_that_was_given_up_while_out_of_reach`, which is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Refuse an archive whose last object is old.** It is as old in the first run, where the restore must work.
+- **Leave word at a third place.** Sunday's plan would have to name that place, and it can be out of reach as the bucket was.
+- **Mark the old bucket if it returns while the bank still runs.** The proof does not cover that case, and it is the one that the marked test shows. A leader could tell a drill or a second name by the bucket's last object.
+  It would have to keep the old credentials and poll for ever, and it would still leave the second run.
+
+The restore does not pass in silence: it calls the loss unknown, prints when the archive ends, and the core system's mark is past that end.
+
+**Verdict:** it stands, since no design ends the bug. The marked test's own case could be ended, and that was not built.

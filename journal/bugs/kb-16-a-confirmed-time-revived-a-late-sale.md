@@ -19,3 +19,12 @@ from its first start, or if a second clock confirms the wrong time.
 **What is left** needs an accepted loss of every copy that had the later time, and clocks that are set before it. A bank that stopped at the backup's time would leave the same disks and clocks, and must clear the sale.
 
 **Tests.** `a_sale_that_was_too_late_stays_so_when_an_operator_sets_time_back`, `a_recovery_keeps_the_furthest_time_of_every_history_that_it_reads` and `confirming_an_earlier_day_opens_it_again`. The simulator's judge had excused a late sale after any rewind, and no longer does.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Have each recovery with a loss raise the furthest time by a margin.** No margin is enough, since the lost history may have run for any time. And every sale that expires within it would get a 503.
+- **Take the time from the archive's server.** That helps only where one is declared independent, and the case needs the archive to be lost too.
+
+**Verdict:** what is left stands. It needs an accepted loss, which the promises except. It now has a marked test, `a_sale_that_was_too_late_stays_so_when_every_disk_and_clock_goes_back`.

@@ -19,3 +19,12 @@ This is the assumption in [the promises](../../docs/promises.md) that nobody for
 
 **Tests.** `a_backup_into_which_a_stranger_put_its_treasury_key_issues_nothing` and `a_treasury_key_that_only_a_backup_has_is_not_taken_even_by_a_second_run`.
 `a_backup_in_which_a_stranger_changed_a_record_makes_no_money` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Check a backup against the books.** Coins A and B have one value, so the totals are the same.
+- **Have the operator sign each backup.** That stops whoever changes it later, but not whoever changed the disk first. Backups that exist have no signature.
+
+**Verdict:** it stands. The case breaks an assumption that the promises state.

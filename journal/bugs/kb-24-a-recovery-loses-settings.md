@@ -19,3 +19,12 @@ So a real bank meets this only if that command failed, or if the archive is give
 
 **Tests.** `an_old_plan_undoes_no_fee_after_a_recovery` and `a_recovery_keeps_the_lowest_at_risk_of_histories_that_share_an_archive`.
 `a_recovery_keeps_a_freeze_that_nobody_in_reach_remembers` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Learn of the freeze from wallets or the core system.** A freeze leaves them nothing signed. A core system's mark shows that history is lost, and not what it held.
+- **Freeze everything after an unknown loss.** That fails the second run, as the proof says.
+
+**Verdict:** it stands.

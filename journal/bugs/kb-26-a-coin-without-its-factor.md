@@ -14,3 +14,12 @@ Paying whoever comes first, up to the keyset's outstanding value, does not help:
 **What to do.** The words give the factors back, so restore a wallet that lacks them. A token has them if it has its proofs (NUT-12). Otherwise ask its payer, whose wallet has them.
 
 **Test.** `an_honest_coin_outlives_a_revocation_without_its_blinding_factor`, which is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Pay coins without a factor last, from what the keyset still has outstanding.** The holders with factors then lose nothing. But the thief has as many forgeries as it likes, and takes that rest.
+- **Accept a DLEQ proof in place of the factor.** The thief has the key, and makes proofs too. A proof ties a coin to its output only through the factor.
+
+**Verdict:** it stands.

@@ -35,3 +35,12 @@ its part then gets two challenges for one nonce, and learns the other share.
 Secrets are also plain files, certificates do not expire, and metrics have no password. [The manual](../../docs/security.md) says what follows, and what to guard.
 
 **Tests.** `a_gateway_that_lies_cannot_give_a_swap_its_own_outputs` and `a_store_that_lies_gets_no_signature`, in the signer. Both are expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Have our own wallet send a hash of each coin's signature and the spend id, in place of the signature.** A gateway could then not take its coins. It could still take a stock wallet's, whose request NUT-03 fixes.
+- **Check a store's "found" by verifying the retry's coins.** That stops signatures for a coin that never existed. A liar with one real coin can still answer "found" for any outputs.
+
+**Verdict:** it stands. Each row breaks an assumption that the promises state, and each pair of runs is the same to the honest nodes.

@@ -15,3 +15,12 @@ So it waits for somebody who can tell. With `at_risk` the archive bounds what th
 
 The other two rows are the same question. A container with a new boot id looks like a machine that was rebooted to end its marker after a restore. A sequencer that was only planned looks like one that was added and is out of reach.
 Their files have the two runs.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Start by itself if the archive ends where the logs do.** The second run's spend was in the archive's lag, so it ends there too. Bounding that lag is `at_risk`.
+- **Write a note at a clean shutdown.** A power cut writes none, and a backup can have one.
+
+**Verdict:** kb-38 stands. The last row has no proof, and only stops a command.

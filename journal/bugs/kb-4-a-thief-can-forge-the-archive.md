@@ -14,3 +14,12 @@
   Only a second writer's signature on each object would tell the runs apart. A bank in which one node may lie needs that for every read and commit too, and this one does not promise it.
 - **What to do.** After a theft, replace the access key, raise `key_number`, run `tallow apply`, and delete the old archive once the new one is complete.
 - **Tests.** `the_secrets_of_a_signer_do_not_yield_the_archives_key`, `an_old_bank_gets_the_vaults_secret_with_its_first_archive_or_its_next_key`, and `a_thief_of_a_store_cannot_forge_the_archives_books`, which is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Sign the log's objects with a key that only sequencers hold.** That would pass the marked test. But a store's thief still writes a base without some spent coins, and a sequencer's thief the log.
+- **Have the restore check each base against the signed books.** The totals would show a missing record, but not one whose key was changed.
+
+**Verdict:** it stands. The case breaks an assumption that the promises state, and each remedy leaves a thief of one node a way to make money.

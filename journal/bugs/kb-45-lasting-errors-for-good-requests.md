@@ -32,3 +32,13 @@ and made every request 200 times as dear. A 502 is no answer, so send the reques
 It now takes a leap of decades: a query may need 65,535 look-ups. Ask about fewer names at once.
 
 **Test.** `a_melt_that_was_quoted_before_its_limit_was_lowered_gets_an_answer`, which is marked, shows the first.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Give melt quotes an expiry.** Log time is never lowered, so a 400 after the expiry would be final, with no record. Recording each refusal is therefore not the one way out. But until the expiry 503 is still the only true answer,
+  stock wallets give up within seconds, and the quotes that exist never expire.
+- **Give 400 for a keyset that never existed, once the operator has accepted a loss.** Log time will open that keyset again in the first run, and its coins must then clear.
+
+**Verdict:** it stands, but for that one sentence. No case loses money or gives a wrong answer.

@@ -29,3 +29,13 @@ Since [pool-4](pool-4-a-rival-keyset-is-stranded.md) the numbers jump at random,
 `recover` names the sum to repay (`lost_keysets`) before it changes anything.
 
 **Test.** `two_keysets_with_one_number_are_both_kept` is expected to fail. The first part has no test that could pass in both runs.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it, part by part.
+
+| Part | Tried | Verdict |
+|---|---|---|
+| The answered claim | Keep it beside its rival, as an accepted loss. | It stands. That undoes a final refusal in the second run. The follower's disk must be lost before the bank goes on, or the first run would have kept the claim. |
+| The term that was written twice | Read every store whole. | That would work, so the text gives a cost and not two runs. It stands only because the promises except a sequencer that is resumed from an image. |
+| Two keysets with one number | Take the number from the seed, or from a count in the vault. | It stands. Seeds outnumber the numbers, a vault has copies, and neither reaches what 0.4.0 wrote. |

@@ -20,3 +20,13 @@ every core system must implement. A real bank has the first one, and gives the c
 
 **Tests.** These are expected to fail: `backups_that_an_operator_wrongly_calls_current_free_no_coin`,
 `without_an_archive_a_machine_that_is_resumed_from_an_image_waits_too`, `without_an_archive_a_lost_melt_is_not_paid_again`.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Use wallets as witnesses.** A receipt proves a lost spend, but the holder who spends again will not show it, and nobody else need call in time.
+- **Use the clocks,** since a restore takes longer than the backup's age. So does a power cut.
+- **For kb-17, have the core system pay each quote once.** It does, which stops a retry. The same coins under a new quote are a new payout.
+
+**Verdict:** it stands. Each case breaks the assumption that somebody in reach remembers.

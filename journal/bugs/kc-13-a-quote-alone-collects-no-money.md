@@ -28,6 +28,15 @@ The bank stores nothing for a quote, and a deposit's request hides whether there
 
 **A surprise.** A locked mint may use only the active keyset, so it gets 12002 for a keyset that still signs swaps. The judge of `tallow chaos` took any 12002 for the end of that keyset, and now keeps mints apart.
 
+## After a revocation
+
+A signer's thief may know any quote without a key, and can work out the refund of a melt of 0.5.0. Its mint and the owner's are the same bytes. So a bank that has revoked keys refuses both, with 20009.
+The core system then cancels the deposit and repays its owner. A retry is answered as before, and the leader sends back a mint that was read before the revocation.
+
+The cost is that wallets up to 0.6.0, which lock no quote, can no longer deposit at such a bank. At first we only told operators to cancel all old deposits before they revoked, which made the default a theft.
+
+Tests: `a_revocation_keeps_an_unlocked_deposit_of_an_earlier_release_from_the_thief`, which was marked, and `after_a_revocation_an_unlocked_deposit_keeps_its_retry_or_can_be_repaid`.
+
 ## What has no fix
 
 **A stock wallet's melt of plain coins (kc-13).** Whoever carried the melt can mint its refund.
@@ -39,16 +48,19 @@ and stops looking at them once it has read `PAID`.
 
 *What to do.* Use TLS up to a gateway that you trust, or melt coins that are locked to your key, or use `tallow wallet` or the teller.
 
-**An unminted deposit of 0.6.0 or earlier without a key (kb-25).** After `revoke`, the thief of the signer that quoted it can mint it.
-
-*Proof.* Its owner has nothing but the quote, and that signer made the quote. A mint by either is the same bytes. Refusing both takes the deposit from its owner.
-
-*What to do.* While the keysets are frozen, have the core system cancel the deposits of that age, and repay those that were not minted. Only it knows who paid them.
-
-**A melt that a wallet of 0.5.0 has already made (kc-13).** Its refund follows from the bank's lasting secret and nothing else, so a signer's thief sends the same mint as its owner. Repay such a payout by other means, and do not reject it.
-
 **A stock wallet's signed request, moved to the next keyset (kc-13).** NUT-20's message and SIG_ALL's leave out the outputs' keysets. A request that was signed for the old keyset and moved is therefore the very bytes of one that
 was made for the new. The coins are still the owner's, who must restore those outputs under the new keyset.
 
 **Tests.** `a_deposit_gets_no_quote_without_a_key`, `a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it` and `a_new_melt_of_a_quote_of_release_0_5_0_is_refused` in the signer, and
-`crates/tallow/tests/merchant/teller.rs`. `whoever_carried_a_melt_of_plain_coins_cannot_mint_its_refund` and `a_revocation_keeps_an_unlocked_deposit_of_an_earlier_release_from_the_thief` are expected to fail.
+`crates/tallow/tests/merchant/teller.rs`. `whoever_carried_a_melt_of_plain_coins_cannot_mint_its_refund` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it, case by case.
+
+| Case | Tried | Verdict |
+|---|---|---|
+| An unminted deposit without a key, after `revoke` (kb-25) | Refuse both mints. The proof said that this takes the deposit from its owner. But the core system knows who paid, and can cancel and repay. | **It fell,** and is [fixed](#after-a-revocation). |
+| The refund of a melt of 0.5.0 (kc-13) | The same. The core system knows the destination. | **It fell** for the time after `revoke`. Until then, stolen keys break an assumption of the promises. |
+| A stock wallet's melt of plain coins (kc-13) | Make a rejected melt's coins unspent again, or lock the refund to their secrets. | It stands. The carrier has seen those coins too. |
+| A signed request that is moved (kc-13) | Pin the keyset in the quote. | It stands. A deposit may be minted however late, and a `SIG_ALL` swap has no quote. |

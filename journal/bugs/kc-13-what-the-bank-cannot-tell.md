@@ -10,7 +10,7 @@
 | kb-25 | After `revoke`, a signer's thief mints a deposit that has no `pubkey`. | Its owner does. The quote is all that either has, and that signer made it. | `a_revocation_keeps_an_unminted_deposit_from_the_thief_of_the_signer_that_quoted_it` |
 | kb-26 | After `revoke`, an honest coin without its blinding factor is refused. | The coin is forged. Blinding hides perfectly, so every output on record fits both equally. | `an_honest_coin_outlives_a_revocation_without_its_blinding_factor` |
 
-A [later rule](kc-13-a-quote-alone-collects-no-money.md) ended kb-25 for new deposits, and kc-13 for the teller. That entry has the proofs for what is left of both.
+A [later rule](kc-13-a-quote-alone-collects-no-money.md) ended kb-25, and kc-13 for the teller. That entry has the proofs for what is left of kc-13, and [kb-26](kb-26-a-coin-without-its-factor.md) has its own.
 
 ## Their other cases
 

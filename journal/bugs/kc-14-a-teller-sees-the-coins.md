@@ -26,3 +26,13 @@ cannot tell an honest script from one that also sends the coins home.
 **What to do.** Use a teller that the bank runs, since the bank is trusted with the money anyway, and receive each token at once. `tallow wallet` and cashu-ts need no teller.
 
 Everybody but the operator is now kept out: see [quote-1](kc-13-a-quote-alone-collects-no-money.md).
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Lock the token to an account.** A stock wallet can do that after all, if the key is a hash of the account and the bank melts such coins only to it. But the wallet gets that key from the teller's page, so the operator chooses it,
+  and no customer can check a hash by eye.
+- **Lock a top-up's coins to the customer's key.** The operator's page or server still makes the outputs, and can leave the lock out or mint to its own.
+
+**Verdict:** it stands. The bank's half now has a marked test, `a_teller_cannot_melt_a_token_to_another_account`.

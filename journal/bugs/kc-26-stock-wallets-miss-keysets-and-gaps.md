@@ -27,3 +27,15 @@ and has no true answer but "none" for either. Our own wallet [leaves no such gap
 No run shows one: Nutshell and cdk-cli each paid eight amounts from one coin at 700 ppk, and added enough every time. A merchant's request also allows for a whole token's fee. A token that is short is refused, and stays its payer's.
 
 **Tests.** `test_a_long_dormant_cdk_cli_receives_at_once` and `test_nutshell_restores_the_coins_behind_a_gap_that_nut_13_allows` in `interop/`, which are expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it. It read each line above in those releases' sources, and found it as stated.
+
+- **Give cdk-cli tokens with whole keyset ids.** `from_short_keyset_id`, in the `cashu` crate's `nut02.rs`, looks up a version 2 id of any length in the cached list, so that fails too.
+- **Have the bank fill Nutshell's gaps.** It cannot tell which points are a wallet's counters, and a signature that nobody paid for is money.
+
+Nutshell also cannot receive once it has slept, with coins, until their keyset was archived. `load_mint_keysets` keeps an unlisted keyset that has coins (`cashu/wallet/wallet.py:316-321`), clears `active` only for listed ones (line 353 onwards),
+and `activate_keyset` takes the first that is active (lines 417-420). A bank that listed archived keysets for ever would avoid that, but every new Nutshell wallet would then fetch the keys of each. That was not built, and has no marked test.
+
+**Verdict:** it stands, since each fault is a line of another program.

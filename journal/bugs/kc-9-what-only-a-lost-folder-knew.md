@@ -18,10 +18,19 @@ Keep each token with its order. Test: `the_words_know_by_how_much_an_order_was_o
 **Fixed.** `balance` asked about its next counter and its smallest coin. An exact payment takes no counter, and left the smallest coin if that was frozen, or paid a higher fee. It now asks about the smallest
 coin of each keyset, and a payment takes its coins smallest first. Test: `a_snapshot_notices_an_exact_payment_that_left_a_frozen_smallest_coin`.
 
-One case is left. A lost copy saved a swap that never reached the bank, which held the next counters and the smallest coins, and then a later swap cleared. A command insists on an earlier payment before it
-begins another, so this takes a fault that holds up one swap and not the next. The snapshot finds out when it spends such a coin, or by `rescan`. Asking about every coin would close this, and would let the
-bank tie together all the swaps that later spend them, for every wallet at every `balance`. That is a choice, and no proof.
-Marked test: `a_snapshot_notices_a_payment_that_overtook_one_which_never_reached_the_bank`.
+That left three cases, which a second reader (a model) closed.
+
+- A lost copy saved a swap that never reached the bank, and that held the smallest coins. A later payment passed over those, and cleared. A wallet's payment now waits while another order holds coins that it could use.
+  That costs time when one swap is held up and the next would not be. A server asks about all its coins, and does not wait.
+- The swap that frees a payment from a freeze spent a coin that was worth its fee, which need not be the smallest. It now spends the smallest, with others if it must.
+- A snapshot from during a swap asked before it had that swap's change, which the lost copy had since spent. It now asks afterwards.
+
+Asking about every coin would also close these, but would let the bank tie together all the swaps that later spend them. A name on each swap that overtakes another would too, but a swap has room for only six.
+Tests: `no_payment_escapes_a_snapshot_by_overtaking_one_that_never_reached_the_bank`, and the two after it.
+
+A token that is received still overtakes, since a sale must not wait. So a snapshot can lack coins that a lost copy received behind a swap which never reached the bank. It finds them when its own swap meets their counters, when
+their keyset retires, or by `rescan`. That is **open**: asking about the next 299 counters would find them at once, and would tie together the swaps that later use those.
+Marked test: `a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank`.
 
 **The unpaid invoice has no fix.** A wallet with no coins writes invoice 1 for 21 in one run, and nothing in the other. The bank stores nothing but spends, and this wallet can make none, so both runs leave it the same. The words
 are then asked for invoice 1 at 22, and must refuse in the first run alone. The order is still paid only once, and an amount that has been paid wins. Test: `the_words_know_the_terms_of_an_unpaid_invoice`.
@@ -47,3 +56,16 @@ same in both: to the bank that swap is like any other token's. It must take a to
 The two runs are `an_old_invoice_can_be_paid_once_its_keyset_has_stopped_issuing`, which is marked, and `a_snapshot_takes_no_second_payment_after_an_earlier_release_took_the_first`.
 
 **Weighed:** let every old invoice lapse at the upgrade, and delete the code that collects one on its own outputs. That refuses good tokens which clear today, and ends no case that `rotate seed` does not.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it, section by section.
+
+| Id | Tried | Verdict |
+|---|---|---|
+| kc-9 | Work out a sale's excess from the signed counters, or give later swaps a name that has the amount received. | It stands. The counters give the amounts and not their orders. A new name reaches no sale that exists, and gives no evidence. `null` is a true answer. |
+| kc-12, the spent coin | Make a payment wait for the swap that holds the smallest coins. | It had no proof, and is fixed above. |
+| kc-12, the invoice | Use up a name for each invoice that is written. | It stands. A name needs a swap, and a new shop has no coin. |
+| kc-15 | Keep a tag of the spend in the tombstone. | It stands. Tombstones that exist have none. And the payer could not check a tag, since it learns the payee's outputs only from the receipt. `untraced` is a true answer. |
+| kc-18 | Give new words a longer mark, or skip 299 counters in each restore. | It stands. Words of 0.2.0 to 0.6.0 would still have the short mark, and nothing bounds how many counters 0.1.0 showed. |
+| kc-20 | Take the token if no counter past the folder's own is signed, since no copy can then have been paid. | It stands. The source of 0.3.0 falls back on random outputs when no counter is in reach (`outputs` in `deal/means.rs`), and no scan finds those. |

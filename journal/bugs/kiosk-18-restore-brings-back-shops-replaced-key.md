@@ -46,3 +46,13 @@ both have the same disk, the same answers from the bank and the same callers. Th
 
 **Tests.** `a_restore_does_not_bring_back_a_replaced_key`, `a_snapshot_does_not_bring_back_a_replaced_key`, `a_key_that_was_replaced_in_an_empty_shop_is_told_to_the_bank_after_its_first_sale` and
 `the_first_call_with_a_later_key_ends_the_key_of_a_snapshot`. `a_snapshot_that_neither_the_bank_nor_a_caller_can_correct_does_not_bring_back_a_replaced_key` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Let a new key take effect only once the bank knows.** The second run then cannot happen. But a leaked key would go on working on the live server for as long as the shop is empty or the bank is away, with no restore at all.
+- **Have another shop on the server make the swap.** That helps an empty shop on a server that has a funded one, at the other shop's cost. It does nothing while the bank is away.
+- **Keep the key's number outside the snapshot.** The bank and the callers are all that is outside, and both are now used.
+
+**Verdict:** it stands, given that a leaked key must be replaceable at once.

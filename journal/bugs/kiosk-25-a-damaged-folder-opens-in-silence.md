@@ -27,3 +27,12 @@ whole newer file, while the checkpoint of the older is under way.
 which can confirm an id and cannot give one. So the two servers hold the same files, and the feed would have to name different orders. This breaks the assumption of
 [the promises](../../docs/promises.md) that somebody remembers what a disk has synced and lost: here only the shop does.
 `the_feed_keeps_the_sales_that_a_log_has_lost` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Seal each order's id in the mark of its swap.** The bank gives a mark only to whoever names the token's coins, and those were in the lost bytes too.
+- **Make the ids guessable, by numbering the orders.** The shop chooses its ids, and the feed must name those.
+
+**Verdict:** it stands. The feed now says `restored`, which is all that the server knows.

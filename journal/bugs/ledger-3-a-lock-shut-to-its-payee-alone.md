@@ -33,3 +33,11 @@ A payer can also spoil the *token*, with junk in its witness or, under `SIG_ALL`
 
 **Tests.** `a_moved_coin_that_the_payees_usual_witness_does_not_open_has_no_refund`, `a_moved_coin_that_the_payees_usual_witness_opens_keeps_its_refund` and `an_empty_pubkeys_tag_leaves_a_hash_lock_to_its_preimage`
 failed before. The signer's `a_sig_all_twin_of_the_same_amount_neither_opens_nor_uses_up_the_coin_that_is_named` takes over one case of twin-1's test, which asked for a refusal.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it, for the cost that a moved output loses its refund.
+
+- **Open the refund some time after the locktime.** The cheat only has to wait for it, since its payee's wallet still cannot make the special witness.
+
+**Verdict:** it stands. The moved coin and the cheat's are the same bytes.

@@ -43,3 +43,12 @@ and `a_lone_sequencer_feeds_its_tail_as_far_as_the_store_has_seen_it_committed`.
 
 `crates/roles/sequencer/tests/group/feed.rs` plays both histories. `a_lone_sequencer_withholds_a_lost_claim_and_has_heard_just_what_it_would_of_a_confirmed_one` shows that the
 follower's messages are equal in the two, and that the lost claim is withheld. What is left is kb-35, which has no fix, and `a_lone_sequencer_feeds_a_confirmed_claim_that_it_has_synced` is expected to fail.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it, for kb-35.
+
+- **Count the follower's own copy and the leader's as a majority.** The leader sends an entry before it has synced it. If it sent only synced entries, the follower would know of two copies, but an entry of an earlier term can still be overwritten,
+  and a zone that missed the entry would still lack it.
+
+**Verdict:** it stands. A 503 is no wrong answer.

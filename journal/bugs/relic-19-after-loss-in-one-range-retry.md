@@ -48,3 +48,12 @@ A melt of 0.6.0 can lose its allotment and keep an input. A bank that signed the
 So the retry takes no freed coin, and gives no change.
 
 **Tests.** `a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file` and `a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change` guard the safe answers.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Give 503 in place of 11003 for an output without a tag, after a loss.** That is true in both banks, but it never ends, and wallets find their next free counter by 11003. The refusal costs nothing, since the coins stay unspent.
+- **Have a retry write its sale's name.** The spend id covers no name, so any old swap could be repeated with a name, and use it up for nothing.
+
+**Verdict:** each case stands. All need an accepted loss, which the promises except.

@@ -28,3 +28,13 @@ The three ideas above all act in both runs, or only after the second reader has 
 | A cancellation, if the archive is given up too | The deposit was never cancelled | Mints are held until the core system has repeated its cancellations. |
 
 **Test.** `a_reader_meets_a_deposit_whose_number_a_lost_history_had_used` is expected to fail. Its bank has no archive.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Renumber afterwards, when the reader's mark has stopped the bank.** The proof covers only prevention, so this needs its own two runs. In both the log has deposit B as number 1, and a reader that has read number 1 shows a mark of a later term.
+  In one, that mark is of a history from before B, which had more elections, and the reader has met A. In the other it is of B's own history, which has since gone back to a backup, and the reader has met B.
+  The mark's hash tells nothing without its entries. Listing B again is needed in the first, and counts it twice in the second.
+
+**Verdict:** it stands. A fork that the terms do show could be renumbered, which would only narrow it, for banks without an archive.

@@ -13,3 +13,13 @@ A restore that asks for no ids must treat both runs alike. This wallet promises 
 **Weighed.** Counters, with the first in the sealed note, would keep only this wallet's restore from taking them, and only until the note's keyset is archived.
 
 **Marked test.** `the_coins_of_a_named_token_are_where_other_wallets_restore_them`.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Put the token on counters, and name its first counter at the bank.** A name lasts for ever, so this wallet's restore could then leave the token alone also after the note is archived. That beats the paragraph "Weighed".
+  But no other wallet asks for names, so its restore would spend a token that the payee still holds.
+- **Accept that, as stock wallets do for their own tokens.** That trades this bug for a worse one. Today the owner sees too little until `tallow wallet restore`. Then a payee would lose a payment for good.
+
+**Verdict:** it stands. NUT-13's restore asks the same in both runs, so any design fails one of them, and this design fails the one that loses nothing.

@@ -13,3 +13,14 @@ Writing an invoice sends the bank nothing, and X is a hash of a random nonce, wh
 Only a seed that is known never to have met those releases could gain, and its words do not say that.
 
 **Marked test.** `two_tokens_whose_memo_only_looks_like_an_invoices_both_clear`.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Let only a folder that `init` made since 0.7.0 demand a check in the id.** The folder does know its age, which the proof overlooks. But an order's id must be the same in a wallet that is restored from the words, and those do not.
+  The id is also a hash that payers work out, so a check of 16 bits would take 65,536 tries for each order.
+- **Put the check in the memo.** The payer writes the memo, and a payer of 0.6.0 writes only the id.
+- **Take both tokens, and call neither a payment of the invoice.** Each of two payers would then have a receipt with the invoice's mark, though no copy of a wallet may take a second token.
+
+**Verdict:** it stands. Nothing is lost, since the refused token stays its payer's.

@@ -59,3 +59,12 @@ Only the caller knows whether it has shipped. With `--order`, status 0 means "th
 So the wallet still lists the tokens that it has not reported, and errs towards 5.
 
 **Marked test.** `a_token_without_an_id_gives_0_though_its_first_run_is_killed_as_it_exits`.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+- **Make the exit itself the record,** by a lock or a pipe that the kernel releases. A kill releases it too, and a watcher that notes the status can die before it has.
+- **Say "unknown" for a repeat that may be either.** Runs A and B are the same to the repeat, so every repeat would say it. A script that ships on 0 would still never ship in B.
+
+**Verdict:** it stands.

@@ -19,3 +19,12 @@ In one the reply had arrived, and its coins may be anywhere. In the other it had
 its lock has a `locktime` tag, for which Nutshell stops before any swap (`cashu/wallet/cli/cli.py:324-326`), and a plain payment's outputs follow from the seed.
 
 **Test.** `test_nutshell_loses_nothing_with_the_reply_to_a_locked_payment` in `interop/`, which is expected to fail. Only Nutshell itself shows the bug.
+
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it. It read each line above in Nutshell's source, and found it as stated.
+
+- **Refuse such a swap.** The outputs are blinded, so it looks like any other.
+- **Undo a swap whose reply was not acknowledged.** The acknowledgement can be the message that is lost, and a cheat would hold it back.
+
+**Verdict:** it stands.
