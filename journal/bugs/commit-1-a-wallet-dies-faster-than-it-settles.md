@@ -8,6 +8,6 @@
 
 **Fix.** Only a file of over 8 MiB is committed that way.
 
-**Not changed.** A wallet that dies often enough can still be given work faster than it ends it. The market's files are small, so its power cuts no longer fall within the larger commit.
+**Later (kc-25).** A wallet that died often enough could still be given payments faster than it ended them. Since [kc-12](kc-9-what-only-a-lost-folder-knew.md), a payment is not saved until the earlier swaps of its coins have ended. The market's files are small, so its power cuts no longer fall within the larger commit.
 
-**Test.** The market's seeds guard the fix. What is left is the open bug kc-25, and `a_wallet_that_keeps_dying_has_few_payments_under_way` is expected to fail.
+**Test.** The market's seeds guard the fix. `a_wallet_that_keeps_dying_has_few_payments_under_way` guards the later one.

@@ -16,5 +16,4 @@ its underpaid fee: Nutshell and cdk-cli each paid eight amounts from one coin at
 
 - **kc-14.** A teller turns bearer coins into a payout, so it must see them. Encrypting the seed needs a passphrase at each unattended start, and TLS in the
   merchant's server needs its certificates. Both are new features.
-- **kc-25.** A wallet whose lives are shorter than one payment's commits ends none. Refusing new orders while old ones are open would bound its backlog, and
-  let one frozen payment stop all others.
+- **kc-25** has since been [fixed](commit-1-a-wallet-dies-faster-than-it-settles.md).

@@ -78,9 +78,8 @@ fn a_payer_learns_who_got_coins_that_are_archived() {
     assert_eq!(finding.to_payee, 21, "the payer cannot tell who has the coins");
 }
 
+/// A payment that waits for an earlier swap is not saved yet, so it ends with its process (kc-25).
 #[test]
-#[ignore = "known bug: kc-25"]
-#[should_panic(expected = "its unfinished payments pile up")]
 fn a_wallet_that_keeps_dying_has_few_payments_under_way() {
     let (mut bank, mut user, _) = world(0);
     (0..60).for_each(|_| user.fund(&mut bank, 2));
