@@ -6,7 +6,7 @@
 
 **The first guesses.** The bank is 16 times slower than usual, and clients wait 0.1 to 1 s for an answer.
 1. A gateway's status queue had room for at least 256 units of work, which was 2 s here. Clients left before their turn: from 10 s to 60 s, under 3% of state checks were answered.
-   Walks wait for the check of the purse, which once took 18 s. [A patch](../../experiments/status-room/README.md), not adopted, shrinks that room.
+   Walks wait for the check of the purse, which once took 18 s. A patch, adopted only much later, shrinks that room.
 2. The bank answers at most about ten restores a second, and 14 wallets share them, most of which seem only to be searching retired keysets. The scan gets one or two a second and needs dozens,
    while a new keyset opens every 10 s.
 
@@ -57,7 +57,7 @@ All of `0..200 --market` passed at 2d642c3c. Nineteen of those seeds have the sl
 **Tests.** `a_scan_does_not_wait_for_the_search_of_keysets_that_retire_meanwhile` and `a_small_query_does_not_wait_for_whole_restores_at_slow_stores`.
 `a_keyset_that_retires_during_a_scan_is_searched_after_it` guards the other side.
 
-**Still open.** `175 --market` fails again at cb5dcc67 and 8aba36bf, as Burned at 54 s. A user's first token, of eight coins, expires before its wallet can swap it. The wallet is told so, and no answer is wrong.
+**Seen once more.** `175 --market` failed again at cb5dcc67 and 8aba36bf, as Burned at 54 s. A user's first token, of eight coins, expires before its wallet can swap it. The wallet is told so, and no answer is wrong.
 
 A wallet checks a token's coins before it swaps them. This one asked 210 times from 16 s to 48 s: 175 tries got 503, and 35 no answer in time. In that span 584 of all 17,197 state checks were answered, while swaps cleared.
 
@@ -83,7 +83,45 @@ In each stuck run the same user, who restored its words at 6.5 s, has not finish
 We suspected two recent changes. Without the turns of 43a13568, state checks fare as badly: 369 were answered from 16 s to 40 s, against 437. The overdue line of 440e98bd is never used in this run.
 The simulator's wallets repeat a request within 200 ms, while real ones back off to 3.2 s, so real wallets would press less hard. The workload and the judge are unchanged.
 
-Next we would shorten the queue, ask for receipts only of coins that turn out spent, and let a search outside a scan rest longer after a failure.
+## The three causes, removed
 
-**Tests of what is open.** `an_overloaded_slow_bank_keeps_under_half_a_second_of_status_queries` is marked, and shows the first cause only. It passes with the shorter queue. We failed to starve a larger query on the gateway's rig.
-CI plays seed 175 apart from the range again, and expects this failure.
+1. **Lasting overload shrinks the status queue's least room,** from 256 units to 6. The measured rate then decides. This has been tried only in the simulator.
+2. **A payee asks for receipts only of coins that turn out spent.** A spent token costs one more round trip. Payers still ask at once, since their coins are most often spent.
+3. **A search walks one keyset at a time, and rests.** From its second failure in a row it waits 1, 2, 4 and then 8 s of the bank's time, but never over a quarter of the keyset's remaining life.
+   A scan does not rest. A resting search asks for the time, so that every driver sees that the wallet is not up to date, and none needs a timer.
+
+| Direct test | Before | After |
+|---|---|---|
+| `an_overloaded_slow_bank_keeps_under_half_a_second_of_status_queries` | Fails | Under 50 queries wait |
+| `a_payee_asks_for_no_receipt_of_an_unspent_token` | 12 units of work | 1 |
+| `searches_leave_most_of_a_slow_bank_to_a_scan`, with 14 searches | The scan gets 135 of 1,226 restores. | Over half |
+
+In that last test the rest does it all: one keyset at a time, alone, changes nothing.
+
+The market was played once on each seed that has the slowest bank and expiring coins. Every change redraws the run, and the last rows of both tables also had other commits of the same hour.
+
+| The 19 such seeds of `0..200` | Failed | State checks answered | Restores answered | Seconds that wallets spent scanning |
+|---|--:|--:|--:|--:|
+| Before | 0 | 15,573 of 40,323 | 4,857 of 10,686 | 779 |
+| All three changes | 0 | 16,457 of 38,668 | 4,559 of 7,736 | 784 |
+
+| The first 16 whose coins last 80 s | Failed | State checks answered | Restores answered | Seconds that wallets spent scanning |
+|---|--:|--:|--:|--:|
+| The queue and the receipts | 1 | 12,913 of 28,194 | 4,184 of 8,681 | 737 |
+| Those, and one keyset at a time | 0 | 12,962 of 28,281 | 4,143 of 8,515 | 652 |
+| Those, and the rest | 0 | 13,113 of 29,222 | 3,828 of 6,955 | 665 |
+
+So wallets send about a quarter fewer restores. **The market shows no gain in the time of scans,** which depends far more on who is drawn to lose a wallet. The queue and the receipts were not measured apart.
+
+**What failed.** The first rest never halved a search's restores, because the answer about the time cleared the count of failures. The test of a bank that is too slow for large restores caught it.
+That build also failed seed 149.
+
+## What is left
+
+- **A token waits for its state check,** so one in its last seconds can expire at a bank that answers swaps and no queries. The wallet is told so, and [the coins can be redeemed](kc-11-an-expired-coin-is-lost.md).
+  A refresh skips that check when time is short. A payee cannot simply do the same: a snapshot would repeat its lost self's swap, and take the bank's answer to that retry for a new payment.
+  `a_token_in_its_last_seconds_clears_at_a_bank_that_answers_no_state_check` is marked.
+- **Slow seeds with coins of 80 s end close to the market's limit of 130 s,** at up to 122 s, so one may still fail as Stuck. In seed 149 a user restored its words at 101 s, just as all idle users came back.
+  Its scan needed three rounds over a dozen keysets, and fewer than half of its restores were answered, mostly because their client had left.
+  We thought of leaving retired keysets out of the later rounds, which would save over half of those. But the previous keyset still signs for a tenth of an epoch, and the list does not say when it stops, so a late swap could be missed.
+  By reading, a search has that gap already: it begins as soon as a keyset is listed as inactive.

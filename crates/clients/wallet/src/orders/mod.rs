@@ -47,6 +47,7 @@ mod receiving;
 mod recoup;
 mod refunds;
 mod scan;
+mod searches;
 mod selling;
 mod settling;
 mod shop;

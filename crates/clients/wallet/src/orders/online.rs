@@ -294,7 +294,7 @@ fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Opt
         (Aim::Order(_) | Aim::Upkeep, Subject::Withheld) => None,
         (Aim::Order(own), Subject::Order(key)) if own == key => Some(Effort::Insist),
         (Aim::Order(_), _) if !is_own_waiting => None,
-        _ if request.is_blocked => Some(Effort::Once),
+        (_, subject) if request.is_blocked && !matches!(subject, Subject::Walk(_)) => Some(Effort::Once),
         (Aim::Upkeep, subject) if subject.is_of_scan() && shop.scan_gap().is_some() => {
             shop.has_coins_to_move().then_some(Effort::Insist)
         }

@@ -23,7 +23,7 @@ use tallow_cashu::token::Coin;
 
 /// The smallest restore, of 31 outputs, costs a bank about as much as a large swap.
 const HALVINGS_MAX: u32 = 5;
-/// So many keysets are walked at once, so that a lost request holds up only a part of the scan.
+/// A scan walks so many keysets at once, so that a lost request holds up only a part of it.
 const WALKS_MAX: usize = 4;
 
 /// Whether past payees may know unsigned counters of the seed, and could take any coin that is made from them.
@@ -138,6 +138,7 @@ impl Shop<'_> {
     fn begin_scan(&mut self, gap: u64) {
         self.memory.stored.scan = Some(Scan { gap, is_to_repeat: false, has_all_keysets: false });
         self.memory.stored.has_scanned = true;
+        self.end_rest_of_search();
         self.memory.purse.doubt_all();
         self.relist();
     }
@@ -161,24 +162,6 @@ impl Shop<'_> {
         self.memory.stored.scan.is_some_and(|scan| !scan.has_all_keysets)
     }
 
-    /// Walks once along the unsigned counters of each keyset that has stopped issuing. No swap will collide there with
-    /// those of a lost copy, whose coins would otherwise expire unnoticed.
-    ///
-    /// A scan ends only when no walk is left, and keysets may retire faster than they are walked. So a search that would
-    /// add a walk waits for its end.
-    pub(super) fn search_retired_keysets(&mut self) -> Result<(), Error> {
-        let active = self.keysets().active()?;
-        let (id, expiry, is_scanning) = (active.info.id, active.expiry(), self.scan_gap().is_some());
-        let is_due =
-            |it: &&mut Entry| it.info.id != id && it.expiry() <= expiry && !(is_scanning && it.walks.is_empty());
-        for entry in self.memory.stored.keysets.0.values_mut().filter(is_due) {
-            if !std::mem::replace(&mut entry.is_searched, true) && !entry.info.expired {
-                entry.walk_unknown();
-            }
-        }
-        Ok(())
-    }
-
     /// Whether there are coins to ask about, and that is not being done.
     pub(super) fn is_scan_idle(&self) -> bool {
         !self.has_asked(Subject::Scan) && self.unchecked().next().is_some()
@@ -189,7 +172,7 @@ impl Shop<'_> {
         let due = self.keysets().0.values().filter(|it| !it.walks.is_empty() && (it.has_keys || !it.is_listed));
         let mut due: Vec<_> = due.collect();
         due.sort_by_key(|it| (!(it.info.active && it.awaits_walk()), it.info.expired, it.expiry()));
-        due.iter().take(WALKS_MAX).map(|entry| entry.info.id).collect()
+        due.iter().take(if self.scan_gap().is_some() { WALKS_MAX } else { 1 }).map(|entry| entry.info.id).collect()
     }
 
     pub(super) fn is_first_walk(&self, subject: Subject) -> bool {
@@ -247,6 +230,7 @@ impl Shop<'_> {
                 continue;
             };
             walks[0].next = first;
+            self.await_rest_of_search(id)?;
             return Err(Pause::ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
         }
         Ok(())
@@ -297,6 +281,7 @@ impl Shop<'_> {
         let (is_scanning, has_floors) = (self.scan_gap().is_some(), self.memory.stored.leaks != Leaks::None);
         let floor = floor_under(first).unwrap_or(if has_floors && first >= HIGH_START { HIGH_START } else { 0 });
         self.memory.halvings = self.memory.halvings.saturating_sub(1);
+        self.memory.search_rest = Default::default();
         let walks = self.memory.exchanges.iter_mut().filter(|(subject, _)| matches!(subject, Subject::Walk(_)));
         let resting = walks.map(|(_, exchange)| exchange).find(|it| it.asked.is_none() && it.failures > 1);
         // A bank that answers so many outputs may have room for one more walk.

@@ -27,6 +27,7 @@ mod restoring;
 mod rotation;
 mod selection;
 mod server;
+mod slow_bank;
 mod stuck;
 mod treasury;
 mod twins;

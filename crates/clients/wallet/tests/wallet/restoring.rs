@@ -264,7 +264,9 @@ fn a_bank_that_is_too_slow_for_large_restores_is_asked_small_ones() {
     bank.rotate();
     for mut wallet in [restored, copy.wallet] {
         wallet.look_for_new_keysets();
-        for _ in 0..1000 {
+        for round in 0..1000 {
+            // A search that is turned away rests by the bank's time.
+            bank.now += u64::from(round % 10 == 0);
             for Request { ticket, call, .. } in wallet.requests().unwrap() {
                 let is_large = matches!(&call, Call::Restore(restore) if restore.outputs.len() > 100);
                 let outcome = if is_large { Outcome::Unknown("timeout".into()) } else { bank.answer(&call) };

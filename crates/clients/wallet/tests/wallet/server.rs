@@ -57,7 +57,8 @@ fn shops_share_calls_and_each_gets_its_own_answer_and_its_upkeep() {
     let calls = work(&mut wallet, &mut bank, |turn| {
         (0..).zip(&tokens).try_for_each(|(shop, token)| sell(turn, shop, 0, token))
     });
-    assert_eq!(calls, 3);
+    // One of the calls asks for the receipts of all the stolen tokens.
+    assert_eq!(calls, 4);
     assert_eq!(tick(&mut wallet, &mut bank), 2);
     bank.now += 21;
     assert_eq!(tick(&mut wallet, &mut bank), 3);
