@@ -47,7 +47,7 @@ So no record yet vouches for refunds or rollovers under the fixes.
 | `44 --at-risk` | An uncommitted build, before `86a1907a` | `FalseReport` of `Doubt::Abandoned`: two logs had entered a generation that never committed, and all had markers. Not traced, but it reads like the next. |
 | `159 --at-risk` | `39d40fbd` | Fixed: [sim-41350066](bugs/sim-41350066-an-interruption-loses-the-proof.md) |
 | `56 --disaster region-lost` | `39d40fbd` | The [judge was changed](changed-tests-for-0.6.md#seed-56). |
-| `10017583`, `1303 --disaster second-loss` (kb-41); `53 --market` (kc-21) | Earlier | Not traced. See [lost seeds](lost-seeds.md) and [the merchant server](merchant-server.md). |
+| `10017583`, `1303 --disaster second-loss` (kb-41); `53 --market` (kc-21) | Earlier | kb-41 is not traced: see [lost seeds](lost-seeds.md). kc-21 [is terms-1](bugs/untraced-reports.md#kc-21-is-terms-1-which-is-fixed). |
 
 Two reports of 0.5.0 were lost: a fault on the public port (lost-1), and one in the sequencers that may be shelf-3 (lost-2). A shop's balance was once 44 too high for no known
 reason (kc-3), and two of basket's runs failed the same check untraced. [Two leads on recovery](leads-recovery.md) are not looked into (kb-32).

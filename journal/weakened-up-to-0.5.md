@@ -30,7 +30,7 @@ All are by reading.
 | Id | Why |
 |---|---|
 | kw-7, kw-8 | A tail with a rival must be dropped, and a revoked machine must add no records unasked. The losses that remain are kb-7 and kb-9. |
-| kw-16 | A token may be made in any keyset that issues. Seed 53 is kc-21, and stays untraced. |
+| kw-16 | A token may be made in any keyset that issues. Seed 53 is kc-21, which [turned out to be terms-1](bugs/untraced-reports.md#kc-21-is-terms-1-which-is-fixed). |
 | kw-17, kw-18, kw-19 | Each excuse is tied to the state that its seed showed. |
 | kw-24, kw-28, kw-29, kw-35 | The promise or the mechanism changed, and the new one is checked. |
 | kw-33 | At 50 Mbit/s the link was not the limit, so the trial judged nothing. `lossy.py` leaves out the seconds in which waits grow, and its miss stays listed as sync-2. |
