@@ -40,6 +40,9 @@ impl Ageing {
             assert!(began.elapsed() < Duration::from_secs(300), "the coins do not expire");
             std::thread::sleep(Duration::from_millis(200));
         }
+        // A gateway's time can be 100 ms older than its list. With a retry window of one second, that time is not yet past
+        // the expiry of a keyset that has just been archived, and a wallet would take the keyset for withheld.
+        std::thread::sleep(Duration::from_millis(200));
     }
 
     fn redeem(&self, token: &str) -> Reply {
