@@ -98,25 +98,23 @@ def run_in_python(marks: list[Mark]) -> bool:
 def compare_with_page(marks: list[Mark]) -> Iterator[str]:
     """Each row of the known issues links to a file in the journal, which names the marked tests of those bugs."""
     section = (ROOT / PAGE).read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
-    described: set[str] = set()
+    causes: dict[str, str] = {}
     for row in re.findall(r"(?m)^\| (?!If you \|).*", section):
         links = re.findall(rf"\[({ID}(?:, {ID})*)\]\((journal/[^)#]+)", row)
         if not links:
             yield f"This known issue links no id to the journal: {row}"
         for names, file in links:
-            ids = set(names.split(", "))
-            described |= ids
-            if not (ROOT / file).exists():
-                yield f"{PAGE} links {names} to {file}, which does not exist."
-                continue
-            text = " ".join((ROOT / file).read_text().split())
-            tests = [mark.test for mark in marks if ids.intersection(mark.ids)]
-            if not tests and not re.search("No sure test|No test yet", text):
+            ids, text = names.split(", "), " ".join((ROOT / file).read_text().split())
+            causes |= {bug: causes.get(bug, "") + text for bug in ids}
+            is_tested = any(bug in mark.ids for mark in marks for bug in ids)
+            if not is_tested and not re.search("No sure test|No test yet", text):
                 yield f"{names} is in {PAGE}, but has no marked test, and {file} does not say why."
-            yield from (f"{file} does not name `{test}`, a test of {names}." for test in tests if test not in text)
-    places = {bug: mark.file for mark in marks for bug in mark.ids}
-    for bug in sorted(places.keys() - described):
-        yield f"{bug} has a test in {places[bug]}, but is not in {PAGE}."
+    for mark in marks:
+        for bug in mark.ids:
+            if bug not in causes:
+                yield f"{bug} has a test in {mark.file}, but is not in {PAGE}."
+            elif mark.test not in causes[bug]:
+                yield f"No file that {PAGE} links to {bug} names its test, `{mark.test}`."
 
 
 def main() -> None:
