@@ -136,6 +136,8 @@ impl Crowd {
         };
         let response = response.map(wire::unbatched);
         let answer = response.as_ref().map(|response| wire::answer(&open.question, response)).transpose()?.flatten();
+        // A signer that lags may call a redemption early that is not. That is a doubt like any other, and must end.
+        let answer = answer.filter(|it| !matches!(it, Answer::NotExpired) || !self.is_due(&open.question, world));
         let Some(answer) = answer else {
             tracing::debug!("call {} has no answer: {response:?}", id.0);
             response.iter().try_for_each(|response| self.check_not_restricted(&open, response, world))?;

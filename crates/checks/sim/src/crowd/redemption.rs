@@ -1,12 +1,13 @@
 //! Holders who bring expired coins to the treasury, which signs whatever they bring.
 
 use super::Crowd;
-use super::history::{Form, Input, Output, Spend, Standing};
+use super::history::{Form, Input, Output, Question, Spend, Standing};
 use super::moves::{new_secret, witness};
 use crate::{Dice, World};
 use tallow_cashu::treasury::Redemption;
 use tallow_cashu::{Backing, Denomination, Hex, KeysetId, lock};
 use tallow_curve::schnorr::SecretKey;
+use tallow_protocol::EpochState;
 use tallow_wallet::serial;
 
 impl Crowd {
@@ -55,6 +56,18 @@ impl Crowd {
         spend.signature = Some(Hex(key.sign(&Redemption::digest(&world.genesis.charter.receipt_key, &spend.id).0)));
         self.submit(world, spend);
         Some(())
+    }
+
+    /// Whether it asks for a redemption, and the log has the keysets of all its coins as expired.
+    pub(super) fn is_due(&self, question: &Question, world: &World) -> bool {
+        let Question::Spend { spend, .. } = question else { return false };
+        let (spend, epochs) = (&self.spends[*spend], &world.log().view().epochs);
+        let has_expired = |input: &Input| {
+            let expiry = self.keysets.find(&input.proof.id).and_then(|it| it.info.final_expiry);
+            let mut own = epochs.iter().filter(|epoch| Some(epoch.expires_at) == expiry).peekable();
+            own.peek().is_some() && own.all(|epoch| epoch.state >= EpochState::Expired)
+        };
+        spend.form == Form::Redemption && spend.inputs.iter().all(has_expired)
     }
 
     /// A coin that has expired or does so within a second. It is unused, or an input of an earlier spend.

@@ -146,7 +146,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     if let Scope::Kin(shelf) = lookup.scope {
         let (first, scope) = (log.first_kin(&lookup.key, reply.mark.position), Scope::Shelf(shelf));
         let key = if let Answer::Found(record) = answer { record.key } else { first.unwrap_or(lookup.key) };
-        let is_due = |key| log.adopted_after(reply.mark).any(|write| write.key == key);
+        let is_due = |key| log.records(&key).iter().any(|it| log.is_adopted_after(&it.record, reply.mark));
         let skips_none = key.is_kin_from(&lookup.key) && first.is_none_or(|first| key <= first || is_due(first));
         return skips_none && is_true(&Lookup { key, scope }, answer, reply, log, tree);
     }
@@ -155,7 +155,8 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
         Scope::AllSerials => record.kind.table() == Table::Serials,
     };
     let own = log.records(&lookup.key);
-    let is_unwritten = !own.iter().any(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
+    let standing = own.iter().filter(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
+    let is_unwritten = standing.clone().next().is_none();
     let foreign = tree.branches.iter().filter(|_| log.has_foreign_records());
     let written = own.iter().filter(|written| written.position <= reply.position_after);
     let mut written =
@@ -168,7 +169,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
-        (Answer::Absent, _) => is_unwritten || log.adopted_after(reply.mark).any(|write| write.key == lookup.key),
+        (Answer::Absent, _) => standing.clone().all(|written| log.is_adopted_after(&written.record, reply.mark)),
         (Answer::Found(found), _) => written.any(|record| *record == **found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {

@@ -3,6 +3,7 @@
 use super::World;
 use crate::Violation;
 use crate::report::require;
+use std::time::Duration;
 use tallow_protocol::{Mark, NodeId, Role};
 
 #[derive(Default)]
@@ -13,6 +14,8 @@ pub(crate) struct RiskWatch {
     end: (Mark, Option<u64>),
     /// The sequencers' processes that were running when the archive came to end there.
     witnesses: Vec<(NodeId, u32)>,
+    /// When that was.
+    witnessed_at: Duration,
     /// The last commit that was checked.
     checked: Mark,
 }
@@ -33,6 +36,7 @@ impl World {
         if end.mark > before {
             let running = sequencers.clone().filter(|(_, node)| node.running.is_some());
             archived.risk.witnesses = running.map(|(id, _)| self.observer.voters.process(*id)).collect();
+            archived.risk.witnessed_at = self.now;
         }
         for id in Vec::from_iter(sequencers.map(|(id, _)| *id)) {
             self.observer.commit_if_acknowledged(id, end.mark, self.now, &mut self.coverage)?;
@@ -70,9 +74,11 @@ impl World {
             // A process that started later may be on a backup, which could be started again and again.
             let leader = self.observer.voters.leader_of(head.term.number);
             // One that was resumed from an image cannot tell that from a pause, so it counts as started when its original was.
-            let is_resumed = |id| self.nodes[&id].running.as_ref().is_some_and(|it| !it.age_at_start.is_zero());
-            let is_heir =
-                leader.is_some_and(|process| archived.risk.witnesses.contains(&process) || is_resumed(process.0));
+            let has_old_original = |id| {
+                let resumed = self.nodes[&id].running.as_ref().filter(|it| !it.age_at_start.is_zero());
+                resumed.is_some_and(|it| it.born_at <= archived.risk.witnessed_at)
+            };
+            let is_heir = leader.is_some_and(|it| archived.risk.witnesses.contains(&it) || has_old_original(it.0));
             require!(is_heir, NotSaved, "{head:?} is committed, and nothing was archived since its leader started");
             self.coverage.hit("at_risk: a leader counts on another's object");
         }

@@ -6,6 +6,7 @@
 use super::image::Resumed;
 use super::{Death, Image, Input, World};
 use crate::Dice;
+use std::time::Duration;
 use tallow_disk::SimDisk;
 use tallow_protocol::{NodeId, Role};
 
@@ -17,7 +18,8 @@ const TWIN_OFFSET: u32 = 500;
 pub(crate) struct Backup {
     pub disk: SimDisk,
     pub memory: Option<SimDisk>,
-    process: Option<Image>,
+    /// With the time at which it started.
+    process: Option<(Image, Duration)>,
 }
 
 impl World {
@@ -36,7 +38,7 @@ impl World {
     pub(crate) fn back_up(&self, id: NodeId) -> Backup {
         let node = &self.nodes[&id];
         let is_sound = !node.was_full && !node.disk.has_failed() && !self.observer.saved.is_rotten(id);
-        let process = node.running.as_ref().filter(|_| is_sound).and_then(|running| running.process.image());
+        let process = node.running.as_ref().filter(|_| is_sound).and_then(|it| Some((it.process.image()?, it.born_at)));
         Backup { disk: node.disk.copy(), memory: Some(node.memory.copy()), process }
     }
 
@@ -48,15 +50,14 @@ impl World {
         [id, self.nodes[&id].member.id].into_iter().for_each(|machine| self.observer.liars.add(machine));
         self.node(id).memory = memory;
         self.observer.outage.restore_memory(id);
-        let Some(Resumed { process, disks, age, waiting, finished }) = process.as_ref().map(Image::resume) else {
-            return;
-        };
+        let Some((image, born_at)) = process else { return };
+        let Resumed { process, disks, age, waiting, finished } = image.resume();
         self.coverage.hit("world: a process is resumed from an image");
         self.has_resumed_process = true;
         let node = self.node(id);
         (node.disk, node.memory) = disks;
         self.observer.started(id, Role::Sequencer, false, self.now);
-        self.load(id, process, age);
+        self.load(id, process, age, born_at);
         waiting.into_values().for_each(|job| self.queue_job(id, job));
         finished.into_iter().for_each(|job| self.give(id, Input::Done(job)));
         self.prod(id);

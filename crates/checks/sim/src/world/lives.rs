@@ -139,14 +139,14 @@ impl World {
     }
 
     fn install(&mut self, id: NodeId, process: Box<dyn Process>) {
-        self.load(id, process, Duration::ZERO);
+        self.load(id, process, Duration::ZERO, self.now);
         self.inspect(id);
         // The first turn has no events.
         self.turn(id);
     }
 
     /// Puts a process on the machine, which takes itself to have run for `age`.
-    pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration) {
+    pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration, born_at: Duration) {
         let [compute, disk, background] =
             if self.setup.is_timed { [1, 4, 2] } else { [2, 4, 2].map(|most| self.random.usize(1..=most)) };
         let pools = [compute, disk, background, 2, 4].map(|idle| Threads { idle, queue: Default::default() });
@@ -157,6 +157,7 @@ impl World {
             process,
             started_at: node.clock.steady(now),
             age_at_start: age,
+            born_at,
             directory: node.contacts.clone(),
             first_newcomer: None,
             inbox: Vec::new(),

@@ -52,6 +52,8 @@ pub(crate) struct Running {
     pub started_at: Duration,
     /// How long it had already run by then, if it was resumed from an image.
     pub age_at_start: Duration,
+    /// When in the run it started, or its original did.
+    pub born_at: Duration,
     /// The members that it can dial and will admit.
     pub directory: Vec<Member>,
     pub first_newcomer: Option<tallow_protocol::NodeId>,
