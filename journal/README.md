@@ -103,6 +103,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [A bank is created once](created-once.md)
 - [Old vaults and old bundles](old-vaults.md)
 - [The simulator: what it checks, and what it found](simulator.md)
+- [A second reading of the tests that changed for 0.7.0](changed-tests-for-0.7.md)
 - [Judging a bank that may lose history](judging-disasters.md)
 - [Giving simulated work a cost](capacity-model.md)
 - [The soak](soak.md)

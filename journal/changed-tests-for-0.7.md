@@ -1,0 +1,62 @@
+# A second reading of the tests that changed for 0.7.0
+
+A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check. The reader is a model, and the verdicts are model-labelled.
+
+It read every change to `crates/checks` since 0.6.0. For the other Rust tests, a script compared each test function and each test helper with its old self, since the authors' lists might be incomplete.
+That gave 36 names that were gone and 116 tests that had changed. The reader read those 36, and the 59 of the others that had lost an assertion or a wait, or changed a mark.
+
+**No wider judge was found to hide a bug of the bank.** Five were looser than their rules need, and are now narrower. No seed that was run failed for that.
+
+## Looser than needed, and now narrower
+
+| Judge | What would have passed | Now |
+|---|---|---|
+| A day with a repair claim after a loss counted as adjusted. | Any figures in that day's statement that add up, such as invented fees. A bound on repairs had been written, but a later change left it unreachable. | Fees are exact, and each other line moves by at most what the repairs wrote. |
+| "Not expired" was a final answer to any redemption. | A bank that never redeems. | Once the log has the keysets as expired, it is a doubt, and the crowd insists. |
+| A store could call a key absent until it had applied the entry that adopts it. | "Absent" for a spent coin that the store had, or for the same key in another keyset. | Only for that very record, and only if no source had it. |
+| A source gave up nothing in the slots that it keeps. | Dropping withdrawn records there that the new log lacks. | Only its records in use are exempt. |
+| Under `at_risk`, any leader that was resumed from an image could commit before it had archived. | An image of a process that had started after the last object. | Its original must have started before that object, as the judge's comment said. |
+
+The second was shown with the new mutant `ExpiredIsRedeemed`. It passed seeds 0 to 23 before, and now fails 3 of the first 8. The other four rest on reading, and have no mutant.
+Some allowance for repairs is needed: with none, seed 11 of `rival-generation` fails.
+
+With the narrower judges, 460 seeds passed: 120 plain, 120 of `abandoned-tail`, 88 of `rival-generation` (40 with an archive), 36 of `short-range`, 30 of `region-lost`,
+and with `--at-risk`, 36 of `resumed-process` and 30 of `cloned-process`.
+
+## Rightly changed with the rule
+
+| Change | Why it stands |
+|---|---|
+| A leader may count on an object that it saw another write. | That is the fix of [kb-39](bugs/kb-39-a-dead-bucket-stops-a-new-leader.md). The bound of N is checked as before. The mutant `WriteFirst` now names a test, but seed 1 of `--at-risk` still catches it. |
+| A rejection may be listed again under a replaced key. | The claim must write only the listing, for money that is on record ([sim-51](bugs/sim-51-a-repeated-rejection-needs-no-key.md)). |
+| "Past all that is left" looks through generations that committed nothing. | It replaces a wider excuse, for any record that an earlier recovery had kept. |
+| A stand-in is credited to the spend that has no other record. | The choice between the two spends was arbitrary before. |
+| The operator puts a treasury key back whenever there is none. | Refusals in between are excused only if a recovery had just a folder's word for that key. |
+| A proven retry passes limits and pauses. | A claim that calls itself one fails the run if its spend has no record. |
+| `CatchingUp` is as hopeless as `Alarm`, and a recovery's time allows `HadExpired`. | The first was split from `Alarm`. The second is the same fact in another entry. |
+| A redemption may be refused for another archived keyset's tombstone, or dropped from a tail after a revocation. | Tombstones name no keyset, and a revoked keyset redeems nothing. |
+| In `chaos`, a mint's 12002 closes its keyset only to mints. | Every mint is now locked, and a locked mint may use only the active keyset. |
+| Sequencer tests of outages have an archive with a clock. | Clocks alone no longer confirm an outage. Those that expect disbelief have an archive that sides with the wrong clocks. |
+| Tests of torn stores, fillers, raises and payments without an id are gone. | So are their mechanisms. Tests of adoption, mending, drift and orders assert the same outcomes. |
+| A restored shop's tests skip `restored` events, and wait for `paid`. | Other assertions demand that event, and `received` is now unknown. |
+
+The tests of old data are as strict: each loop over releases became one test for each release. Of the changes that no author had listed, the test of an unseen issue now repeats its id,
+the encoding of witnesses may be shorter but must read back the same, and a fixture's feed must equal its saved copy in place of having two items. None is looser than its rule.
+
+## Still looser
+
+- **A needless stop after a loss.** A member may stop the bank for any claim past the position up to which a loss left every range intact, even if no record of it was ever lost. The bank knows no more than that position.
+  So a stop that a cleverer bank would avoid passes. It costs a run of `recover`, and no answer. Seeds 0 to 59 of `short-range` pass without this excuse; the seed that needed it has moved.
+- **A source's late records.** What the old log gave a source after its seal is not checked when that source joins the new generation. None of 168 seeds, 48 of them of `abandoned-tail`, used this excuse, so the reader saw no such run.
+- **Only a spend's last claim is held against the treasury's keys.** A rejection under a replaced key would pass if a loss then took its listing, and it was listed again.
+- **20009 for a quote without a key** passes at any time in a run that revokes a keyset, even before the revocation. The refusal of a revoked coin was always judged so.
+- **The bound of `at_risk` is judged for one history at a time.** Each resumed image can clear N, and now a follower's can too ([kb-10](bugs/kb-10-a-replaced-region-clears-briefly.md)).
+- **A proven retry is trusted.** After a loss the ledger checks neither its balance nor an overdraft, which it did for fillers. The test of that went with them, and only the signer's tests and the simulator guard such claims.
+
+## No longer covered
+
+- No seed commits a melt of a 0.5.0 quote, since new ones are refused. The signer's tests write one by hand. The teller's test that repeated such a payout and collected its refund is gone, and only its derivation is tested.
+- No test on real processes sees `lag` in `/v1/time` while log time catches up. The gateway's own test does.
+- The mutant `DateAfterBoot` now names a test. Whether any seed still catches it was not tried.
+
+The reader did not compare the browser tests' sentences, or read the tests that are wholly new.
