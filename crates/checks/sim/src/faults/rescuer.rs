@@ -144,7 +144,10 @@ impl Rescuer {
             }
         }
         // An ordinary power cut must not keep the bank from the faults that follow it.
-        if !is_healed && self.case.is_none() && now > self.confirms_at && world.is_held() {
+        // An archive that has lost everything can expose no backup, so the operator's word takes its place. No loss is accepted.
+        let needs_word =
+            |world: &World| if is_healed { is_stalled && world.awaits_emptied_archive() } else { world.is_held() };
+        if self.case.is_none() && now > self.confirms_at && needs_word(world) {
             self.open_case(false, world);
             self.case.iter_mut().for_each(|case| (case.vouches, case.mishaps_left) = (true, 0));
             self.confirms_at = now + world.random.millis(500, 3000);

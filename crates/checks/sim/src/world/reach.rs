@@ -258,6 +258,17 @@ impl World {
         self.reports(&self.ids(|member| member.role == Role::Sequencer)).is_some() && self.lacks_voucher()
     }
 
+    /// Whether two sequencers lack proof, and the archive that they must read holds only an operator's word to begin anew.
+    pub(crate) fn awaits_emptied_archive(&self) -> bool {
+        let reports = self.reports(&self.ids(|member| member.role == Role::Sequencer)).unwrap_or_default();
+        let is_only_offered = |archived: &super::archive::Archived| {
+            let end = archived.snapshot().tip().expect("a copy has no faults").state;
+            end.offered_at.is_some() && end.chain.is_none()
+        };
+        reports.iter().filter(|(_, report)| !report.is_proven).count() > 1
+            && self.archive.as_ref().is_some_and(is_only_offered)
+    }
+
     /// Whether log time is further from the truth than the bank mends by itself within a run.
     pub(crate) fn is_log_time_behind(&self) -> bool {
         self.log().view().time + 60 < self.wall_clock().as_secs()
