@@ -77,7 +77,7 @@ fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result
                     lacking.push(row);
                 } else if let Some(shelf) = rows.place.shelf().filter(|_| row.bytes != held.bytes) {
                     let spend = row.to_record(shelf).spend;
-                    rivals.extend(spend.and_then(|spend| displaced::rival(&held.to_record(shelf), spend)));
+                    rivals.extend(spend.into_iter().flat_map(|spend| displaced::rival(&held.to_record(shelf), spend)));
                 }
             }
         }

@@ -36,7 +36,7 @@ fn rival(n: u64, history: u8) -> Record {
 
 fn expect_unless_taken(rig: &mut Rig, record: &Record) {
     let held = rig.model.records.entry((record.key, record.shelf())).or_insert(record.clone());
-    let displaced = record.spend.and_then(|spend| tallow_protocol::displaced::rival(held, spend));
+    let displaced = tallow_protocol::displaced::rival(held, record.spend.unwrap());
     rig.model.records.extend(displaced.map(|it| ((it.key, it.shelf()), it)));
 }
 
@@ -78,6 +78,26 @@ fn one_import_takes_the_first_of_two_records_of_a_key_however_few_they_are() {
         let lookup = Lookup { key: record.key, scope: Scope::AllSerials };
         assert_eq!(rig.engine.snapshot().find(&lookup).unwrap(), [record]);
     }
+}
+
+/// The second history pools the first, and the third then pools the second (quake-2).
+#[test]
+fn a_displaced_spend_is_known_whichever_spend_holds_its_coin() {
+    let mut rigs = [0, 1, 2].map(|history| {
+        let mut rig = Rig::new(history.into(), Config::tiny());
+        rig.insert(rival(7, history));
+        rig.save();
+        rig
+    });
+    for next in [1, 2] {
+        let donor = rigs[next - 1].engine.snapshot();
+        pool(&mut rigs[next], Slots::ALL, &donor, &[]);
+    }
+    let pooled = rigs[2].engine.snapshot();
+    let is_found = |it: Record| pooled.find(&Lookup { key: it.key, scope: Scope::Shelf(it.shelf()) }).unwrap() == [it];
+    let is_known =
+        |history| tallow_protocol::displaced::rival(&rival(7, 2), rival(7, history).spend.unwrap()).any(is_found);
+    assert_eq!([0, 1, 3].map(is_known), [true, true, false]);
 }
 
 /// weft-2
