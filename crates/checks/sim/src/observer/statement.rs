@@ -155,8 +155,8 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
         Scope::AllSerials => record.kind.table() == Table::Serials,
     };
     let own = log.records(&lookup.key);
-    let standing = own.iter().filter(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
-    let is_unwritten = standing.clone().next().is_none();
+    let mut standing = own.iter().filter(|written| written.stands_at(reply.mark.position) && in_scope(&written.record));
+    let is_absent = standing.all(|written| log.is_adopted_after(&written.record, reply.mark));
     let foreign = tree.branches.iter().filter(|_| log.has_foreign_records());
     let written = own.iter().filter(|written| written.position <= reply.position_after);
     let mut written =
@@ -169,7 +169,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
-        (Answer::Absent, _) => standing.clone().all(|written| log.is_adopted_after(&written.record, reply.mark)),
+        (Answer::Absent, _) => is_absent,
         (Answer::Found(found), _) => written.any(|record| *record == **found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {
@@ -177,7 +177,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
                 && !matches!(scope, Scope::Shelf(shelf) if !is_archived(shelf.epoch))
         }
         (Answer::Archived, Scope::Shelf(shelf)) => {
-            is_archived(shelf.epoch) && (shelf.table == Table::Outputs || is_unwritten)
+            is_archived(shelf.epoch) && (shelf.table == Table::Outputs || is_absent)
         }
         (Answer::Archived, Scope::AllSerials | Scope::Kin(_)) => false,
     }
