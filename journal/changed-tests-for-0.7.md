@@ -2,7 +2,7 @@
 
 A fault test that is wrong may be replaced only by one as strict, and someone who did not write the change must check that. This is that check. The reader is a model, and the verdicts are model-labelled.
 
-It read every change to `crates/checks` since 0.6.0. For the other Rust tests, a script compared each test function and each test helper with its old self, since the authors' lists might be incomplete.
+It read the changes to `crates/checks` from 0.6.0 to 0761a6c4. For the other Rust tests, up to 2a46249e, a script compared each test function and each test helper with its old self, since the authors' lists might be incomplete.
 That gave 36 names that were gone and 116 tests that had changed. The reader read those 36, and the 59 of the others that had lost an assertion or a wait, or changed a mark.
 
 **No wider judge was found to hide a bug of the bank.** Five were looser than their rules need, and are now narrower. No seed that was run failed for that.
@@ -11,7 +11,7 @@ That gave 36 names that were gone and 116 tests that had changed. The reader rea
 
 | Judge | What would have passed | Now |
 |---|---|---|
-| A day with a repair claim after a loss counted as adjusted. | Any figures in that day's statement that add up, such as invented fees. A bound on repairs had been written, but a later change left it unreachable. | Fees are exact, and each other line moves by at most what the repairs wrote. |
+| A day with a repair claim after a loss counted as adjusted. | Any figures in that day's statement that add up, such as invented fees. A bound on repairs had been written, but no repair reached it. | Fees are exact, and each other line moves by at most what the repairs wrote. |
 | "Not expired" was a final answer to any redemption. | A bank that never redeems. | Once the log has the keysets as expired, it is a doubt, and the crowd insists. |
 | A store could call a key absent until it had applied the entry that adopts it. | "Absent" for a spent coin that the store had, or for the same key in another keyset. | Only for that very record, and only if no source had it. |
 | A source gave up nothing in the slots that it keeps. | Dropping withdrawn records there that the new log lacks. | Only its records in use are exempt. |
@@ -35,6 +35,9 @@ and with `--at-risk`, 36 of `resumed-process` and 30 of `cloned-process`.
 | A proven retry passes limits and pauses. | A claim that calls itself one fails the run if its spend has no record. |
 | `CatchingUp` is as hopeless as `Alarm`, and a recovery's time allows `HadExpired`. | The first was split from `Alarm`. The second is the same fact in another entry. |
 | A redemption may be refused for another archived keyset's tombstone, or dropped from a tail after a revocation. | Tombstones name no keyset, and a revoked keyset redeems nothing. |
+| The operator vouches for two rebooted sequencers whose archive was emptied. | The manual has them wait for the archive or for that word. The bank must have stalled, and no loss is accepted ([sim-214](bugs/sim-214-no-operator-came-for-an-emptied-archive.md)). |
+| A store may answer "archived" for an adopted record that it has yet to apply. | It is the same narrow condition as for "absent". |
+| A stand-in is derived from the record of the spend that holds the coin. | That follows the stand-ins' new form. Each must still come from claims that were sent. |
 | In `chaos`, a mint's 12002 closes its keyset only to mints. | Every mint is now locked, and a locked mint may use only the active keyset. |
 | Sequencer tests of outages have an archive with a clock. | Clocks alone no longer confirm an outage. Those that expect disbelief have an archive that sides with the wrong clocks. |
 | Tests of torn stores, fillers, raises and payments without an id are gone. | So are their mechanisms. Tests of adoption, mending, drift and orders assert the same outcomes. |
@@ -47,7 +50,7 @@ the encoding of witnesses may be shorter but must read back the same, and a fixt
 
 - **A needless stop after a loss.** A member may stop the bank for any claim past the position up to which a loss left every range intact, even if no record of it was ever lost. The bank knows no more than that position.
   So a stop that a cleverer bank would avoid passes. It costs a run of `recover`, and no answer. Seeds 0 to 59 of `short-range` pass without this excuse; the seed that needed it has moved.
-- **A source's late records.** What the old log gave a source after its seal is not checked when that source joins the new generation. None of 168 seeds, 48 of them of `abandoned-tail`, used this excuse, so the reader saw no such run.
+- **A source's late records.** What the old log gave a source after its seal is not checked when that source joins the new generation. None of the 460 seeds used this excuse, so the reader saw no such run.
 - **Only a spend's last claim is held against the treasury's keys.** A rejection under a replaced key would pass if a loss then took its listing, and it was listed again.
 - **20009 for a quote without a key** passes at any time in a run that revokes a keyset, even before the revocation. The refusal of a revoked coin was always judged so.
 - **The bound of `at_risk` is judged for one history at a time.** Each resumed image can clear N, and now a follower's can too ([kb-10](bugs/kb-10-a-replaced-region-clears-briefly.md)).
