@@ -14,8 +14,9 @@ use crate::treasury_commands::melt;
 use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tallow::Process;
@@ -327,15 +328,19 @@ fn no_loss_is_accepted_from_a_folder_that_is_older_than_the_archive() {
     rig.put_back(&backup, "all");
     rig.edit_plan(|plan| plan.replace(&format!("[archive]\nurl = {:?}", place.url()), ""));
     _ = fs::remove_file(rig.dir().join("vault/archive.json"));
-    let dir = rig.dir().to_owned();
-    let refuses = || fail(&dir, &["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
-    std::thread::scope(|scope| {
-        // The nodes start only once the command has stopped waiting to hear which archive their bundles name.
-        scope.spawn(refuses);
-        std::thread::sleep(Duration::from_secs(7));
-        rig.start("all");
-    });
-    refuses();
+    let (arguments, refusal) = (["recover", "--accept-loss=0"], "the bank has an archive that bank.toml lacks");
+    rig.start("all");
+    fail(rig.dir(), &arguments, refusal);
+
+    // The sequencers answer only once the command has stopped waiting to hear which archive their bundles name.
+    rig.signal("sequencer", Signal::STOP);
+    let mut command = Command::new(TALLOW);
+    let mut late = command.current_dir(rig.dir()).args(arguments).stderr(Stdio::piped()).spawn().unwrap();
+    let mut lines = BufReader::new(late.stderr.take().unwrap()).lines().map(Result::unwrap);
+    let has_begun = lines.any(|line| line.contains("asking every node"));
+    rig.signal("sequencer", Signal::CONT);
+    let rest: String = lines.collect();
+    assert!(!late.wait().unwrap().success() && has_begun && rest.contains(refusal), "{rest}");
 }
 
 /// relic-14
