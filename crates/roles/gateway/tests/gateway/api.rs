@@ -133,14 +133,11 @@ fn one_keyset_is_active_and_nutshell_is_not_shown_the_next() {
         body(&rig.get("/v1/keysets", false)),
         json!({ "keysets": [listing(1, true), listing(2, false)], "generation": 0 })
     );
-    assert_eq!(body(&rig.get("/v1/keysets", true)), json!({ "keysets": [listing(1, true)], "generation": 0 }));
+    assert_eq!(body(&rig.get("/v1/keysets", true)), json!({ "keysets": [listing(1, true)] }));
 
     rig.view.apply(1, &Command::Time(START + 10));
     assert_eq!(rig.get(&format!("/v1/keys/{}", keyset(3)), false).status, 200, "a stale catalogue must not refuse");
-    assert_eq!(
-        body(&rig.get("/v1/keysets", true)),
-        json!({ "keysets": [listing(1, false), listing(2, true)], "generation": 0 })
-    );
+    assert_eq!(body(&rig.get("/v1/keysets", true)), json!({ "keysets": [listing(1, false), listing(2, true)] }));
     let mut active = listing(2, true);
     active["keys"] = (0..64).map(|exponent| ((1_u64 << exponent).to_string(), json!(point(exponent)))).collect();
     assert_eq!(body(&rig.get("/v1/keys", false)), json!({ "keysets": [active] }));
