@@ -1,0 +1,69 @@
+# What the fixes of 0.7.0 cost
+
+Several fixes add work to a payment's path, so we timed `2037051b` against release 0.6.0, which is `f9ea6dea`. Later commits were not timed.
+
+**One-coin payments were slower.** All three runs of the new code were below all three of 0.6.0, by 3% between the nearest two and by 12% between the medians.
+Three runs on a shared host do not settle the size. For the other two shapes the ranges overlap, and they are wide enough to hide a cost of a tenth.
+The new code has the worst run of each shape.
+
+| Median (range) of three | Ceiling of `f9ea6dea`, thousands a second | Of `2037051b` | CPU of `f9ea6dea`, µs a payment | Of `2037051b` |
+|---|--:|--:|--:|--:|
+| One-coin | 80.9 (76.5–81.3) | 71.1 (56.2–74.2) | 91.6 (87.0–93.6) | 98.8 (93.9–116.9) |
+| Wallet-shaped | 23.0 (22.9–26.3) | 21.1 (16.5–23.7) | 320.5 (277.0–334.3) | 350.6 (312.6–415.5) |
+| Invoices | 17.5 (16.9–18.5) | 18.1 (15.7–18.4) | 417.8 (390.6–425.1) | 399.6 (393.0–463.4) |
+
+**The stores do more work in every shape.** A busy host slows all roles together, so a role's CPU is steadier as a share of the same run's *curve* CPU, which is that of the signers' computing threads.
+By that measure the stores take 13% to 19% more, which is 1% to 1.5% of all CPU. With one-coin payments, the shares of the gateways, signers and sequencers rose too, and we have not found out why.
+
+| CPU as % of the curve's | `f9ea6dea`, three rounds | `2037051b` |
+|---|--:|--:|
+| Stores, one-coin | 12.5, 13.1, 12.1 | 18.7, 14.7, 14.6 |
+| Stores, wallet-shaped | 12.2, 12.1, 12.1 | 17.8, 14.4, 13.9 |
+| Stores, invoices | 17.2, 17.0, 17.7 | 19.2, 20.1, 19.5 |
+| Gateways, one-coin | 55.4, 58.8, 59.2 | 64.6, 63.0, 65.7 |
+
+## Method
+
+The machine was a 32-core AMD EPYC virtual machine (without AVX-512 IFMA) with 128 GiB, Linux 6.18, ext4 and Rust 1.95.0. It ran nothing else, but its host had other tenants.
+Each run overloaded a new bank with a file archive for 6 s, over loopback. The bank had 8 cores, and the generator the other 24. The commits took turns, and each made its own load, [as before](cost-of-the-fixes.md).
+
+```sh
+git worktree add --detach ../start f9ea6dea
+git worktree add --detach ../candidate 2037051b
+for side in start candidate; do (cd ../$side && cargo build --release -p tallow); done
+for round in 1 2 3; do
+  for side in start candidate; do
+    for c in one-coin:125000 wallet:36000 invoice:28000; do
+      (cd ../$side && python3 ../start/bench/capacity.py "$side=target/release/tallow --archive=file://{dir}" \
+        --rounds 1 --seconds 6 --scratch . --traffic "--shape ${c%:*}" --first-rate ${c#*:})
+    done
+  done
+done
+```
+
+## Every run
+
+CPU is in µs a payment, in all and by role. The p99 is that of an overloaded bank, so it measures the queue. The generator's busiest thread used at most 64% of a core.
+
+The host disturbed the new code's first round: the machine's processors waited 176 s in all for the host's, against at most 3.3 s in any other round. That round is counted in every figure above.
+
+| Shape | Commit | Round | Thousands a second | p99, ms | CPU | Curve | Signer | Gateway | Store | Sequencer |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| One-coin | `f9ea6dea` | 1 | 81.3 | 2,916 | 93.6 | 47.1 | 7.2 | 26.1 | 5.9 | 7.3 |
+| | | 2 | 76.5 | 3,490 | 91.6 | 44.9 | 7.3 | 26.4 | 5.9 | 7.1 |
+| | | 3 | 80.9 | 3,441 | 87.0 | 42.9 | 6.8 | 25.4 | 5.2 | 6.7 |
+| | `2037051b` | 1 | 56.2 | 8,585 | 116.9 | 52.3 | 10.5 | 33.8 | 9.8 | 10.5 |
+| | | 2 | 74.2 | 3,965 | 93.9 | 44.3 | 7.6 | 27.9 | 6.5 | 7.5 |
+| | | 3 | 71.1 | 4,424 | 98.8 | 46.0 | 8.0 | 30.2 | 6.7 | 7.9 |
+| Wallet-shaped | `f9ea6dea` | 1 | 23.0 | 3,146 | 334.3 | 223.1 | 23.7 | 37.0 | 27.2 | 23.3 |
+| | | 2 | 22.9 | 3,621 | 320.5 | 212.7 | 23.1 | 36.5 | 25.8 | 22.3 |
+| | | 3 | 26.3 | 2,359 | 277.0 | 187.0 | 19.2 | 29.7 | 22.7 | 18.5 |
+| | `2037051b` | 1 | 16.5 | 7,045 | 415.5 | 253.0 | 32.6 | 52.6 | 45.0 | 32.3 |
+| | | 2 | 23.7 | 3,113 | 312.6 | 204.3 | 22.6 | 34.9 | 29.5 | 21.2 |
+| | | 3 | 21.1 | 3,916 | 350.6 | 226.4 | 25.5 | 41.3 | 31.5 | 25.8 |
+| Invoices | `f9ea6dea` | 1 | 17.5 | 3,916 | 417.8 | 248.1 | 43.8 | 46.2 | 42.6 | 37.2 |
+| | | 2 | 16.9 | 3,850 | 425.1 | 253.1 | 44.2 | 47.5 | 43.0 | 37.3 |
+| | | 3 | 18.5 | 2,867 | 390.6 | 229.8 | 41.3 | 43.1 | 40.7 | 35.7 |
+| | `2037051b` | 1 | 18.4 | 3,359 | 393.0 | 228.6 | 41.5 | 43.7 | 43.9 | 35.2 |
+| | | 2 | 18.1 | 3,326 | 399.6 | 229.1 | 42.7 | 45.1 | 46.1 | 36.7 |
+| | | 3 | 15.7 | 4,620 | 463.4 | 266.6 | 49.2 | 53.8 | 51.9 | 41.9 |
