@@ -67,3 +67,41 @@ The host disturbed the new code's first round: the machine's processors waited 1
 | | `2037051b` | 1 | 18.4 | 3,359 | 393.0 | 228.6 | 41.5 | 43.7 | 43.9 | 35.2 |
 | | | 2 | 18.1 | 3,326 | 399.6 | 229.1 | 42.7 | 45.1 | 46.1 | 36.7 |
 | | | 3 | 15.7 | 4,620 | 463.4 | 266.6 | 49.2 | 53.8 | 51.9 | 41.9 |
+
+## Output tags
+
+Each output's record now has four bytes of its spend id, and we allowed that to cost 3% of the bank's rate. We timed `06bd15e7` against its parent, on another such machine, with wallet-shaped payments alone and eight rounds.
+Both were built with `--profile fast`, and run from `target/fast/tallow`, so these figures cannot be compared with those above.
+
+**The tags take about 0.7% of all CPU, in the stores.** The stores' share rose by 1.2% of the curve's CPU, and the curve is 62% of the whole. Six of the eight runs without tags are below every run with them.
+The sequencers show no change. For both roles together, the worst run with tags against the best without comes to 2.1% of all CPU.
+
+The ceilings' medians differ by 0.7% too, but one commit's runs differ by up to a fifth, so the ceilings alone could not show a cost of 3%. A new bank's 6 s say nothing about merging larger records in an old one.
+
+| Median (range) | `acffdc22` | `06bd15e7` |
+|---|--:|--:|
+| Ceiling, thousands a second | 22.30 (19.5–24.0) | 22.15 (20.6–23.5) |
+| CPU, µs a payment | 343.8 (323.2–400.7) | 345.9 (331.3–376.4) |
+| Stores, % of the curve's CPU | 15.3 (14.8–20.1) | 16.5 (16.0–17.3) |
+| Sequencers, % of the curve's CPU | 12.5 (12.1–15.4) | 12.3 (11.9–13.1) |
+| All other roles, % of the curve's CPU | 32.8 (32.1–34.0) | 32.9 (32.2–34.6) |
+| The curve, % of all CPU | 62.3 (59.0–62.8) | 61.8 (60.7–62.2) |
+
+| Commit | Round | Thousands a second | CPU | Curve | Signer | Gateway | Store | Sequencer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `acffdc22` | 1 | 19.5 | 400.7 | 236.4 | 33.7 | 46.7 | 47.5 | 36.3 |
+| | 2 | 22.3 | 340.7 | 211.4 | 29.4 | 40.9 | 32.5 | 26.5 |
+| | 3 | 20.3 | 379.4 | 233.2 | 32.5 | 45.2 | 39.0 | 29.5 |
+| | 4 | 24.0 | 323.2 | 201.8 | 27.9 | 37.4 | 30.9 | 25.2 |
+| | 5 | 21.3 | 366.2 | 229.2 | 30.5 | 43.0 | 35.9 | 27.7 |
+| | 6 | 23.7 | 325.7 | 204.5 | 27.9 | 38.1 | 30.2 | 25.1 |
+| | 7 | 23.5 | 328.0 | 205.3 | 28.0 | 38.4 | 30.8 | 25.5 |
+| | 8 | 22.3 | 346.9 | 215.5 | 30.0 | 41.7 | 32.5 | 27.1 |
+| `06bd15e7` | 1 | 21.9 | 347.2 | 211.8 | 30.7 | 42.5 | 34.9 | 27.4 |
+| | 2 | 20.6 | 376.4 | 228.4 | 32.9 | 45.8 | 39.5 | 30.0 |
+| | 3 | 22.8 | 339.4 | 210.6 | 28.7 | 39.8 | 34.7 | 25.6 |
+| | 4 | 23.1 | 334.8 | 208.4 | 28.3 | 38.8 | 34.0 | 25.3 |
+| | 5 | 21.8 | 352.3 | 219.2 | 29.8 | 41.7 | 35.1 | 26.6 |
+| | 6 | 23.5 | 331.3 | 206.0 | 28.0 | 38.6 | 34.1 | 24.6 |
+| | 7 | 21.9 | 352.7 | 217.0 | 30.1 | 42.3 | 36.5 | 26.8 |
+| | 8 | 22.4 | 344.6 | 212.0 | 29.4 | 40.8 | 35.4 | 27.0 |
