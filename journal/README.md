@@ -112,6 +112,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 - [A file for each bug](bugs), fixed or open
 - [Tests that are expected to fail](expected-failures.md)
+- [A shorter and steadier CI](a-steady-ci.md)
 - [A bank that nothing vouches for does not clear](vouching.md)
 - [Whom a recovery hears, and which history it keeps](whom-a-recovery-hears.md)
 - [The operator's changes in a lost history](changes-in-a-lost-history.md)

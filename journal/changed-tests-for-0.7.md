@@ -46,6 +46,9 @@ and with `--at-risk`, 36 of `resumed-process` and 30 of `cloned-process`.
 The tests of old data are as strict: each loop over releases became one test for each release. Of the changes that no author had listed, the test of an unseen issue now repeats its id,
 the encoding of witnesses may be shorter but must read back the same, and a fixture's feed must equal its saved copy in place of having two items. None is looser than its rule.
 
+Another model read the last change, [sim-80002190](bugs/sim-80002190-an-opened-term-replaces-no-tail.md), and found its two runs sound: the excuse needs a stated loss, and that nothing in reach knows of a later commit.
+Nobody has read the wallet's changed tests for scan-3 and kc-12, or the late sequencers of late-archive-1's test, which was not seen to fail in its present form. The mutants were not run after these changes.
+
 ## Still looser
 
 - **A needless stop after a loss.** A member may stop the bank for any claim past the position up to which a loss left every range intact, even if no record of it was ever lost. The bank knows no more than that position.

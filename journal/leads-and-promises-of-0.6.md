@@ -16,6 +16,8 @@ Another model ran each lead, and checked each promise against the code.
 
 ### The payer's signature
 
+This is ledger-7. **No test yet** is marked for it.
+
 Take a coin that key K opens, and a melt of it whose witness has K's signature alone. In one run K's owner sends the melt, and somebody else knows the coin's secret, as its payer does. The refund must be
 locked to K, or that other party takes it by a retry. In the other run K's owner has signed the coin and handed it over, and its new holder sends the same bytes. The refund should then not be locked to K.
 The bank sees one request.

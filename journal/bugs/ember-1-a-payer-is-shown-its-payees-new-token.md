@@ -24,3 +24,5 @@ says that it was redeemed before, and the operator must know the holder.
 We did not search a refused part for its forged coins by halving it. Each try must be saved first, so a token of forgeries would leave 2,000 files.
 
 **Tests.** `a_payer_is_not_shown_the_token_that_its_payee_was_given` and `a_coin_that_is_refused_hides_no_new_token_and_a_twin_holds_up_no_other_coin`.
+
+**No test yet** for a payer who sends the very same token.

@@ -18,3 +18,5 @@
 **What is left.** A spend that release 0.6.0 displaced has no note. And `honoured_twice` counts pairs, so three spends of one coin can count three times and not twice. `deficit` is not affected.
 
 **Test.** `a_displaced_spend_is_known_whichever_spend_holds_its_coin`.
+
+**No test yet** for what is left.
