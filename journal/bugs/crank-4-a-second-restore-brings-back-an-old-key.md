@@ -12,7 +12,7 @@
 A note of the first key now gets 200, and the report says nothing of keys. Without step 3, no key works. Before that fix, only the third key worked after each recovery.
 [The manual](../../docs/recovery.md) says that a replaced key stays dead.
 
-**Cause.** 0.5.0 recorded no replaced keys. Step 3 records the second and third, and leaves an empty list. `surviving` in protocol/src/safeguards.rs passed over an
+**Cause.** 0.5.0 recorded no replaced keys. Step 3 records the second and third, and leaves an empty list. `surviving` in protocol/src/recovery/safeguards.rs passed over an
 empty list, so in step 4 nothing contradicted the first key.
 
 **Fix.** A view that has no treasury key, and has recorded replaced keys, voids the treasury keys of each view that has recorded none of those.

@@ -7,7 +7,7 @@ and the operator froze a keyset.
 
 **Cause.** Only keysets and payouts were taken from a history that did not follow on from the lead's.
 
-**Fix.** Each history's [safeguards](../../crates/core/protocol/src/safeguards.rs) are merged toward the stricter side. Sources save them with the bequest, in case the
+**Fix.** Each history's [safeguards](../../crates/core/protocol/src/recovery/safeguards.rs) are merged toward the stricter side. Sources save them with the bequest, in case the
 donor is gone by the next run. A pooled freeze of every epoch covers the lead's later epochs of that seed. The report names each freeze and pause that is in force.
 
 **Turned down.** Merging only what each side changed since they parted. Nobody keeps the view of that moment.

@@ -9,4 +9,4 @@ Their honest holders could not recoup until somebody ran `unfreeze`.
 
 **Fix.** A revocation thaws every keyset of an earlier seed. A recovery that merges revocations still keeps a later freeze.
 
-**Test.** `a_second_revocation_ends_the_freezes_of_keysets_that_the_first_revoked`, in `crates/core/protocol/src/revocation.rs`.
+**Test.** `a_second_revocation_ends_the_freezes_of_keysets_that_the_first_revoked`, in `crates/core/protocol/src/policy/revocation.rs`.

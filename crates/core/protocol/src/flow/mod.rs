@@ -7,7 +7,10 @@
 //! A signer tells each gateway its share of the room in its [`Intake`], and the rest waits at the gateway, where it can
 //! be overtaken, cancelled and shed for nothing.
 
+pub(crate) mod bucket;
 mod intake;
+pub(crate) mod late;
+pub(crate) mod priority;
 mod stage;
 mod window;
 

@@ -1,6 +1,6 @@
 //! Checking a claim against limits and pauses.
 
-use crate::limits::within;
+use crate::policy::limits::within;
 use crate::{BOOKS, CANCELLED, Claim, Kind, Ledger, PayoutStep, Restriction, Service, is_money};
 use tallow_cashu::treasury::MeltQuote;
 

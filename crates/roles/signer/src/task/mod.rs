@@ -3,43 +3,26 @@
 //! A task has one [`Need`] at a time. The signer meets it and hands back the [`Progress`], however long that takes
 //! and whichever nodes fail meanwhile, so nothing here deals with timeouts, batches or replicas.
 
-mod allotment;
-mod cancel;
-mod deal;
-mod deposit;
-mod deposit_feed;
-mod deposit_sums;
-mod filing;
-mod mark;
-mod mending;
-mod paging;
-mod payout_feed;
-mod payout_search;
-mod recoup;
-mod redemption;
-mod refund;
-mod reject;
-mod restore;
-mod sales;
+mod after_loss;
+mod queries;
 mod spend;
-mod statements;
-mod status;
-mod survey;
-mod terms;
 #[cfg(test)]
 mod tests;
-mod traces;
 mod treasury;
-mod v2_feed;
-mod witnesses;
 
-pub(crate) use deal::Deal;
-pub(crate) use v2_feed::V2Feed;
+pub(crate) use spend::deal::Deal;
+pub(crate) use treasury::v2_feed::V2Feed;
 
 use crate::Secrets;
 use crate::compact::{Few, try_collect};
 use crate::keyring::{KeyName, Keyring};
 use crate::work::{Check, Checked, Decoded, Raw};
+use after_loss::deposit_sums;
+use after_loss::mark;
+use queries::restore;
+use queries::sales;
+use queries::status;
+use spend::redemption;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::sync::Arc;
@@ -52,6 +35,12 @@ use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::payouts::{DepositNumbers, PayoutNumbers};
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{Claim, Day, EpochNumber, Generation, LastSeen, Position, Timestamp, View};
+use treasury::cancel;
+use treasury::deposit;
+use treasury::deposit_feed;
+use treasury::payout_feed;
+use treasury::reject;
+use treasury::statements;
 
 /// What a task needs next.
 #[derive(Debug)]

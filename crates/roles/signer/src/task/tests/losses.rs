@@ -2,7 +2,7 @@
 
 use super::deposits::{is_cancelled, quote, recorded};
 use super::*;
-use crate::task::traces::booking;
+use crate::task::treasury::traces::booking;
 use tallow_cashu::SpendId;
 use tallow_cashu::treasury::Gap;
 use tallow_protocol::{BOOKS, Claim, DEPOSIT_FEED, FeedGap, Kind, Write, deposits};

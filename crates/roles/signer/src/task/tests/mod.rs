@@ -15,6 +15,8 @@ mod spends;
 mod treasury;
 mod twins;
 
+use super::spend::deal;
+use super::treasury::{refund, traces};
 use super::*;
 use crate::work::Tools;
 use crate::{Secrets, seed_fingerprint};
