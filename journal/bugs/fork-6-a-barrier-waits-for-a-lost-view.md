@@ -12,4 +12,4 @@ old answer's position and time out of a new view whose version happens to be equ
 
 **Cost.** None.
 
-**Test.** `a_barrier_that_waits_for_a_view_of_the_old_generation_holds_up_no_other`, which failed before.
+**Test.** `a_read_index_that_waits_for_a_view_of_the_old_generation_holds_up_no_other`, which failed before.

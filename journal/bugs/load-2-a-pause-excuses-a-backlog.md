@@ -55,7 +55,7 @@ sequencers, stores and the log's disks the benchmark gave no verdict: on that ma
 sequencers are four times as slow again. That missed in 12 seeds of 18 before these changes, and in 8 of 18 after. The simulator's stores' disks are never the limit.
 
 **Two more causes are mended,** with the change to [rooms](../rooms.md). The leader started a turn's barriers before it judged that turn's claims, and sent its answers to barriers before its verdicts. A signer takes a late claim that a barrier
-has overtaken for lost, so a slow leader was sent many claims twice. The test is `a_barrier_is_answered_after_the_claims_that_came_before_it_in_the_same_turn`.
+has overtaken for lost, so a slow leader was sent many claims twice. The test is `a_read_index_is_answered_after_the_claims_that_came_before_it_in_the_same_turn`.
 
 The marked test still fails. At 250 payments a second, polls, probes, pings and hellos are a quarter to a third of a sequencer's bytes, and they grow when it is late.
 

@@ -2,32 +2,32 @@
 
 use crate::Context;
 use crate::group::{DUTIES_MAX, Duty, Group};
-use crate::leader::barrier_reply;
+use crate::leader::read_index_reply;
 use std::collections::VecDeque;
-use tallow_protocol::message::claim::{Barrier, Verdicts};
+use tallow_protocol::message::claim::{ReadIndex, Verdicts};
 use tallow_protocol::{NodeId, Peer};
 
 #[derive(Debug, Default)]
 pub(crate) struct Deputy {
-    /// Each barrier's sender and id, after the number of the first question to follow its arrival.
-    barriers: VecDeque<(u64, Peer, u64)>,
+    /// Each read index's sender and id, after the number of the first question to follow its arrival.
+    read_indexes: VecDeque<(u64, Peer, u64)>,
     /// How many claims it has answered.
     pub claims: u64,
 }
 
 impl Deputy {
     /// All that arrive in one turn share one question.
-    pub fn start_barriers(
+    pub fn start_read_indexes(
         &mut self,
-        arrived: impl ExactSizeIterator<Item = (Peer, Barrier)>,
+        arrived: impl ExactSizeIterator<Item = (Peer, ReadIndex)>,
         group: &mut Group,
         cx: &mut Context,
     ) {
         if arrived.len() > 0
             && let Some(question) = group.ask_for_end(cx)
         {
-            self.barriers.extend(arrived.map(|(from, barrier)| (question, from, barrier.id)));
-            self.barriers.drain(..self.barriers.len().saturating_sub(DUTIES_MAX));
+            self.read_indexes.extend(arrived.map(|(from, read_index)| (question, from, read_index.id)));
+            self.read_indexes.drain(..self.read_indexes.len().saturating_sub(DUTIES_MAX));
         }
     }
 
@@ -49,9 +49,10 @@ impl Deputy {
                     }
                     cx.reply(to, Verdicts { stamp: Some(group.stamp()), runs, floor });
                 }
-                Duty::Barriers(answered) => {
-                    while let Some((_, to, id)) = self.barriers.pop_front_if(|(question, ..)| *question <= answered) {
-                        cx.reply(to, barrier_reply(id, group, has_archive));
+                Duty::ReadIndexes(answered) => {
+                    while let Some((_, to, id)) = self.read_indexes.pop_front_if(|(question, ..)| *question <= answered)
+                    {
+                        cx.reply(to, read_index_reply(id, group, has_archive));
                     }
                 }
             }

@@ -14,7 +14,7 @@ const WATCH_PERIOD: Duration = Duration::from_secs(1);
 /// Counters, and facts that are kept only to be reported.
 #[derive(Debug, Default)]
 pub(crate) struct Vitals {
-    pub barriers: u64,
+    pub read_indexes: u64,
     pub terms_led: u64,
     pub syncs: u64,
     pub sync_time: Duration,
@@ -213,7 +213,7 @@ impl Sequencer {
         metrics.gauge("sequencer_election_timeout_seconds", help, group.election_timeout().as_secs_f64());
         let counters = [
             ("sequencer_terms_led", "Terms in which it has led.", vitals.terms_led),
-            ("sequencer_barriers", "Read barriers answered.", vitals.barriers),
+            ("sequencer_barriers", "Read indexes answered.", vitals.read_indexes),
             ("sequencer_relayed_messages", "Messages passed on between signers and the leader.", self.relays.passed),
             ("sequencer_deputy_claims", "Claims answered as a deputy, for a distant leader.", self.deputy.claims),
             ("sequencer_syncs", "Synced writes to the log.", vitals.syncs),

@@ -8,7 +8,7 @@
 //! | `log` | The entries, in memory and in checksummed files; recovery; the marker |
 //! | `group` | Raft around that log: elections, incarnations, the rules for a disk that may be old, and generations |
 //! | `state` | What the committed entries add up to |
-//! | `leader` | Claims, read barriers and log time |
+//! | `leader` | Claims, read indexes and log time |
 //! | `feed` | The committed log, pushed to stores |
 //! | `shipper` | The committed log, written to the archive and compared with it |
 //! | `deputy` | What a follower answers for a distant leader |

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::Disk;
-use tallow_protocol::message::claim::{Barrier, Claims};
+use tallow_protocol::message::claim::{Claims, ReadIndex};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
 use tallow_protocol::message::recover::{Backfill, Delivery, FetchLot, Inspect, Unpooled};
@@ -54,7 +54,7 @@ pub struct Sequencer {
     pub(crate) vitals: crate::health::Vitals,
     /// What has arrived in this turn and needs Raft's state to hold still.
     claims: Vec<(Peer, Claims)>,
-    barriers: Vec<(Peer, Barrier)>,
+    read_indexes: Vec<(Peer, ReadIndex)>,
     orders: Vec<(Peer, Order)>,
     unpooled: BTreeMap<NodeId, Unpooled>,
     inspections: Vec<(Peer, Inspect)>,
@@ -98,7 +98,7 @@ impl Sequencer {
             polls: BTreeMap::new(),
             vitals: Default::default(),
             claims: Vec::new(),
-            barriers: Vec::new(),
+            read_indexes: Vec::new(),
             orders: Vec::new(),
             unpooled: BTreeMap::new(),
             inspections: Vec::new(),
@@ -149,8 +149,10 @@ impl Sequencer {
                     self.feed.handle_follow(from, follow, cx.now);
                 }
             }
-            Message::Barrier(barrier) if self.is_on_our_log(&barrier.marks) && self.accounts_for(&barrier.shown) => {
-                self.barriers.extend((!self.group.awaits_pooling()).then_some((from, barrier)));
+            Message::ReadIndex(read_index)
+                if self.is_on_our_log(&read_index.marks) && self.accounts_for(&read_index.shown) =>
+            {
+                self.read_indexes.extend((!self.group.awaits_pooling()).then_some((from, read_index)));
             }
             Message::Unpooled(unpooled) => _ = self.unpooled.insert(from.node, unpooled),
             Message::ArchiveQuery(query) if self.is_on_our_log(&query.marks) => {
@@ -233,7 +235,7 @@ impl Sequencer {
         self.follow_leadership(cx);
         if let Some(leader) = &mut self.leader {
             let has_archive = self.shipper.is_required(self.group.state());
-            self.vitals.barriers += leader.answer(&self.group, has_archive, &mut self.outbox, cx);
+            self.vitals.read_indexes += leader.answer(&self.group, has_archive, &mut self.outbox, cx);
             if self.stop_at.is_some() || self.group.outrun_for(cx.now) > WRITE_WAIT {
                 self.group.hand_over();
             }
@@ -294,7 +296,7 @@ impl Sequencer {
             // From now on only an operator sets it, even if the bank gives up its archive before its first spend.
             self.config.first_at_risk = None;
         }
-        let (claims, barriers) = (self.claims.drain(..), self.barriers.drain(..));
+        let (claims, read_indexes) = (self.claims.drain(..), self.read_indexes.drain(..));
         let unpooled = std::mem::take(&mut self.unpooled);
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
@@ -318,8 +320,8 @@ impl Sequencer {
                     }
                 }
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
-                // A signer takes a claim for lost once a later barrier is answered, so none may overtake one.
-                leader.start_barriers(barriers, &mut self.group);
+                // A signer takes a claim for lost once a later read index is answered, so none may overtake one.
+                leader.start_read_indexes(read_indexes, &mut self.group);
                 voters::settle(&self.config, leader.view(), &mut self.group, cx);
             }
             None => {
@@ -329,7 +331,7 @@ impl Sequencer {
                     self.group.append(crate::encode(&tallow_protocol::Entry::Command(command)));
                 }
                 claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
-                self.deputy.start_barriers(barriers, &mut self.group, cx);
+                self.deputy.start_read_indexes(read_indexes, &mut self.group, cx);
             }
         }
     }

@@ -4,7 +4,7 @@ use crate::compact::ById;
 use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
-use crate::link::{Barriers, Claims, Coverage, Follower, Outside, Payouts, Query, Reads};
+use crate::link::{Claims, Coverage, Follower, Outside, Payouts, Query, ReadIndexes, Reads};
 use crate::task::{self, Known, Need, Progress, Task};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
@@ -94,7 +94,7 @@ pub struct Signer {
     reads: Reads,
     coverage: Coverage,
     claims: Claims,
-    barriers: Barriers,
+    read_indexes: ReadIndexes,
     outside: Outside,
     payouts: Payouts,
     now: Duration,
@@ -152,7 +152,7 @@ impl Signer {
             reads: Reads::new(&mut cx.random),
             coverage: Coverage::new(&mut cx.random),
             claims: Claims::new(&mut cx.random),
-            barriers: Barriers::new(&mut cx.random),
+            read_indexes: ReadIndexes::new(&mut cx.random),
             outside: Outside::new(&mut cx.random),
             payouts: Payouts::new(&mut cx.random),
             now: cx.now,
@@ -204,9 +204,9 @@ impl Signer {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
                 self.intake.floor = self.follower.floor;
             }
-            Message::BarrierReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
+            Message::ReadIndexReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.has_archive = reply.has_archive;
-                self.barriers.handle(from.node, reply, &self.follower);
+                self.read_indexes.handle(from.node, reply, &self.follower);
             }
             Message::ArchiveReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.handle(reply);
@@ -330,7 +330,8 @@ impl Signer {
         tasks.insert(request, id);
         self.intake.admit(gateway, charge, cx.now);
         self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
-        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.barriers.is_worth_awaiting(cx.now) {
+        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now)
+        {
             Task::start_after_refresh(operation, [self.boot, id])
         } else {
             Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx))
@@ -432,8 +433,8 @@ impl Signer {
                 let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
                 self.reads.push(query, cx.now, &mut self.ready);
             }
-            Need::Refresh => self.barriers.push(id, cx.now),
-            Need::TryRefresh => self.barriers.push_early(id, cx.now),
+            Need::Refresh => self.read_indexes.push(id, cx.now),
+            Need::TryRefresh => self.read_indexes.push_early(id, cx.now),
             Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
@@ -441,9 +442,9 @@ impl Signer {
             Need::Feeds(position_min) => self.payouts.push(id, position_min, None),
             Need::Statements(position_min, days) => self.payouts.push(id, position_min, Some(days)),
             Need::Show(seen) => {
-                let has_room = self.follower.marks.show(&seen, self.barriers.next_id());
-                // Only a barrier makes room.
-                self.barriers.push(id, cx.now);
+                let has_room = self.follower.marks.show(&seen, self.read_indexes.next_id());
+                // Only a read index makes room.
+                self.read_indexes.push(id, cx.now);
                 if !has_room {
                     self.finish(id, Outcome::Unknown(Doubt::Busy), cx);
                 }
@@ -465,7 +466,7 @@ impl Signer {
                 running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
             }
             if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
-                self.barriers.note_unspent(cx.now);
+                self.read_indexes.note_unspent(cx.now);
             }
             self.reply(running.gateway, running.request, running.items, outcome, cx);
         }
@@ -523,7 +524,7 @@ impl Signer {
         let is_alive = |id| self.tasks.contains_key(&id);
         self.reads.retain(is_alive);
         self.claims.retain(is_alive);
-        self.barriers.retain(is_alive);
+        self.read_indexes.retain(is_alive);
     }
 }
 
@@ -575,8 +576,8 @@ impl Machine for Signer {
         if cx.now >= self.sweep_at {
             self.sweep(cx);
         }
-        self.barriers.release(&mut self.follower, cx.now, &mut self.ready);
-        self.claims.expire(&self.follower, &self.barriers, cx.now, &mut self.ready);
+        self.read_indexes.release(&mut self.follower, cx.now, &mut self.ready);
+        self.claims.expire(&self.follower, &self.read_indexes, cx.now, &mut self.ready);
         self.advance(cx);
         // A request that is alone has nobody to share a batch with or to hold up, and is spared six changes of thread.
         while self.tasks.len() == 1
@@ -598,13 +599,15 @@ impl Machine for Signer {
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
         let deputy = self.follower.deputy(self.id);
-        let claims_due = self.claims.flush(&self.follower, &self.barriers, deputy, is_alive, cx);
-        let barrier_due = self.barriers.flush(&self.follower, deputy, self.claims.is_late(&self.follower, cx.now), cx);
+        let claims_due = self.claims.flush(&self.follower, &self.read_indexes, deputy, is_alive, cx);
+        let read_index_due =
+            self.read_indexes.flush(&self.follower, deputy, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         let compute_due = self.compute.flush(self.threads, &self.tools, is_alive, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
-        let waiting_since = [self.claims.waiting_since(), self.barriers.waiting_since()].into_iter().flatten().min();
+        let waiting_since =
+            [self.claims.waiting_since(), self.read_indexes.waiting_since()].into_iter().flatten().min();
         if self.is_stopping && self.seen.is_synced(&self.follower.marks.kept) {
             cx.halt(Halt::Finished);
         }
@@ -612,7 +615,7 @@ impl Machine for Signer {
         self.follower
             .flush(waiting_since, cx)
             .min(claims_due)
-            .min(barrier_due)
+            .min(read_index_due)
             .min(reads_due)
             .min(coverage_due)
             .min(seen_due)

@@ -7,7 +7,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::rc::Rc;
 use std::task::Poll;
 use std::time::Duration;
-use tallow_protocol::message::claim::{Barrier, BarrierReply, Claims, Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::claim::{Claims, ReadIndex, ReadIndexReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Ping, Replies, Requests};
 use tallow_protocol::message::read::Read;
 use tallow_protocol::message::sequencer_admin::{Action, Order};
@@ -27,11 +27,11 @@ const SIGNER: NodeId = NodeId(4);
 const GATEWAY: NodeId = NodeId(7);
 const STORE: NodeId = NodeId(10);
 
-fn barrier(id: u64) -> Barrier {
-    Barrier { id, ..Barrier::default() }
+fn read_index(id: u64) -> ReadIndex {
+    ReadIndex { id, ..ReadIndex::default() }
 }
 
-/// Notes all that happens to it, and answers barriers.
+/// Notes all that happens to it, and answers read indexes.
 #[derive(Default)]
 struct Recorder {
     messages: Vec<(Peer, Message)>,
@@ -59,10 +59,10 @@ impl Machine for Recorder {
     fn handle(&mut self, event: Event<Pool>, cx: &mut Context<Errand>) {
         match event {
             Event::Message(from, message) => {
-                if let Message::Barrier(Barrier { id, .. }) = message {
+                if let Message::ReadIndex(ReadIndex { id, .. }) = message {
                     cx.reply(
                         from,
-                        BarrierReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false },
+                        ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false },
                     );
                 }
                 self.messages.push((from, message));
@@ -161,11 +161,11 @@ impl Node {
         }
     }
 
-    /// Keeps asking until the sequencer answers this very barrier.
+    /// Keeps asking until the sequencer answers this very read index.
     async fn reach_sequencer(&self, id: u64) {
-        let is_answer = |message: &Message| matches!(message, Message::BarrierReply(reply) if reply.id == id);
+        let is_answer = |message: &Message| matches!(message, Message::ReadIndexReply(reply) if reply.id == id);
         while !self.messages().iter().any(is_answer) {
-            self.send(SEQUENCER, barrier(id));
+            self.send(SEQUENCER, read_index(id));
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
     }
@@ -195,12 +195,12 @@ fn messages_arrive_in_order_and_replies_take_the_same_link() {
         let signers = [bank.start(SIGNER), bank.start(SIGNER)];
         let ids = [0..5000, 5000..10_000];
         for (signer, ids) in signers.iter().zip(ids.clone()) {
-            ids.for_each(|id| signer.send(SEQUENCER, barrier(id)));
+            ids.for_each(|id| signer.send(SEQUENCER, read_index(id)));
         }
         for (signer, ids) in signers.iter().zip(ids) {
             signer.until(|recorder| recorder.messages.len() == 5000).await;
             let expected = ids.map(|id| {
-                Message::from(BarrierReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false })
+                Message::from(ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false })
             });
             assert!(signer.messages().into_iter().eq(expected));
         }
@@ -214,7 +214,7 @@ fn a_paused_peer_is_offered_one_handshake_at_a_time() {
         // Nothing accepts from the sequencer's socket, as if its process were paused.
         let signer = bank.start(SIGNER);
         for failures in 1..=2 {
-            signer.send(SEQUENCER, barrier(0));
+            signer.send(SEQUENCER, read_index(0));
             signer.until(|recorder| recorder.unreachable == failures).await;
         }
         let waiting = std::iter::from_fn(|| bank.listeners[&SEQUENCER].accept().ok()).count();
@@ -256,7 +256,7 @@ fn a_message_of_any_size_gets_through_between_the_inner_nodes_and_so_does_the_ne
     run(async |mut bank| {
         let (sequencer, signer) = (bank.start(SEQUENCER), bank.start(SIGNER));
         let marks = vec![Default::default(); (40 << 20) / borsh::object_length(&Mark::default()).unwrap()];
-        let sent = [Barrier { id: 1, marks, shown: Vec::new() }, barrier(2)].map(Message::from);
+        let sent = [ReadIndex { id: 1, marks, shown: Vec::new() }, read_index(2)].map(Message::from);
         sent.iter().for_each(|message| signer.send(SEQUENCER, message.clone()));
         while sequencer.handle.peek(|recorder| recorder.messages.len() < sent.len()) {
             assert_eq!(signer.metric("peer_dropped_messages").await, 0.0);
@@ -356,7 +356,7 @@ fn a_node_that_is_newer_than_the_log_is_heard_only_on_what_it_has_seen() {
         let (signer, mut query) = (bank.start_with(bank.settings(newer)), ViewQuery::default());
         query.seen.marks.push(Mark { position: 7, ..Mark::default() });
         while sequencer.messages().is_empty() {
-            signer.send(SEQUENCER, barrier(1));
+            signer.send(SEQUENCER, read_index(1));
             signer.send(SEQUENCER, query.clone());
             tokio::time::sleep(Duration::from_millis(20)).await;
         }
@@ -432,14 +432,17 @@ fn a_silent_path_is_given_up_and_old_messages_with_it() {
             let failures = signer.handle.peek(|recorder| recorder.unreachable);
             // A reply that was already on its way counts as a sign of life, so it can take a second message.
             while signer.handle.peek(|recorder| recorder.unreachable) == failures {
-                signer.send(SEQUENCER, barrier(id));
+                signer.send(SEQUENCER, read_index(id));
                 _ = tokio::time::timeout(Duration::from_secs(5), signer.until(|it| it.unreachable > failures)).await;
             }
         }
         is_cut.set(false);
         signer.reach_sequencer(4).await;
         assert!(
-            sequencer.messages().iter().all(|message| matches!(message, Message::Barrier(Barrier { id: 1 | 4, .. })))
+            sequencer
+                .messages()
+                .iter()
+                .all(|message| matches!(message, Message::ReadIndex(ReadIndex { id: 1 | 4, .. })))
         );
     });
 }
@@ -492,7 +495,7 @@ fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
                 (&sequencer, &signer, back)
             };
             let message = |id| match is_from_dialler {
-                true => Message::from(Barrier { marks: vec![Mark::default(); 800], ..barrier(id) }),
+                true => Message::from(ReadIndex { marks: vec![Mark::default(); 800], ..read_index(id) }),
                 false => Verdicts {
                     stamp: None,
                     runs: vec![VerdictRun::new(id, 1, Verdict::Busy); 2400],
@@ -533,10 +536,10 @@ fn jobs_of_every_pool_come_back_and_a_halting_machine_has_its_last_word() {
 
         signer.reach_sequencer(1).await;
         signer.handle.with(|_, cx| {
-            cx.send(SEQUENCER, barrier(2));
+            cx.send(SEQUENCER, read_index(2));
             cx.halt(Halt::Finished);
         });
-        sequencer.until(|recorder| recorder.messages.iter().any(|(_, it)| *it == barrier(2).into())).await;
+        sequencer.until(|recorder| recorder.messages.iter().any(|(_, it)| *it == read_index(2).into())).await;
         sequencer.settings.remote.stop().await;
         assert!(sequencer.settings.remote.reports().await.is_none());
     });
@@ -594,7 +597,7 @@ fn a_handshake_that_ends_while_nothing_is_waiting_to_be_sent_is_not_repeated() {
     run(async |mut bank| {
         let (_sequencer, delay) = (bank.start(SEQUENCER), Rc::new(Cell::new(Duration::from_millis(1300))));
         let (signer, accepted) = slow_signer(&mut bank, &[SEQUENCER], &delay);
-        signer.send(SEQUENCER, barrier(1));
+        signer.send(SEQUENCER, read_index(1));
         tokio::time::sleep(Duration::from_millis(3500)).await;
         signer.reach_sequencer(2).await;
         assert_eq!(accepted.get(), 1);

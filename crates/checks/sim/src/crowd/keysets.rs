@@ -54,7 +54,7 @@ impl Keysets {
     /// A list that is not marked has every change from before its call, while the bank has had only one history.
     pub fn check_fresh(&mut self, call: CallId, body: &[u8], world: &World) -> Result<(), Violation> {
         let has_one_history =
-            world.observer.tree.branches.len() == 1 && world.observer.excuses.stale_barriers.is_empty();
+            world.observer.tree.branches.len() == 1 && world.observer.excuses.stale_read_indexes.is_empty();
         let Some(expected) = self.expected.remove(&call).filter(|_| has_one_history) else { return Ok(()) };
         let page = Page::parse(body)?;
         let active = page.keysets.iter().find(|it| it.info.active).and_then(|it| it.info.final_expiry);

@@ -197,7 +197,7 @@ impl Crowd {
     fn check_not_restricted(&self, open: &Open, response: &Response, world: &World) -> Result<(), Violation> {
         if let Question::Spend { spend, .. } = open.question
             && world.observer.tree.branches.len() == 1
-            && world.observer.excuses.stale_barriers.is_empty()
+            && world.observer.excuses.stale_read_indexes.is_empty()
             && let Ok(Unanswered { reason: Reason::Limit | Reason::Paused, .. }) =
                 serde_json::from_slice(&response.body)
         {

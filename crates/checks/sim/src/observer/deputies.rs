@@ -52,7 +52,7 @@ impl Observer {
         }
         let is_answer = match message {
             Message::Verdicts(verdicts) => verdicts.runs.iter().any(|run| run.verdict == Verdict::Committed),
-            _ => matches!(message, Message::BarrierReply(_)),
+            _ => matches!(message, Message::ReadIndexReply(_)),
         };
         if is_answer {
             coverage.hit("deputy: it answers a signer");
@@ -67,7 +67,7 @@ impl Observer {
 fn commit_in(message: &Message) -> Option<Mark> {
     match message {
         Message::Verdicts(verdicts) => verdicts.stamp.map(|stamp| stamp.mark),
-        Message::BarrierReply(reply) => Some(reply.stamp.mark),
+        Message::ReadIndexReply(reply) => Some(reply.stamp.mark),
         Message::ViewReply(reply) => Some(reply.stamp.mark),
         Message::Span(span) => Some(span.stamp.mark),
         Message::Hello(hello) => hello.report.committed,

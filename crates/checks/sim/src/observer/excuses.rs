@@ -44,9 +44,9 @@ pub(crate) struct Excuses {
     /// Whether, since the last unknown loss, one of those has planned a generation, or a log has been let back in without
     /// all that was committed.
     is_misled: bool,
-    /// When an image let a barrier be confirmed short of the log, and at which position.
-    pub stale_barriers: Vec<(Duration, Position)>,
-    /// When each barrier was confirmed and each key was called absent, and as of which entry.
+    /// When an image let a read index be confirmed short of the log, and at which position.
+    pub stale_read_indexes: Vec<(Duration, Position)>,
+    /// When each read index was confirmed and each key was called absent, and as of which entry.
     pub grounds: Vec<(Duration, Mark)>,
     forks: Vec<Fork>,
     recoveries: Vec<Recovered>,

@@ -1,7 +1,7 @@
-//! Sequencers that have been resumed from an image of their memory, and the stale barriers that they can cause.
+//! Sequencers that have been resumed from an image of their memory, and the stale read indexes that they can cause.
 //!
 //! Such a voter has forgotten its promises without knowing it, so it can confirm a leader that was deposed. That
-//! excuses a stale barrier only if it took part, and only until it has caught up with what was committed.
+//! excuses a stale read index only if it took part, and only until it has caught up with what was committed.
 
 use super::voters::Term;
 use std::collections::BTreeMap;

@@ -119,7 +119,7 @@ impl Outage {
                 false
             }
             Message::Verdicts(verdicts) => verdicts.runs.iter().any(|run| run.verdict == Verdict::Committed),
-            Message::BarrierReply(_) | Message::OrderReply(OrderReply { outcome: Outcome::Committed(_), .. }) => true,
+            Message::ReadIndexReply(_) | Message::OrderReply(OrderReply { outcome: Outcome::Committed(_), .. }) => true,
             // A gateway refuses an unknown keyset on the word of any signer that hears a leader.
             Message::Pong(pong) => pong.ready && question == Question::All,
             _ => false,

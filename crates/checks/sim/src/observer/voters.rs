@@ -53,7 +53,7 @@ impl Voters {
             Message::Testimony(seen) => return seen.marks.clone(),
             Message::Follow(follow) => vec![follow.after, follow.seen],
             Message::Claims(claims) => claims.marks.clone(),
-            Message::Barrier(barrier) => barrier.marks.clone(),
+            Message::ReadIndex(read_index) => read_index.marks.clone(),
             _ => Vec::new(),
         };
         marks.retain(|mark| mark.generation() == generation);

@@ -1,4 +1,4 @@
-//! Between a signer and the leader: claims and read barriers.
+//! Between a signer and the leader: claims and read indexes.
 
 use super::view::Stamp;
 use crate::{Claim, Fingerprint, Mark, Micros, NodeId, Objection, Position, Timestamp};
@@ -139,7 +139,7 @@ pub enum Verdict {
 
 /// Asks the leader or a [deputy](super::deputy) for a position at which "absent" is an answer.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct Barrier {
+pub struct ReadIndex {
     /// Comes back in the answer.
     pub id: u64,
     /// As in [`Claims::marks`].
@@ -148,12 +148,12 @@ pub struct Barrier {
     pub shown: Vec<Mark>,
 }
 
-/// A committed position that covers all that the leader had appended when the barrier arrived.
+/// A committed position that covers all that the leader had appended when the read index arrived.
 ///
-/// A quorum was still in that leader's term after the barrier arrived.
+/// A quorum was still in that leader's term after the read index arrived.
 #[derive(Clone, Copy, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct BarrierReply {
-    /// From the barrier.
+pub struct ReadIndexReply {
+    /// From the read index.
     pub id: u64,
     /// Its mark has the position.
     pub stamp: Stamp,

@@ -24,9 +24,9 @@ pub enum Deputing {
         /// As in [`Verdicts::floor`](super::claim::Verdicts::floor).
         floor: Micros,
     },
-    /// The deputy has read barriers to answer, and asks where the log ends. This is the number of its question.
+    /// The deputy has read indexes to answer, and asks where the log ends. This is the number of its question.
     AskEnd(u64),
-    /// The leader's answer. Both were in this term after the barriers arrived, so nobody else had been elected.
+    /// The leader's answer. Both were in this term after the read indexes arrived, so nobody else had been elected.
     End {
         /// From the question.
         question: u64,

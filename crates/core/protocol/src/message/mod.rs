@@ -92,8 +92,8 @@ messages! {
     11 ViewReply(view::ViewReply): Sequencer => Gateway | Signer | Store | Admin;
     12 Claims(claim::Claims): Signer => Sequencer;
     13 Verdicts(claim::Verdicts): Sequencer => Signer;
-    14 Barrier(claim::Barrier): Signer => Sequencer;
-    15 BarrierReply(claim::BarrierReply): Sequencer => Signer;
+    14 ReadIndex(claim::ReadIndex): Signer => Sequencer;
+    15 ReadIndexReply(claim::ReadIndexReply): Sequencer => Signer;
     16 Hello(Box<peer::Hello>): Sequencer => Sequencer;
     17 Raft(peer::Raft): Sequencer => Sequencer;
     18 Introduction(view::Introduction): Sequencer => Signer | Store;

@@ -159,7 +159,7 @@ pub enum Step {
     Heartbeat {
         /// How much of the follower's log is committed.
         committed: Position,
-        /// The latest round of read barriers.
+        /// The latest round of read indexes.
         round: u64,
         /// For how long the leader has not heard from a quorum.
         unheard_millis: u16,

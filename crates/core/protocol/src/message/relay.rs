@@ -46,13 +46,13 @@ impl Parcel {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::message::claim::Barrier;
+    use crate::message::claim::ReadIndex;
 
     #[test]
     fn a_parcel_opens_only_to_what_its_sender_may_say() {
-        let barrier = Message::from(Barrier::default());
-        let parcel = Parcel::new(&barrier);
-        assert_eq!(parcel.open(Role::Signer, Role::Sequencer), Some(barrier));
+        let read_index = Message::from(ReadIndex::default());
+        let parcel = Parcel::new(&read_index);
+        assert_eq!(parcel.open(Role::Signer, Role::Sequencer), Some(read_index));
         assert_eq!(parcel.open(Role::Store, Role::Sequencer), None);
         assert_eq!(Parcel(vec![255]).open(Role::Signer, Role::Sequencer), None);
         assert_eq!(Parcel::new(&Relay { signer: None, parcel }.into()).open(Role::Signer, Role::Sequencer), None);

@@ -33,7 +33,7 @@ impl Group {
             }
             // A question that we have not asked was asked by another copy of this process.
             (Deputing::End { question, position }, Some(hash)) if has_room && question <= deputies.question => {
-                deputies.duties.push_back((position, hash, Duty::Barriers(question)));
+                deputies.duties.push_back((position, hash, Duty::ReadIndexes(question)));
             }
             _ => {}
         }

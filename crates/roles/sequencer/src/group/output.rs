@@ -204,7 +204,7 @@ impl Group {
         for message in ready.take_persisted_messages() {
             let message = Outgoing::new(message, self.log());
             match message.step {
-                // These promise nothing, so a slow disk need not make us look dead or hold up read barriers.
+                // These promise nothing, so a slow disk need not make us look dead or hold up read indexes.
                 Step::HeartbeatReply(_) | Step::RequestVote { trial: true, .. } | Step::Vote { trial: true, .. } => {
                     self.output.free.push(message);
                 }

@@ -3,18 +3,18 @@
 //! A claim is checked against the end of the log and appended within one call, so no change of term can come
 //! between the two, and a committed claim needs no further check by anyone.
 
-mod barriers;
 mod chunk;
 mod conflicts;
 mod crowding;
 mod filing;
 mod inheritance;
+mod read_indexes;
 mod recent;
 pub(crate) mod time;
 mod timekeeper;
 mod verdicts;
 
-pub(crate) use barriers::barrier_reply;
+pub(crate) use read_indexes::read_index_reply;
 pub(crate) use recent::Table;
 pub(crate) use verdicts::Outbox;
 
@@ -22,15 +22,15 @@ use crate::archive_clock::ArchiveClock;
 use crate::group::Group;
 use crate::packed::Batch;
 use crate::{Config, Context, encode};
-use barriers::Barriers;
 use chunk::Chunk;
 use conflicts::Conflicts;
 use crowding::Crowding;
+use read_indexes::ReadIndexes;
 use recent::Recent;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use std::vec::Drain;
-use tallow_protocol::message::claim::{Barrier, ClaimChain, Claims, Verdict, VerdictRun};
+use tallow_protocol::message::claim::{ClaimChain, Claims, ReadIndex, Verdict, VerdictRun};
 use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
 use tallow_protocol::{Claim, Command, Entry, Ledger, NodeId, Objection, Peer, Position, View};
@@ -69,7 +69,7 @@ pub(crate) struct Leader {
     uncommitted: VecDeque<(Position, usize)>,
     uncommitted_bytes: usize,
     uncommitted_bytes_max: usize,
-    barriers: Barriers,
+    read_indexes: ReadIndexes,
     /// The last payout that was acknowledged when the treasury last showed a mark of this term.
     settled: u64,
     pace: Pace,
@@ -105,7 +105,7 @@ impl Leader {
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
             uncommitted_bytes_max: config.uncommitted_bytes_max,
-            barriers: Barriers::default(),
+            read_indexes: ReadIndexes::default(),
             settled: 0,
             pace: Pace::new(group, cx),
             conflicts: Conflicts::new(group.state().view().version),
@@ -303,16 +303,16 @@ impl Leader {
         }
     }
 
-    pub fn start_barriers(&mut self, arrived: Drain<(Peer, Barrier)>, group: &mut Group) {
+    pub fn start_read_indexes(&mut self, arrived: Drain<(Peer, ReadIndex)>, group: &mut Group) {
         // A restore ends a term, so whoever shows a mark of this one has read nothing since from another history.
-        let mut shown = arrived.as_slice().iter().flat_map(|(_, barrier)| &barrier.shown);
+        let mut shown = arrived.as_slice().iter().flat_map(|(_, read_index)| &read_index.shown);
         if shown.any(|mark| mark.term == group.state().mark().term) {
             self.settled = group.state().ledger.payouts.acknowledged();
         }
-        self.barriers.start(arrived, group);
+        self.read_indexes.start(arrived, group);
     }
 
-    /// Answers all that has committed, and returns the number of barriers among it.
+    /// Answers all that has committed, and returns the number of read indexes among it.
     ///
     /// We have led without a break since appending, so whatever holds a position is the entry that we put there.
     pub fn answer(&mut self, group: &Group, has_archive: bool, outbox: &mut Outbox, cx: &mut Context) -> u64 {
@@ -336,7 +336,7 @@ impl Leader {
         while let Some((_, to, run)) = self.alarms.pop_front_if(|(round, ..)| is_due(*round)) {
             outbox.push(to, run);
         }
-        self.barriers.answer(group, has_archive, cx)
+        self.read_indexes.answer(group, has_archive, cx)
     }
 
     /// Tells everyone who is waiting to look for the next leader.

@@ -39,7 +39,7 @@ impl Outbox {
         self.push(to, VerdictRun::new(*first_tag, claims.count(), Verdict::NotLeader));
     }
 
-    /// They go ahead of the turn's other messages. Those are large, and a signer takes a claim that a barrier overtakes for lost.
+    /// They go ahead of the turn's other messages. Those are large, and a signer takes a claim that a read index overtakes for lost.
     pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
         let others = cx.messages.len();
         for (to, runs) in std::mem::take(&mut self.runs) {

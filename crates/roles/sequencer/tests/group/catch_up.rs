@@ -3,7 +3,7 @@
 use crate::links::Links;
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, ms};
 use std::time::Duration;
-use tallow_protocol::message::claim::{Barrier, ClaimList, Claims};
+use tallow_protocol::message::claim::{ClaimList, Claims, ReadIndex};
 
 /// Each tick brings an entry's worth of claims, so there are 3,000 entries a second.
 const TICK: Duration = Duration::from_micros(333);
@@ -15,7 +15,7 @@ fn loaded_rig(seed: u64) -> Rig {
     rig
 }
 
-/// Sends about 40 claims, and a read barrier one time in three. The claims' tags begin at `tick << 16`.
+/// Sends about 40 claims, and a read index one time in three. The claims' tags begin at `tick << 16`.
 fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
     let (committed, mut claims, first_tag) = (rig.status(leader).committed, ClaimList::default(), tick << 16);
     (0..rig.random.u64(1..80)).for_each(|n| claims.push(committed, &deposit(1, tick * 80 + n)));
@@ -25,7 +25,7 @@ fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
         Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims, deputy: None },
     );
     if rig.random.u8(..3) == 0 {
-        rig.post(CLIENT, leader, Barrier { id: tick, ..Barrier::default() });
+        rig.post(CLIENT, leader, ReadIndex { id: tick, ..ReadIndex::default() });
     }
 }
 

@@ -4,7 +4,7 @@ use crate::rig::*;
 use tallow_cashu::Hex;
 use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::fixture::{START, claim, write};
-use tallow_protocol::message::claim::{Barrier, BarrierReply, Verdict};
+use tallow_protocol::message::claim::{ReadIndex, ReadIndexReply, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
 use tallow_protocol::{BOOKS, Claim, Command, Kind, Message, Objection, PayoutStep, Payouts, Placement, Schedule};
 
@@ -12,8 +12,8 @@ fn rival(n: u64) -> Claim {
     claim([write(Kind::Note, 1, 2 * n, 8), write(Kind::Output, 1, 1_000_000 + n, 8)])
 }
 
-fn barrier_reply(rig: &mut Rig, millis: u64) -> Option<BarrierReply> {
-    rig.receive(ms(millis), |message| if let Message::BarrierReply(reply) = message { Some(*reply) } else { None })
+fn read_index_reply(rig: &mut Rig, millis: u64) -> Option<ReadIndexReply> {
+    rig.receive(ms(millis), |message| if let Message::ReadIndexReply(reply) = message { Some(*reply) } else { None })
 }
 
 #[test]
@@ -25,16 +25,16 @@ fn an_idle_claim_takes_two_round_trips_and_one_sync() {
     assert!(rig.now - start < ms(5));
 }
 
-/// load-2. A signer takes a late claim for lost if a later barrier is answered first, and has it judged again.
+/// load-2. A signer takes a late claim for lost if a later read index is answered first, and has it judged again.
 #[test]
-fn a_barrier_is_answered_after_the_claims_that_came_before_it_in_the_same_turn() {
+fn a_read_index_is_answered_after_the_claims_that_came_before_it_in_the_same_turn() {
     let mut rig = Rig::new(1);
     let leader = rig.leader();
     rig.send_claim(leader, rig.status(leader).committed, deposit(1, 0));
-    rig.post(CLIENT, leader, Barrier::default());
+    rig.post(CLIENT, leader, ReadIndex::default());
     let is_verdict = |message: &Message| match message {
         Message::Verdicts(_) => Some(true),
-        Message::BarrierReply(_) => Some(false),
+        Message::ReadIndexReply(_) => Some(false),
         _ => None,
     };
     assert_eq!([(); 2].map(|()| rig.receive(ms(100), is_verdict)), [Some(true), Some(false)]);
@@ -181,30 +181,30 @@ fn a_leader_that_cannot_commit_stops_taking_claims() {
 }
 
 #[test]
-fn a_barrier_covers_what_was_appended_before_it() {
+fn a_read_index_covers_what_was_appended_before_it() {
     let mut rig = Rig::new(7);
     let [leader, one, two] = rig.roles();
     [one, two].into_iter().for_each(|id| rig.node(id).job_micros = 50_000..50_001);
     rig.send_claim(leader, rig.status(leader).committed, deposit(1, 0));
     rig.run(ms(2));
     let appended = rig.status(leader).last;
-    rig.post(CLIENT, leader, Barrier { id: 7, ..Barrier::default() });
-    assert_eq!(barrier_reply(&mut rig, 40), None);
-    assert_eq!(barrier_reply(&mut rig, 200).map(|reply| (reply.id, reply.stamp.mark.position)), Some((7, appended)));
+    rig.post(CLIENT, leader, ReadIndex { id: 7, ..ReadIndex::default() });
+    assert_eq!(read_index_reply(&mut rig, 40), None);
+    assert_eq!(read_index_reply(&mut rig, 200).map(|reply| (reply.id, reply.stamp.mark.position)), Some((7, appended)));
 }
 
 #[test]
-fn a_deposed_leader_answers_no_barrier() {
+fn a_deposed_leader_answers_no_read_index() {
     let mut rig = Rig::new(8);
     let old = rig.leader();
     rig.node(old).is_paused = true;
     rig.isolate(old);
     rig.commit(0..1);
     rig.node(old).is_paused = false;
-    rig.post(CLIENT, old, Barrier { id: 1, ..Barrier::default() });
+    rig.post(CLIENT, old, ReadIndex { id: 1, ..ReadIndex::default() });
     rig.run(ms(100));
     rig.cuts.clear();
-    assert_eq!(barrier_reply(&mut rig, 2000), None);
+    assert_eq!(read_index_reply(&mut rig, 2000), None);
 }
 
 #[test]

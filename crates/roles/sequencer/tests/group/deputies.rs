@@ -2,7 +2,7 @@
 
 use crate::rig::{CLIENT, Rig, deposit, ms};
 use std::time::Duration;
-use tallow_protocol::message::claim::{Barrier, ClaimList, Claims, Verdict};
+use tallow_protocol::message::claim::{ClaimList, Claims, ReadIndex, Verdict};
 use tallow_protocol::message::view::ViewQuery;
 use tallow_protocol::{Message, NodeId, Position};
 
@@ -29,12 +29,12 @@ fn append(rig: &mut Rig, leader: u32, deputy: Option<u32>) -> Position {
     rig.status(leader).last
 }
 
-/// The position as of which this node says that the claim has committed, or answers a barrier.
+/// The position as of which this node says that the claim has committed, or answers a read index.
 fn answer(rig: &mut Rig, from: u32, limit: Duration) -> Option<Position> {
     rig.until(limit, |rig| {
         rig.inbox.iter().filter(|(sender, _)| *sender == from).find_map(|(_, message)| match message {
             Message::Verdicts(it) if it.runs[0].verdict == Verdict::Committed => Some(it.stamp?.mark.position),
-            Message::BarrierReply(it) => Some(it.stamp.mark.position),
+            Message::ReadIndexReply(it) => Some(it.stamp.mark.position),
             _ => None,
         })
     })
@@ -73,22 +73,22 @@ fn a_demoted_voter_is_no_deputy() {
 }
 
 #[test]
-fn a_deputys_barrier_takes_one_round_trip_and_covers_what_another_deputy_has_answered() {
+fn a_deputys_read_index_takes_one_round_trip_and_covers_what_another_deputy_has_answered() {
     let (mut rig, [leader, deputy, third]) = spread(4);
     rig.node(deputy).sync_time = ms(8);
-    rig.post(CLIENT, deputy, Barrier::default());
+    rig.post(CLIENT, deputy, ReadIndex::default());
     rig.run(ms(ONE_WAY - 3));
     let position = append(&mut rig, leader, Some(third));
     assert!(answer(&mut rig, deputy, ms(2 * ONE_WAY - 5)) >= Some(position));
 }
 
 #[test]
-fn a_deputy_that_is_cut_off_answers_no_barrier_by_an_earlier_question() {
+fn a_deputy_that_is_cut_off_answers_no_read_index_by_an_earlier_question() {
     let (mut rig, [leader, deputy, _]) = spread(5);
-    rig.post(CLIENT, deputy, Barrier { id: 1, ..Barrier::default() });
+    rig.post(CLIENT, deputy, ReadIndex { id: 1, ..ReadIndex::default() });
     rig.run(ms(5));
     rig.cuts.insert((deputy, leader));
-    rig.post(CLIENT, deputy, Barrier { id: 2, ..Barrier::default() });
-    let id = |message: &Message| if let Message::BarrierReply(reply) = message { Some(reply.id) } else { None };
+    rig.post(CLIENT, deputy, ReadIndex { id: 2, ..ReadIndex::default() });
+    let id = |message: &Message| if let Message::ReadIndexReply(reply) = message { Some(reply.id) } else { None };
     assert_eq!([(); 2].map(|()| rig.receive(ms(200), id)), [Some(1), None]);
 }

@@ -3,7 +3,7 @@
 use crate::rig::*;
 use std::time::Duration;
 use tallow_protocol::fixture::START;
-use tallow_protocol::message::claim::{Barrier, Verdict};
+use tallow_protocol::message::claim::{ReadIndex, Verdict};
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Standing};
 use tallow_protocol::{Command, Message, format_time};
 
@@ -35,8 +35,8 @@ fn is_held_after(rig: &mut Rig, seconds: u64) -> bool {
         for action in [audit, Action::ConfirmTime(START + rig.now.as_secs())] {
             assert_eq!(rig.order(id, action), Outcome::NotLeader);
         }
-        rig.post(CLIENT, id, Barrier { id: 1, ..Barrier::default() });
-        assert_eq!(rig.receive(ms(500), |message| matches!(message, Message::BarrierReply(_)).then_some(())), None);
+        rig.post(CLIENT, id, ReadIndex { id: 1, ..ReadIndex::default() });
+        assert_eq!(rig.receive(ms(500), |message| matches!(message, Message::ReadIndexReply(_)).then_some(())), None);
         assert_eq!(rig.status(id).last, status.last, "a log grew during the hold");
     }
     true

@@ -4,7 +4,7 @@ use crate::rig::*;
 use tallow_cashu::Hex;
 use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::fixture::{claim, write};
-use tallow_protocol::message::claim::{Barrier, Verdict};
+use tallow_protocol::message::claim::{ReadIndex, Verdict};
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected, LogHoldings};
 use tallow_protocol::{BOOKS, Claim, Kind, Mark, Message, PayoutStep};
 
@@ -13,11 +13,11 @@ fn new_mark(rig: &mut Rig) -> Mark {
     rig.status(leader).mark.unwrap().mark
 }
 
-/// Whether the leader answers a barrier that carries this mark of the treasury.
+/// Whether the leader answers a read index that carries this mark of the treasury.
 fn passes(rig: &mut Rig, mark: Mark) -> bool {
     let (leader, id) = (rig.leader(), rig.next_id());
-    rig.post(CLIENT, leader, Barrier { id, marks: Vec::new(), shown: vec![mark] });
-    rig.receive(ms(500), |it| matches!(it, Message::BarrierReply(reply) if reply.id == id).then_some(())).is_some()
+    rig.post(CLIENT, leader, ReadIndex { id, marks: Vec::new(), shown: vec![mark] });
+    rig.receive(ms(500), |it| matches!(it, Message::ReadIndexReply(reply) if reply.id == id).then_some(())).is_some()
 }
 
 /// mark-1

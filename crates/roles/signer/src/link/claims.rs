@@ -4,11 +4,11 @@
 //! be sent back to wait in the same queue again.
 //!
 //! A verdict that is late may be lost, or the leader may only be slow, and a slow leader must not be given every claim
-//! twice. So the signer asks for a barrier, which is answered once all that came before it has committed. Only the
+//! twice. So the signer asks for a read index, which is answered once all that came before it has committed. Only the
 //! claims that have no verdict even then are given up.
 
 use super::follower::Leader;
-use super::{Barriers, Follower};
+use super::{Follower, ReadIndexes};
 use crate::task::{Claimed, Progress};
 use crate::tracer::Tracer;
 use crate::{Context, TaskId};
@@ -37,8 +37,8 @@ pub(crate) struct Claims {
 
 struct Sent {
     at: Duration,
-    /// The first barrier to follow it.
-    barrier: u64,
+    /// The first read index to follow it.
+    read_index: u64,
     /// The running hash as of this claim.
     hash: u64,
     /// It is gone once it has a verdict.
@@ -73,7 +73,7 @@ impl Claims {
         self.sent.front().map(|sent| sent.at).or(self.unsent.front().map(|unsent| unsent.since))
     }
 
-    /// Whether the oldest verdict is late, so that a barrier is needed.
+    /// Whether the oldest verdict is late, so that a read index is needed.
     pub fn is_late(&self, follower: &Follower, now: Duration) -> bool {
         self.sent.front().is_some_and(|sent| now >= follower.late_at(sent.at))
     }
@@ -128,16 +128,16 @@ impl Claims {
         }
     }
 
-    /// Gives up on late verdicts that a barrier has overtaken, or that were to come from a leader that has gone.
+    /// Gives up on late verdicts that a read index has overtaken, or that were to come from a leader that has gone.
     pub fn expire(
         &mut self,
         follower: &Follower,
-        barriers: &Barriers,
+        read_indexes: &ReadIndexes,
         now: Duration,
         ready: &mut Vec<(TaskId, Progress)>,
     ) {
         let leader_gone = follower.leader() != self.sent_to;
-        let is_lost = |sent: &Sent| barriers.is_answered(sent.barrier) && now >= follower.late_at(sent.at);
+        let is_lost = |sent: &Sent| read_indexes.is_answered(sent.read_index) && now >= follower.late_at(sent.at);
         let settled = |sent: &mut Sent| leader_gone || sent.task.is_none() || is_lost(sent);
         let read_again = |task| (task, Progress::Claimed(Claimed::ReadAgain(follower.leads_from())));
         while let Some(Sent { task, .. }) = self.sent.pop_front_if(settled) {
@@ -150,7 +150,7 @@ impl Claims {
     pub fn flush(
         &mut self,
         follower: &Follower,
-        barriers: &Barriers,
+        read_indexes: &ReadIndexes,
         deputy: Option<NodeId>,
         is_alive: impl Fn(TaskId) -> bool,
         cx: &mut Context,
@@ -170,8 +170,8 @@ impl Claims {
                     writes += unsent.claim.writes.len();
                     claims.push(unsent.absent_at, &unsent.claim);
                     self.hash = claims.chain().after;
-                    let (barrier, task) = (barriers.next_id(), Some(unsent.task));
-                    self.sent.push_back(Sent { at: cx.now, barrier, hash: self.hash, task });
+                    let (read_index, task) = (read_indexes.next_id(), Some(unsent.task));
+                    self.sent.push_back(Sent { at: cx.now, read_index, hash: self.hash, task });
                 }
             }
             if claims.count() > 0 {

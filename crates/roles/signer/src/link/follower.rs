@@ -8,7 +8,7 @@ use crate::task::V2Feed;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
-use tallow_protocol::message::claim::BarrierReply;
+use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{Mark, Message, NodeId, Position, Role, Timestamp, View, Waits, late_after};
 
@@ -260,11 +260,11 @@ impl Follower {
         is_replaced
     }
 
-    /// Returns whether our view is as new as the barrier's.
-    pub fn reach(&mut self, barrier: &BarrierReply) -> bool {
-        self.advance(barrier.version, barrier.stamp.mark.position, barrier.time);
-        self.prompted |= self.view.version < barrier.version;
-        self.view.version >= barrier.version
+    /// Returns whether our view is as new as the read index's.
+    pub fn reach(&mut self, read_index: &ReadIndexReply) -> bool {
+        self.advance(read_index.version, read_index.stamp.mark.position, read_index.time);
+        self.prompted |= self.view.version < read_index.version;
+        self.view.version >= read_index.version
     }
 
     fn advance(&mut self, version: Position, position: Position, time: u64) {

@@ -5,7 +5,7 @@
 //! that sources that are on different histories are all exposed to the leader.
 
 use std::collections::BTreeMap;
-use tallow_protocol::message::claim::BarrierReply;
+use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::view::{Seen, Stamp};
 use tallow_protocol::{Generation, LastSeen, Lineage, Mark, NodeId, Position, View};
 use tallow_seen::Contents;
@@ -16,9 +16,9 @@ const SHOWN_MAX: u32 = 16;
 #[derive(Default)]
 pub(crate) struct Marks {
     pub kept: Contents,
-    /// The first barrier to carry each mark that the treasury has shown. Any carries one that was read from the disk.
-    first_barriers: BTreeMap<NodeId, u64>,
-    /// From the barrier that last let tasks go.
+    /// The first read index to carry each mark that the treasury has shown. Any carries one that was read from the disk.
+    first_read_indexes: BTreeMap<NodeId, u64>,
+    /// From the read index that last let tasks go.
     confirmed: Mark,
 }
 
@@ -63,23 +63,24 @@ impl Marks {
             && self.accept(from, stamp.mark)
     }
 
-    /// Keeps a commit that the treasury has seen until `barrier` or a later one is answered. Returns false if there is
+    /// Keeps a commit that the treasury has seen until `read_index` or a later one is answered. Returns false if there is
     /// no room for it.
-    pub fn show(&mut self, LastSeen { mark, lineage }: &LastSeen, barrier: u64) -> bool {
+    pub fn show(&mut self, LastSeen { mark, lineage }: &LastSeen, read_index: u64) -> bool {
         self.enter(lineage);
         let holding = |mark| shown_sources().find(|source| self.kept.marks.get(source) == mark);
         let Some(source) = holding(Some(mark)).or_else(|| holding(None)) else { return false };
-        self.first_barriers.insert(source, barrier);
+        self.first_read_indexes.insert(source, read_index);
         if self.kept.lineage.includes(mark.generation()) {
             self.kept.marks.insert(source, *mark);
         }
         true
     }
 
-    /// Forgets the treasury's marks that a barrier carried. The leader holds them, so its own mark stands for them.
-    pub fn confirm(&mut self, barrier: &BarrierReply) {
-        self.confirmed = barrier.stamp.mark;
-        for source in shown_sources().filter(|it| self.first_barriers.get(it).is_none_or(|id| *id <= barrier.id)) {
+    /// Forgets the treasury's marks that a read index carried. The leader holds them, so its own mark stands for them.
+    pub fn confirm(&mut self, read_index: &ReadIndexReply) {
+        self.confirmed = read_index.stamp.mark;
+        for source in shown_sources().filter(|it| self.first_read_indexes.get(it).is_none_or(|id| *id <= read_index.id))
+        {
             self.kept.marks.remove(&source);
         }
     }

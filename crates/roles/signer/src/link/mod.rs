@@ -2,7 +2,6 @@
 //! elsewhere, until there is an answer.
 
 mod backlog;
-mod barriers;
 mod claims;
 mod commits;
 mod coverage;
@@ -11,6 +10,7 @@ mod follower;
 mod marks;
 mod outside;
 mod payouts;
+mod read_indexes;
 mod reads;
 mod rounds;
 mod route;
@@ -18,13 +18,13 @@ mod stores;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use barriers::Barriers;
 pub(crate) use claims::Claims;
 pub(crate) use coverage::Coverage;
 pub(crate) use follower::Follower;
 pub(crate) use marks::Marks;
 pub(crate) use outside::Outside;
 pub(crate) use payouts::Payouts;
+pub(crate) use read_indexes::ReadIndexes;
 pub(crate) use reads::Reads;
 pub(crate) use rounds::Query;
 

@@ -16,7 +16,7 @@ const RESEND_AFTER: Duration = Duration::from_millis(200);
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Outside {
-    /// As the leader said in its latest barrier. Every call that waits here has passed one.
+    /// As the leader said in its latest read index. Every call that waits here has passed one.
     pub has_archive: bool,
     next_id: u64,
     held: VecDeque<Held>,

@@ -1,13 +1,13 @@
 //! A signer's claims against a model leader, and its reads against model stores, a millisecond at a time.
 //! Store 10 is in its zone, and 11 and 12 are not.
 
-use super::{Barriers, Claims, Follower, Query, Reads};
+use super::{Claims, Follower, Query, ReadIndexes, Reads};
 use crate::Context;
 use crate::task::Progress;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 use tallow_protocol::fixture;
-use tallow_protocol::message::claim::{BarrierReply, Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::claim::{ReadIndexReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{Class, Mark, Message, NodeId};
@@ -216,10 +216,10 @@ fn nothing_moves_when_every_store_stalls_alike() {
 
 /// A claim that waited here would go stale, and one that was given up at a time-out would reach a slow leader twice.
 #[test]
-fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_overtaken_them() {
+fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_read_index_has_overtaken_them() {
     let (mut cx, mut ready) = (Context::new(1), Vec::new());
     let mut follower = Follower::new(fixture::view(1), &mut cx.random);
-    let (mut claims, mut barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
+    let (mut claims, mut read_indexes) = (Claims::new(&mut cx.random), ReadIndexes::new(&mut cx.random));
     follower.handle(
         NodeId(1),
         None,
@@ -228,18 +228,19 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_barrier_has_ove
     );
     for task in 0..100 {
         claims.push(task, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, task, 1)]), cx.now);
-        claims.flush(&follower, &barriers, None, |_| true, &mut cx);
+        claims.flush(&follower, &read_indexes, None, |_| true, &mut cx);
     }
     assert_eq!(std::mem::take(&mut cx.messages).len(), 100);
 
     cx.now += Duration::from_secs(10);
-    claims.expire(&follower, &barriers, cx.now, &mut ready);
-    barriers.flush(&follower, None, claims.is_late(&follower, cx.now), &mut cx);
-    let [(_, Message::Barrier(barrier))] = &cx.messages[..] else { panic!("no barrier was asked for") };
+    claims.expire(&follower, &read_indexes, cx.now, &mut ready);
+    read_indexes.flush(&follower, None, claims.is_late(&follower, cx.now), &mut cx);
+    let [(_, Message::ReadIndex(read_index))] = &cx.messages[..] else { panic!("no read index was asked for") };
     assert!(ready.is_empty());
-    let reply = BarrierReply { id: barrier.id, stamp: Default::default(), time: 0, version: 0, has_archive: false };
-    barriers.handle(follower.leader().unwrap().node, reply, &follower);
-    claims.expire(&follower, &barriers, cx.now, &mut ready);
+    let reply =
+        ReadIndexReply { id: read_index.id, stamp: Default::default(), time: 0, version: 0, has_archive: false };
+    read_indexes.handle(follower.leader().unwrap().node, reply, &follower);
+    claims.expire(&follower, &read_indexes, cx.now, &mut ready);
     assert_eq!(ready.len(), 100);
 }
 
@@ -260,13 +261,13 @@ fn a_copy_of_a_signer_takes_no_verdict_on_its_twins_claim() {
     let [original, copy] = [1, 2].map(|coin| {
         let mut cx = Context::new(1);
         let mut follower = Follower::new(fixture::view(1), &mut cx.random);
-        let (mut claims, barriers) = (Claims::new(&mut cx.random), Barriers::new(&mut cx.random));
+        let (mut claims, read_indexes) = (Claims::new(&mut cx.random), ReadIndexes::new(&mut cx.random));
         let reply = ViewReply { term: 1, leads: true, is_reliable: true, ..ViewReply::default() };
         follower.handle(NodeId(1), None, reply, cx.now);
         for coin in [coin, 3] {
             claims.push(coin, 0, fixture::claim([fixture::write(tallow_protocol::Kind::Coin, 1, coin, 1)]), cx.now);
         }
-        claims.flush(&follower, &barriers, None, |_| true, &mut cx);
+        claims.flush(&follower, &read_indexes, None, |_| true, &mut cx);
         let [(_, Message::Claims(sent))] = &cx.messages[..] else { panic!("no claims were sent") };
         let run = VerdictRun { chain: sent.claims.chain(), ..VerdictRun::new(sent.first_tag, 2, Verdict::Committed) };
         (run, claims, follower)

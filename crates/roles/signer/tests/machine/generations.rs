@@ -49,7 +49,7 @@ fn an_absence_in_the_old_generation_is_not_called_unspent_in_the_new() {
 
 /// fork-6
 #[test]
-fn a_barrier_that_waits_for_a_view_of_the_old_generation_holds_up_no_other() {
+fn a_read_index_that_waits_for_a_view_of_the_old_generation_holds_up_no_other() {
     let mut rig = Rig::new();
     let backup = rig.log.clone();
     rig.answers_polls = false;

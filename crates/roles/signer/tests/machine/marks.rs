@@ -16,10 +16,10 @@ fn lose_history(rig: &mut Rig) -> (Mark, SignedMark) {
     (lost.head, Rig::mark_of(&lost))
 }
 
-/// Whether it has asked for barriers that were left unanswered, and the last of them carries this mark.
-fn barrier_carries(rig: &Rig, mark: Mark) -> bool {
-    let last = rig.sent.iter().rfind(|message| matches!(message, Message::Barrier(_)));
-    matches!(last, Some(Message::Barrier(barrier)) if barrier.marks.contains(&mark))
+/// Whether it has asked for read indexes that were left unanswered, and the last of them carries this mark.
+fn read_index_carries(rig: &Rig, mark: Mark) -> bool {
+    let last = rig.sent.iter().rfind(|message| matches!(message, Message::ReadIndex(_)));
+    matches!(last, Some(Message::ReadIndex(read_index)) if read_index.marks.contains(&mark))
 }
 
 /// treasury-1
@@ -47,10 +47,10 @@ fn a_signer_that_starts_in_a_stopped_bank_keeps_the_mark_whatever_key_or_generat
 fn a_caller_without_the_present_key_has_its_mark_heard_and_gets_no_new_one() {
     let mut rig = Rig::new();
     let (lost, mark) = lose_history(&mut rig);
-    (rig.treasury, rig.answers_barriers) = (SecretKey::new(&[5; 32]).unwrap(), false);
+    (rig.treasury, rig.answers_read_indexes) = (SecretKey::new(&[5; 32]).unwrap(), false);
     let request = rig.show(Some(mark));
-    assert!(barrier_carries(&rig, lost));
-    rig.answers_barriers = true;
+    assert!(read_index_carries(&rig, lost));
+    rig.answers_read_indexes = true;
     rig.run(300);
     assert!(matches!(rig.outcome(request), Some(Outcome::Unauthorized(_))));
 }
@@ -60,12 +60,12 @@ fn a_caller_without_the_present_key_has_its_mark_heard_and_gets_no_new_one() {
 fn a_mark_of_the_restored_history_does_not_displace_one_of_the_lost() {
     let mut rig = Rig::new();
     let (lost, mark) = lose_history(&mut rig);
-    rig.answers_barriers = false;
+    rig.answers_read_indexes = false;
     for mark in [Rig::mark_of(&rig.log), mark, Rig::mark_of(&rig.log)] {
         rig.show(Some(mark));
     }
     rig.run(300);
-    assert!(barrier_carries(&rig, lost));
+    assert!(read_index_carries(&rig, lost));
 }
 
 /// fork-5
@@ -73,11 +73,11 @@ fn a_mark_of_the_restored_history_does_not_displace_one_of_the_lost() {
 fn a_new_view_does_not_displace_a_mark() {
     let mut rig = Rig::new();
     let (lost, mark) = lose_history(&mut rig);
-    rig.answers_barriers = false;
+    rig.answers_read_indexes = false;
     rig.show(Some(mark));
     rig.log.view.apply(90, &Command::Freeze { epoch: 1, frozen: true });
     rig.run(600);
-    assert!(barrier_carries(&rig, lost));
+    assert!(read_index_carries(&rig, lost));
 }
 
 #[test]
@@ -116,14 +116,14 @@ fn a_mark_that_the_bank_did_not_sign_is_no_evidence() {
 #[test]
 fn marks_whose_callers_gave_up_in_an_outage_leave_room_after_it() {
     let mut rig = Rig::new();
-    rig.answers_barriers = false;
+    rig.answers_read_indexes = false;
     for _ in 0..16 {
         rig.log.head.position += 1;
         rig.show(Some(Rig::mark_of(&rig.log)));
     }
     rig.hang_up(crate::rig::GATEWAY);
     rig.run(2000);
-    rig.answers_barriers = true;
+    rig.answers_read_indexes = true;
     rig.log.head.position += 1;
     let [_, again] = [(); 2].map(|()| rig.show(Some(Rig::mark_of(&rig.log))));
     assert!(matches!(rig.outcome(again), Some(Outcome::Treasury(_))));

@@ -2,7 +2,7 @@
 
 use crate::rig::{LEADER, Rig};
 use tallow_cashu::StatusRequest;
-use tallow_protocol::message::claim::{BarrierReply, Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::claim::{ReadIndexReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{Command, Message, fixture};
@@ -40,7 +40,7 @@ fn claim(rig: &mut Rig) -> u64 {
 #[test]
 fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     let mut rig = Rig::new();
-    rig.answers_barriers = false;
+    rig.answers_read_indexes = false;
     let run = VerdictRun::new(claim(&mut rig), 1, Verdict::Committed);
     let chain =
         rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it.claims.chain()) } else { None });
@@ -48,8 +48,9 @@ fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     rig.run(180);
     let (stamp, time, version) = (rig.log.stamp(), rig.log.view.time, rig.log.view.version);
     rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default() });
-    let barrier = rig.sent.iter().rev().find_map(|it| if let Message::Barrier(it) = it { Some(it.id) } else { None });
-    rig.tell(LEADER, BarrierReply { id: barrier.unwrap(), stamp, time, version, has_archive: false });
+    let read_index =
+        rig.sent.iter().rev().find_map(|it| if let Message::ReadIndex(it) = it { Some(it.id) } else { None });
+    rig.tell(LEADER, ReadIndexReply { id: read_index.unwrap(), stamp, time, version, has_archive: false });
     rig.run(70);
     let poll = rig.sent.iter().rev().find_map(|it| if let Message::ViewQuery(it) = it { Some(it.id) } else { None });
 

@@ -1,4 +1,4 @@
-//! Status queries that wait for a barrier before they read.
+//! Status queries that wait for a read index before they read.
 
 use crate::rig::{GATEWAY, Rig};
 use tallow_cashu::Spent;

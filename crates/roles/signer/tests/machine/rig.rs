@@ -6,7 +6,7 @@ use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, StatusRequest,
 use tallow_curve::{Backend, schnorr, wallet};
 use tallow_disk::SimDisk;
 use tallow_protocol::flow::{Charge, Lane};
-use tallow_protocol::message::claim::BarrierReply;
+use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::operation::{Operation, Outcome, Ping, Pong, Requests};
 use tallow_protocol::message::read::{Answer, ReadReply};
 use tallow_protocol::message::recover::Inspect;
@@ -40,7 +40,7 @@ pub struct Rig {
     pub stores_answer: Answer,
     pub lookups: usize,
     pub answers_polls: bool,
-    pub answers_barriers: bool,
+    pub answers_read_indexes: bool,
     /// What the signer has sent, and the model has not answered.
     pub sent: Vec<Message>,
     pub treasury: schnorr::SecretKey,
@@ -111,7 +111,7 @@ impl Rig {
             stores_answer: Answer::Absent,
             lookups: 0,
             answers_polls: true,
-            answers_barriers: true,
+            answers_read_indexes: true,
             sent: Vec::new(),
             treasury,
             next_request: 0,
@@ -127,7 +127,7 @@ impl Rig {
 
     /// The sequencers go out of reach, or come back.
     pub fn reach_leader(&mut self, is_in_reach: bool) {
-        (self.answers_polls, self.answers_barriers) = (is_in_reach, is_in_reach);
+        (self.answers_polls, self.answers_read_indexes) = (is_in_reach, is_in_reach);
     }
 
     /// Time passes, and the signer gets no turn.
@@ -166,8 +166,8 @@ impl Rig {
         let Log { view, .. } = &self.log;
         Some(match message {
             Message::ViewQuery(query) if to == LEADER && self.answers_polls => self.log.view_reply(query.id).into(),
-            Message::Barrier(barrier) if self.answers_barriers => BarrierReply {
-                id: barrier.id,
+            Message::ReadIndex(read_index) if self.answers_read_indexes => ReadIndexReply {
+                id: read_index.id,
                 stamp: self.log.stamp(),
                 time: view.time,
                 version: view.version,

@@ -178,7 +178,7 @@ impl Judge<'_> {
             }
             let seen_at = self.seen_at.get(&spend).filter(|seen_at| **seen_at <= exchange.sent_at);
             require!(seen_at.is_none(), Forgotten, "spend {spend} is denied, but was seen at {seen_at:?}");
-            // This is more than the third promise asks, but the barrier gives it, and it needs no lucky witness.
+            // This is more than the third promise asks, but the read index gives it, and it needs no lucky witness.
             let committed_at = self
                 .world
                 .log()
@@ -195,7 +195,7 @@ impl Judge<'_> {
 
     /// Until a recovery chooses between them, each side of an excused fork denies what only the other committed.
     ///
-    /// The other side must have spoken during the call. An image that has only confirmed a barrier denies too.
+    /// The other side must have spoken during the call. An image that has only confirmed a read index denies too.
     fn is_on_other_side(&self, spend: usize, exchange: &Exchange) -> bool {
         let committed = self.world.log().spends().get(&self.spend(spend).id);
         committed.is_some_and(|committed| self.was_answered_without(committed.position, exchange))
@@ -204,7 +204,7 @@ impl Judge<'_> {
     /// Whether the answer could rest on a history that lacks this entry.
     fn was_answered_without(&self, position: Position, exchange: &Exchange) -> bool {
         let (observer, during) = (&self.world.observer, exchange.sent_at..=exchange.answered_at);
-        observer.excuses.stale_barriers.iter().any(|(at, given)| during.contains(at) && *given < position)
+        observer.excuses.stale_read_indexes.iter().any(|(at, given)| during.contains(at) && *given < position)
             || observer.tree.ran_without(position, during.clone())
                 && observer.excuses.has_foreign_grounds(&during, &observer.tree)
     }

@@ -38,8 +38,8 @@ pub(in crate::group) struct Serving {
 pub(crate) enum Duty {
     /// Tells a signer that its claims have committed.
     Verdicts { signer: NodeId, runs: Vec<VerdictRun>, floor: Micros, since: Duration },
-    /// Answers the barriers that arrived before it asked this question.
-    Barriers(u64),
+    /// Answers the read indexes that arrived before it asked this question.
+    ReadIndexes(u64),
 }
 
 impl Deputies {

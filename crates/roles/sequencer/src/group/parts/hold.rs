@@ -1,7 +1,7 @@
 //! The rule by which a leader keeps its commits within `at_risk` of the archive.
 //!
 //! An entry is *replicated* once Raft would call it committed: every later leader will have it, so it may be archived. Under a
-//! hold it commits only when this rule allows. Verdicts, barriers, followers and stores all go by the commit position, so nobody
+//! hold it commits only when this rule allows. Verdicts, read indexes, followers and stores all go by the commit position, so nobody
 //! hears of it before.
 
 use crate::Error;

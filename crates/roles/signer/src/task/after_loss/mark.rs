@@ -1,6 +1,6 @@
 //! Takes the mark that the treasury kept, and gives it a new one.
 //!
-//! The signer adds the old mark to its own, and every barrier carries those. So the answer comes only from a leader whose
+//! The signer adds the old mark to its own, and every read index carries those. So the answer comes only from a leader whose
 //! log holds it, and a bank that lacks it stops. The bank's own signature makes a mark evidence. The treasury's key
 //! guards only the new mark, since a bank that is stopped or restored may not know the present one.
 //!
@@ -65,7 +65,7 @@ impl MarkExchange {
             }
             (Self::Showing, Progress::Refreshed(_)) => (Self::Showing, Need::Mark),
             (Self::Showing, Progress::Mark(new)) => {
-                // No barrier can carry such a mark.
+                // No read index can carry such a mark.
                 if !new.lineage.includes(seen()?.mark.generation()) {
                     return Err(lacked("the mark is of a rival history, which no recovery of this bank has met"));
                 }

@@ -1,7 +1,7 @@
 //! Gets a confirmed position from the leader or its deputy. One round serves every task that was waiting when it began.
 //!
-//! "Unspent" needs a read that follows a barrier, and "spent" needs no barrier at all. So while queries find unspent coins,
-//! and barriers are quick, a query waits for one before it reads. That spares it a second read.
+//! "Unspent" needs a read that follows a read index, and "spent" needs no read index at all. So while queries find unspent coins,
+//! and read indexes are quick, a query waits for one before it reads. That spares it a second read.
 
 use super::Follower;
 use super::follower::Leader;
@@ -11,47 +11,47 @@ use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::NodeId;
 use tallow_protocol::flow::has_queued;
-use tallow_protocol::message::claim::{Barrier, BarrierReply};
+use tallow_protocol::message::claim::{ReadIndex, ReadIndexReply};
 
 const RESEND_AFTER: Duration = Duration::from_millis(100);
-/// A task that has just missed a barrier gets the next after this long, or after an eighth of a commit's time. Between regions
+/// A task that has just missed a read index gets the next after this long, or after an eighth of a commit's time. Between regions
 /// it would otherwise wait for two round trips.
 const GAP_MIN: Duration = Duration::from_millis(4);
-/// Queries wait for a barrier before they read, for this long after one has found an unspent coin.
+/// Queries wait for a read index before they read, for this long after one has found an unspent coin.
 const UNSPENT_SPAN: Duration = Duration::from_millis(100);
 /// They wait no longer than this, since their coins may be spent, and the leader gone.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(20);
-/// After a barrier that has served this many, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
+/// After a read index that has served this many, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
 const SERVED_MANY: usize = 8;
 
-pub(crate) struct Barriers {
+pub(crate) struct ReadIndexes {
     next_id: u64,
     waiting: VecDeque<Waiting>,
     /// The queries that have not read yet, and can do without.
     early: VecDeque<Waiting>,
     /// Until when queries are likely to find unspent coins.
     unspent_until: Duration,
-    /// The longest that a task waited for the last barrier.
+    /// The longest that a task waited for the last read index.
     last_wait: Duration,
     last_sent_at: Duration,
-    /// No barrier goes out before this.
+    /// No read index goes out before this.
     rests_until: Duration,
-    /// When the last barrier went out and to which leader, unless it has been answered.
+    /// When the last read index went out and to which leader, unless it has been answered.
     sent: Option<(Duration, Leader)>,
     /// An answer that is waiting for the view to catch up with it.
-    reply: Option<BarrierReply>,
-    /// The latest barrier that the leader has answered.
+    reply: Option<ReadIndexReply>,
+    /// The latest read index that the leader has answered.
     answered: Option<u64>,
 }
 
 struct Waiting {
     task: TaskId,
     since: Duration,
-    /// The first barrier that was sent after the task asked. An earlier one proves nothing to it.
+    /// The first read index that was sent after the task asked. An earlier one proves nothing to it.
     id_min: u64,
 }
 
-impl Barriers {
+impl ReadIndexes {
     pub fn new(random: &mut fastrand::Rng) -> Self {
         Self {
             next_id: super::first_id(random),
@@ -71,7 +71,7 @@ impl Barriers {
         self.waiting.push_back(self.wait(task, now));
     }
 
-    /// Like [`Self::push`], but the task goes on without a barrier if none comes soon.
+    /// Like [`Self::push`], but the task goes on without a read index if none comes soon.
     pub fn push_early(&mut self, task: TaskId, now: Duration) {
         self.early.push_back(self.wait(task, now));
     }
@@ -84,7 +84,7 @@ impl Barriers {
         self.unspent_until = now + UNSPENT_SPAN;
     }
 
-    /// Whether a status query does well to wait for a barrier before it reads.
+    /// Whether a status query does well to wait for a read index before it reads.
     pub fn is_worth_awaiting(&self, now: Duration) -> bool {
         now < self.unspent_until && self.last_wait < EARLY_WAIT_MAX
     }
@@ -101,7 +101,7 @@ impl Barriers {
         self.next_id
     }
 
-    /// Whether this barrier or a later one has been answered.
+    /// Whether this read index or a later one has been answered.
     pub fn is_answered(&self, id: u64) -> bool {
         self.answered >= Some(id)
     }
@@ -110,7 +110,7 @@ impl Barriers {
         self.waiting.retain(|waiting| is_alive(waiting.task));
     }
 
-    pub fn handle(&mut self, from: NodeId, reply: BarrierReply, follower: &Follower) {
+    pub fn handle(&mut self, from: NodeId, reply: ReadIndexReply, follower: &Follower) {
         let id_min = self.oldest().map_or(self.next_id, |waiting| waiting.id_min);
         if (id_min..self.next_id).contains(&reply.id) && self.reply.is_none_or(|held| held.id <= reply.id) {
             self.reply = Some(reply);
@@ -123,7 +123,7 @@ impl Barriers {
         self.sent.take_if(|_| reply.id == self.next_id.wrapping_sub(1));
     }
 
-    /// Lets go the tasks whose barrier has been answered, and the queries that have waited long enough for one.
+    /// Lets go the tasks whose read index has been answered, and the queries that have waited long enough for one.
     pub fn release(&mut self, follower: &mut Follower, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
         if self.early.front().is_some_and(|waiting| now >= waiting.since + EARLY_WAIT_MAX) {
             self.last_wait = Duration::MAX;
@@ -144,7 +144,7 @@ impl Barriers {
         }
     }
 
-    /// Sends a barrier if tasks wait for one, or a verdict is late. Returns when it next needs a turn.
+    /// Sends a read index if tasks wait for one, or a verdict is late. Returns when it next needs a turn.
     ///
     /// The follower's polls bring the turns for resending.
     pub fn flush(
@@ -175,18 +175,18 @@ impl Barriers {
         if let Some((at, _)) = self.sent.filter(|(_, to)| *to == leader) {
             let wait = follower.usual_wait(at);
             let gap = if is_missed { (wait / 8).clamp(GAP_MIN, RESEND_AFTER) } else { RESEND_AFTER };
-            // More barriers would only join the leader's queue, and lengthen it.
+            // More read indexes would only join the leader's queue, and lengthen it.
             let gap = if has_queued(wait, follower.floor) { gap.max(wait / 2) } else { gap };
             if cx.now < at + gap {
                 return if is_missed { at + gap } else { Duration::MAX };
             }
         }
-        let barrier = Barrier { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() };
+        let read_index = ReadIndex { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() };
         // The leader itself must see the treasury's marks, since they settle payouts.
-        if let Some(deputy) = deputy.filter(|_| is_awaited && barrier.shown.is_empty()) {
-            cx.send(deputy, barrier.clone());
+        if let Some(deputy) = deputy.filter(|_| is_awaited && read_index.shown.is_empty()) {
+            cx.send(deputy, read_index.clone());
         }
-        follower.send(leader, barrier, cx);
+        follower.send(leader, read_index, cx);
         self.next_id += 1;
         (self.sent, self.last_sent_at) = (Some((cx.now, leader)), cx.now);
         Duration::MAX

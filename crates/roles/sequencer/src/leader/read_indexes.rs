@@ -1,16 +1,16 @@
-//! Read barriers. All that arrive in one turn share one round of heartbeats.
+//! Read indexes. All that arrive in one turn share one round of heartbeats.
 
 use crate::Context;
 use crate::group::Group;
 use std::collections::VecDeque;
-use tallow_protocol::message::claim::{Barrier, BarrierReply};
+use tallow_protocol::message::claim::{ReadIndex, ReadIndexReply};
 use tallow_protocol::{Peer, Position};
 
-/// Beyond this many, a barrier is dropped, and its signer asks again.
+/// Beyond this many, a read index is dropped, and its signer asks again.
 const WAITING_MAX: usize = 1 << 14;
 
 #[derive(Debug, Default)]
-pub(super) struct Barriers {
+pub(super) struct ReadIndexes {
     waiting: VecDeque<Waiting>,
 }
 
@@ -24,12 +24,17 @@ struct Waiting {
     last: Position,
 }
 
-impl Barriers {
-    pub fn start(&mut self, arrived: impl ExactSizeIterator<Item = (Peer, Barrier)>, group: &mut Group) {
+impl ReadIndexes {
+    pub fn start(&mut self, arrived: impl ExactSizeIterator<Item = (Peer, ReadIndex)>, group: &mut Group) {
         let room = WAITING_MAX - self.waiting.len();
         if arrived.len() > 0 && room > 0 {
             let (round, last) = (group.start_round(), group.last().position);
-            self.waiting.extend(arrived.take(room).map(|(from, Barrier { id, .. })| Waiting { from, id, round, last }));
+            self.waiting.extend(arrived.take(room).map(|(from, ReadIndex { id, .. })| Waiting {
+                from,
+                id,
+                round,
+                last,
+            }));
         }
     }
 
@@ -39,15 +44,15 @@ impl Barriers {
         let is_met = |waiting: &mut Waiting| waiting.round <= group.round_confirmed() && waiting.last <= position;
         let mut count = 0;
         while let Some(Waiting { from, id, .. }) = self.waiting.pop_front_if(is_met) {
-            cx.reply(from, barrier_reply(id, group, has_archive));
+            cx.reply(from, read_index_reply(id, group, has_archive));
             count += 1;
         }
         count
     }
 }
 
-/// The answer to a barrier that has been met.
-pub(crate) fn barrier_reply(id: u64, group: &Group, has_archive: bool) -> BarrierReply {
+/// The answer to a read index that has been met.
+pub(crate) fn read_index_reply(id: u64, group: &Group, has_archive: bool) -> ReadIndexReply {
     let view = group.state().view();
-    BarrierReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive }
+    ReadIndexReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive }
 }
