@@ -215,7 +215,11 @@ impl Sequencer {
             ("sequencer_terms_led", "Terms in which it has led.", vitals.terms_led),
             ("sequencer_barriers", "Read indexes answered.", vitals.read_indexes),
             ("sequencer_relayed_messages", "Messages passed on between signers and the leader.", self.relays.passed),
-            ("sequencer_deputy_claims", "Claims answered as a deputy, for a distant leader.", self.deputy.claims),
+            (
+                "sequencer_deputy_claims",
+                "Claims answered as a local follower, for a distant leader.",
+                self.local_follower.claims,
+            ),
             ("sequencer_syncs", "Synced writes to the log.", vitals.syncs),
             ("sequencer_feed_records", "Records sent to stores.", self.feed.records_sent),
         ];

@@ -11,7 +11,7 @@
 //! | `leader` | Claims, read indexes and log time |
 //! | `feed` | The committed log, pushed to stores |
 //! | `shipper` | The committed log, written to the archive and compared with it |
-//! | `deputy` | What a follower answers for a distant leader |
+//! | `local_follower` | What a follower answers for a distant leader |
 //! | `trim` | How much of the log the stores still need |
 //! | `holdings` | What the log has to give to a recovery |
 //! | `orders` | What operators can ask |
@@ -20,7 +20,6 @@ mod archive_clock;
 mod attribution;
 mod books_alarm;
 mod config;
-mod deputy;
 mod error;
 mod feed;
 mod group;
@@ -29,6 +28,7 @@ mod holdings;
 mod introductions;
 mod job;
 mod leader;
+mod local_follower;
 mod log;
 mod orders;
 mod packed;

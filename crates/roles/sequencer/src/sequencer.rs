@@ -1,12 +1,12 @@
 //! The machine: sorts events to the parts, and runs them in order at the end of each turn.
 
 use crate::archive_clock::ArchiveClock;
-use crate::deputy::Deputy;
 use crate::feed::Feed;
 use crate::group::Group;
 use crate::introductions::Introductions;
 use crate::job::{Done, Finished, Job, Work};
 use crate::leader::{Leader, Outbox, Table, time};
+use crate::local_follower::LocalFollower;
 use crate::relay::{self, Relays};
 use crate::shipper::Shipper;
 use crate::trim::Trimmer;
@@ -39,7 +39,7 @@ pub struct Sequencer {
     /// For the next term that it leads.
     table: Option<Table>,
     pub(crate) outbox: Outbox,
-    pub(crate) deputy: Deputy,
+    pub(crate) local_follower: LocalFollower,
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
     pub(crate) shipper: Shipper,
@@ -90,7 +90,7 @@ impl Sequencer {
             leader: None,
             table: None,
             outbox: Outbox::default(),
-            deputy: Deputy::default(),
+            local_follower: LocalFollower::default(),
             feed: Feed::default(),
             trimmer: Trimmer::default(),
             archive_clock: ArchiveClock::default(),
@@ -254,7 +254,7 @@ impl Sequencer {
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
         let has_archive = self.shipper.is_required(self.group.state());
-        self.deputy.answer(&mut self.group, has_archive, |signer| Some(self.polls.get(&signer)?.0), cx);
+        self.local_follower.answer(&mut self.group, has_archive, |signer| Some(self.polls.get(&signer)?.0), cx);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
         let ship_at = self.shipper.flush(&mut self.group, cx);
@@ -331,7 +331,7 @@ impl Sequencer {
                     self.group.append(crate::encode(&tallow_protocol::Entry::Command(command)));
                 }
                 claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
-                self.deputy.start_read_indexes(read_indexes, &mut self.group, cx);
+                self.local_follower.start_read_indexes(read_indexes, &mut self.group, cx);
             }
         }
     }

@@ -598,10 +598,10 @@ impl Machine for Signer {
         let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
-        let deputy = self.follower.deputy(self.id);
-        let claims_due = self.claims.flush(&self.follower, &self.read_indexes, deputy, is_alive, cx);
+        let local_follower = self.follower.local_follower(self.id);
+        let claims_due = self.claims.flush(&self.follower, &self.read_indexes, local_follower, is_alive, cx);
         let read_index_due =
-            self.read_indexes.flush(&self.follower, deputy, self.claims.is_late(&self.follower, cx.now), cx);
+            self.read_indexes.flush(&self.follower, local_follower, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         let compute_due = self.compute.flush(self.threads, &self.tools, is_alive, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);

@@ -23,7 +23,7 @@ struct Promise {
     position: Position,
     /// A sequencer's latest acknowledgement, by term and position. Its end may not be committed yet.
     acknowledged: (Term, Position),
-    /// The furthest entry that it has let a deputy commit, or has been let to commit as one.
+    /// The furthest entry that it has let a local follower commit, or has been let to commit as one.
     deputing: (Term, Position),
     /// A bit of this disk was flipped, so the node is not to blame for anything that it loses.
     is_rotten: bool,
@@ -36,7 +36,7 @@ impl Saved {
         promise.acknowledged = promise.acknowledged.max((term, position));
     }
 
-    /// A deputy has committed `position`, on its own disk and its leader's word.
+    /// A local follower has committed `position`, on its own disk and its leader's word.
     pub fn commit_between(&mut self, pair: [NodeId; 2], term: Term, position: Position) {
         for node in pair.into_iter().filter(|_| term.0 == self.era) {
             let promise = self.promises.entry(node).or_default();
@@ -47,7 +47,7 @@ impl Saved {
         }
     }
 
-    /// A leader lets a deputy commit up to `position`.
+    /// A leader lets a local follower commit up to `position`.
     pub fn offer(&mut self, pair: [NodeId; 2], term: Term, position: Position) {
         for node in pair {
             let promise = self.promises.entry(node).or_default();

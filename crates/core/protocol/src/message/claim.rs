@@ -17,8 +17,8 @@ pub struct Claims {
     pub first_tag: u64,
     /// Each claim, after the lowest position at which one of its keys was found absent.
     pub claims: ClaimList,
-    /// The follower that is to [answer as well](super::deputy), if the leader is far away.
-    pub deputy: Option<NodeId>,
+    /// The follower that is to [answer as well](super::local_follower), if the leader is far away.
+    pub local_follower: Option<NodeId>,
 }
 
 /// Claims that stay encoded. The leader copies them into the log as they are, and turns them away for nothing.
@@ -137,7 +137,7 @@ pub enum Verdict {
     Alarm(Objection),
 }
 
-/// Asks the leader or a [deputy](super::deputy) for a position at which "absent" is an answer.
+/// Asks the leader or a [local follower](super::local_follower) for a position at which "absent" is an answer.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ReadIndex {
     /// Comes back in the answer.

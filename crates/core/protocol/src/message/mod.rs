@@ -3,8 +3,8 @@
 pub mod archive;
 pub mod claim;
 pub mod copy;
-pub mod deputy;
 pub mod feed;
+pub mod local_follower;
 pub mod operation;
 pub mod payouts;
 pub mod peer;

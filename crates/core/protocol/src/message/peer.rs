@@ -210,8 +210,8 @@ pub enum Step {
         /// How long the sender's latest write took, or has taken so far.
         write_millis: u16,
     },
-    /// Between the leader and a [deputy](super::deputy). This is no part of Raft itself either.
-    Deputing(super::deputy::Deputing),
+    /// Between the leader and a [local follower](super::local_follower). This is no part of Raft itself either.
+    Deputing(super::local_follower::Deputing),
 }
 
 impl Step {

@@ -97,7 +97,10 @@ impl Signer {
             }
             claims.push(position, &claim);
         }
-        cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims, deputy: None });
+        cx.send(
+            leader,
+            Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims, local_follower: None },
+        );
         self.open.insert(self.next_tag, Batch { due, verdicts_awaited: size + 1, winners: 0 });
         self.next_tag += size + 1;
     }
@@ -194,7 +197,7 @@ impl Machine for Signer {
                     claims.push(reply.stamp.mark.position, &funds);
                     cx.send(
                         from.node,
-                        Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims, deputy: None },
+                        Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims, local_follower: None },
                     );
                 }
             }

@@ -2,7 +2,6 @@
 //!
 //! Its state is in [`parts`], where each job owns its fields. The other files say how those parts act together.
 
-mod deputy;
 mod election;
 mod forks;
 mod generation;
@@ -11,6 +10,7 @@ mod input;
 mod join;
 mod leading;
 mod library;
+mod local_follower;
 pub(crate) mod membership;
 mod missing;
 mod output;
@@ -24,7 +24,7 @@ mod wire;
 
 pub(crate) use hold::sets_at_risk;
 pub(crate) use membership::check_zones;
-pub(crate) use parts::deputy::{DUTIES_MAX, Duty};
+pub(crate) use parts::local_follower::{DUTIES_MAX, Duty};
 pub(crate) use parts::rejoin::Obstacle;
 pub(crate) use relief::Relief;
 pub(crate) use standing::{Standing, Stoppage};
@@ -35,10 +35,10 @@ use crate::{Config, Context};
 use library::RaftNode;
 use parts::clock::Clock;
 use parts::contacts::Contacts;
-use parts::deputy::Deputies;
 use parts::election::Election;
 use parts::generations::Generations;
 use parts::hold::Hold;
+use parts::local_follower::LocalFollowers;
 use parts::missing::{Missing, OldMarks};
 use parts::output::Output;
 use parts::pings::Pings;
@@ -63,7 +63,7 @@ pub(crate) struct Group {
     writer: Writer,
     output: Output,
     replication: Replication,
-    deputies: Deputies,
+    local_followers: LocalFollowers,
     sessions: Sessions,
     clock: Clock,
     contacts: Contacts,
@@ -96,7 +96,7 @@ impl Group {
             node: RaftNode::new(id, log, &state, promises.term, promises.vote),
             sessions: Sessions::new(id, promises.incarnations.clone(), state.view()),
             replication: Replication::default(),
-            deputies: Deputies::default(),
+            local_followers: LocalFollowers::default(),
             clock: Clock::new(cx.now),
             contacts: Contacts::default(),
             election: Election::new(&mut cx.random),

@@ -164,7 +164,7 @@ impl Group {
                 self.take_batch();
             }
             self.advance_hold()?;
-            self.commit_as_deputy();
+            self.commit_as_local_follower();
             self.apply()?;
             if matches!(self.rejoining.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");

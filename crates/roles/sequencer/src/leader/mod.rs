@@ -31,7 +31,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 use std::vec::Drain;
 use tallow_protocol::message::claim::{ClaimChain, Claims, ReadIndex, Verdict, VerdictRun};
-use tallow_protocol::message::deputy::Deputing;
+use tallow_protocol::message::local_follower::Deputing;
 use tallow_protocol::message::sequencer_admin::{OrderReply, Outcome};
 use tallow_protocol::{Claim, Command, Entry, Ledger, NodeId, Objection, Peer, Position, View};
 use time::Pace;
@@ -58,7 +58,7 @@ pub(crate) struct Leader {
     batch: Batch,
     /// Who is waiting for which position to commit.
     waiters: VecDeque<(Position, Waiter)>,
-    /// The verdicts of this turn that deputies are to give as well, by position, deputy and signer.
+    /// The verdicts of this turn that local followers are to give as well, by position, local follower and signer.
     deputed: BTreeMap<(Position, NodeId, NodeId), Vec<VerdictRun>>,
     /// Alarms, each with the round that must confirm that we still lead. A leader that has been deposed has not seen
     /// its successor issue coins, and would take them for forged.
@@ -155,7 +155,7 @@ impl Leader {
         let lost_time = self.ledger.may_lack_time().then_some(self.pace.reachable);
         // An older mark is compared only later or never, and its store may be on another version of this very term.
         self.read_min = self.read_min.max(group.log().first_hashed());
-        for (from, Claims { first_tag, claims, deputy, .. }) in arrived {
+        for (from, Claims { first_tag, claims, local_follower, .. }) in arrived {
             if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
                 continue;
@@ -189,8 +189,8 @@ impl Leader {
                     if let Verdict::Alarm(Objection::Overdraft(epoch)) = verdict {
                         overdrawn.insert(epoch);
                     }
-                    if let Some(deputy) = deputy.filter(|_| verdict == Verdict::Committed) {
-                        verdicts::push(self.deputed.entry((last + 1, deputy, from.node)).or_default(), run);
+                    if let Some(local_follower) = local_follower.filter(|_| verdict == Verdict::Committed) {
+                        verdicts::push(self.deputed.entry((last + 1, local_follower, from.node)).or_default(), run);
                     }
                     match verdict {
                         Verdict::Committed => self.accept(claim, bytes, last + 1, from, run, now),
@@ -227,7 +227,7 @@ impl Leader {
         committed_max: Position,
     ) -> Verdict {
         if read_at > committed_max {
-            // A store has seen a commit that neither we nor a deputy can have made, so another leader did.
+            // A store has seen a commit that neither we nor a local follower can have made, so another leader did.
             return Verdict::NotLeader;
         }
         let written = claim.writes.iter().map(|write| self.recent.unwritten_after(&write.key));
@@ -287,13 +287,13 @@ impl Leader {
         self.waiters.extend(order.map(|(from, id)| (position, Waiter::Operator(from, id))));
     }
 
-    /// Sends the deputies their duties. It follows [`Group::flush`].
+    /// Sends the local followers their duties. It follows [`Group::flush`].
     pub fn depute(&mut self, group: &mut Group, cx: &mut Context) {
-        for ((position, deputy, signer), runs) in std::mem::take(&mut self.deputed) {
+        for ((position, local_follower, signer), runs) in std::mem::take(&mut self.deputed) {
             let floor = group.floor().into();
-            group.depute(deputy, Deputing::Appended { position, signer, runs, floor }, cx);
+            group.depute(local_follower, Deputing::Appended { position, signer, runs, floor }, cx);
         }
-        group.inform_deputies(cx);
+        group.inform_local_followers(cx);
     }
 
     /// Moves log time on if that is due.

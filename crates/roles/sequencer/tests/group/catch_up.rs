@@ -22,7 +22,7 @@ fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
     rig.post(
         CLIENT,
         leader,
-        Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims, deputy: None },
+        Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims, local_follower: None },
     );
     if rig.random.u8(..3) == 0 {
         rig.post(CLIENT, leader, ReadIndex { id: tick, ..ReadIndex::default() });

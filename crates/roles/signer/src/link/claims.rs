@@ -151,7 +151,7 @@ impl Claims {
         &mut self,
         follower: &Follower,
         read_indexes: &ReadIndexes,
-        deputy: Option<NodeId>,
+        local_follower: Option<NodeId>,
         is_alive: impl Fn(TaskId) -> bool,
         cx: &mut Context,
     ) -> Duration {
@@ -176,7 +176,7 @@ impl Claims {
             }
             if claims.count() > 0 {
                 let (bank, marks) = (follower.view.charter.bank, follower.marks.list());
-                follower.send(leader, claim::Claims { bank, marks, first_tag, claims, deputy }, cx);
+                follower.send(leader, claim::Claims { bank, marks, first_tag, claims, local_follower }, cx);
             }
         }
         Duration::MAX

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::NodeId;
 
-/// From this round trip on, saving one is worth a deputy's messages.
+/// From this round trip on, saving one is worth a local follower's messages.
 const FAR: Duration = Duration::from_millis(5);
 /// A route may grow longer, so no round trip counts for ever.
 const MEMORY: Duration = Duration::from_secs(600);

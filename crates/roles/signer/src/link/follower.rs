@@ -103,8 +103,8 @@ impl Follower {
         Some(Leader { node, term: self.term, via: self.route.via() })
     }
 
-    /// The sequencer of this signer's zone, if it should [answer for the leader](tallow_protocol::message::deputy).
-    pub fn deputy(&self, signer: NodeId) -> Option<NodeId> {
+    /// The sequencer of this signer's zone, if it should [answer for the leader](tallow_protocol::message::local_follower).
+    pub fn local_follower(&self, signer: NodeId) -> Option<NodeId> {
         let leader = self.leader.filter(|leader| self.distances.is_far(*leader))?;
         let zone = &self.view.member(signer)?.zone;
         let near = self.view.members_with(Role::Sequencer).find(|member| member.zone == *zone)?;

@@ -10,7 +10,7 @@ use tallow_protocol::message::payouts::{PayoutsQuery, PayoutsReply};
 use tallow_protocol::{Day, Position};
 
 const RESEND_AFTER: Duration = Duration::from_millis(200);
-/// The same after an answer that is too early. The leader hears of a deputy's commit within half a round trip.
+/// The same after an answer that is too early. The leader hears of a local follower's commit within half a round trip.
 const RESEND_EARLY: Duration = Duration::from_millis(10);
 
 pub(crate) struct Payouts {

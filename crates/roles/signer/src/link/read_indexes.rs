@@ -1,4 +1,4 @@
-//! Gets a confirmed position from the leader or its deputy. One round serves every task that was waiting when it began.
+//! Gets a confirmed position from the leader or its local follower. One round serves every task that was waiting when it began.
 //!
 //! "Unspent" needs a read that follows a read index, and "spent" needs no read index at all. So while queries find unspent coins,
 //! and read indexes are quick, a query waits for one before it reads. That spares it a second read.
@@ -115,7 +115,7 @@ impl ReadIndexes {
         if (id_min..self.next_id).contains(&reply.id) && self.reply.is_none_or(|held| held.id <= reply.id) {
             self.reply = Some(reply);
         }
-        // A deputy's answer can overtake the leader's verdicts.
+        // A local follower's answer can overtake the leader's verdicts.
         if follower.leader().is_none_or(|leader| leader.node != from) {
             return;
         }
@@ -150,18 +150,18 @@ impl ReadIndexes {
     pub fn flush(
         &mut self,
         follower: &Follower,
-        deputy: Option<NodeId>,
+        local_follower: Option<NodeId>,
         is_verdict_late: bool,
         cx: &mut Context,
     ) -> Duration {
-        let due = self.send(follower, deputy, is_verdict_late, cx);
+        let due = self.send(follower, local_follower, is_verdict_late, cx);
         self.early.front().map_or(due, |waiting| due.min(waiting.since + EARLY_WAIT_MAX))
     }
 
     fn send(
         &mut self,
         follower: &Follower,
-        deputy: Option<NodeId>,
+        local_follower: Option<NodeId>,
         is_verdict_late: bool,
         cx: &mut Context,
     ) -> Duration {
@@ -183,8 +183,8 @@ impl ReadIndexes {
         }
         let read_index = ReadIndex { id: self.next_id, marks: follower.marks.list(), shown: follower.marks.shown() };
         // The leader itself must see the treasury's marks, since they settle payouts.
-        if let Some(deputy) = deputy.filter(|_| is_awaited && read_index.shown.is_empty()) {
-            cx.send(deputy, read_index.clone());
+        if let Some(local_follower) = local_follower.filter(|_| is_awaited && read_index.shown.is_empty()) {
+            cx.send(local_follower, read_index.clone());
         }
         follower.send(leader, read_index, cx);
         self.next_id += 1;

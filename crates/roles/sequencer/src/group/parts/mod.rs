@@ -2,10 +2,10 @@
 
 pub(super) mod clock;
 pub(super) mod contacts;
-pub(super) mod deputy;
 pub(super) mod election;
 pub(super) mod generations;
 pub(super) mod hold;
+pub(super) mod local_follower;
 pub(super) mod missing;
 pub(super) mod output;
 pub(super) mod pings;

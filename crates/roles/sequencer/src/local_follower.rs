@@ -1,4 +1,4 @@
-//! A [deputy's](tallow_protocol::message::deputy) answers to the signers of its zone.
+//! A [local follower's](tallow_protocol::message::local_follower) answers to the signers of its zone.
 
 use crate::Context;
 use crate::group::{DUTIES_MAX, Duty, Group};
@@ -8,14 +8,14 @@ use tallow_protocol::message::claim::{ReadIndex, Verdicts};
 use tallow_protocol::{NodeId, Peer};
 
 #[derive(Debug, Default)]
-pub(crate) struct Deputy {
+pub(crate) struct LocalFollower {
     /// Each read index's sender and id, after the number of the first question to follow its arrival.
     read_indexes: VecDeque<(u64, Peer, u64)>,
     /// How many claims it has answered.
     pub claims: u64,
 }
 
-impl Deputy {
+impl LocalFollower {
     /// All that arrive in one turn share one question.
     pub fn start_read_indexes(
         &mut self,

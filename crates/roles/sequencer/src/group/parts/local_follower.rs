@@ -1,4 +1,4 @@
-//! What a leader and its [deputies](tallow_protocol::message::deputy) have told each other in the current term.
+//! What a leader and its [local followers](tallow_protocol::message::local_follower) have told each other in the current term.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -9,17 +9,17 @@ use tallow_protocol::{ChainHash, Micros, NodeId, Position};
 pub(crate) const DUTIES_MAX: usize = 1 << 14;
 
 #[derive(Debug, Default)]
-pub(in crate::group) struct Deputies {
+pub(in crate::group) struct LocalFollowers {
     term: u64,
     /// The number of its latest question. It alone outlasts a term.
     pub question: u64,
-    /// At the leader, the furthest that it has let any deputy commit.
+    /// At the leader, the furthest that it has let any local follower commit.
     pub offered: Position,
-    /// At the leader, each follower that serves as a deputy.
+    /// At the leader, each follower that serves as a local follower.
     pub serving: BTreeMap<NodeId, Serving>,
-    /// At a deputy, the last entry that the leader has said it has synced.
+    /// At a local follower, the last entry that the leader has said it has synced.
     pub leader_synced: Option<(Position, ChainHash)>,
-    /// At a deputy, what to do when each of these entries has committed.
+    /// At a local follower, what to do when each of these entries has committed.
     pub duties: VecDeque<(Position, ChainHash, Duty)>,
 }
 
@@ -33,7 +33,7 @@ pub(in crate::group) struct Serving {
     pub question: Option<u64>,
 }
 
-/// What a deputy does on the leader's behalf.
+/// What a local follower does on the leader's behalf.
 #[derive(Debug)]
 pub(crate) enum Duty {
     /// Tells a signer that its claims have committed.
@@ -42,7 +42,7 @@ pub(crate) enum Duty {
     ReadIndexes(u64),
 }
 
-impl Deputies {
+impl LocalFollowers {
     pub fn in_term(&mut self, term: u64) -> &mut Self {
         if self.term != term {
             *self = Self { term, question: self.question, ..Self::default() };

@@ -1,4 +1,4 @@
-//! Commits that a [deputy](tallow_protocol::message::deputy) is the first to know of.
+//! Commits that a [local follower](tallow_protocol::message::local_follower) is the first to know of.
 
 use super::Observer;
 use super::voters::Term;
@@ -7,18 +7,18 @@ use crate::{Coverage, Violation};
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::message::deputy::Deputing;
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Span};
+use tallow_protocol::message::local_follower::Deputing;
 use tallow_protocol::message::peer::{LogId, Raft, Step};
 use tallow_protocol::message::recover::{Holdings, Inspected};
 use tallow_protocol::{Mark, Message, NodeId, Position};
 
-/// For each deputy and term, the leader and how far it has said that its log is synced.
+/// For each local follower and term, the leader and how far it has said that its log is synced.
 pub(super) type Offers = BTreeMap<(NodeId, Term), (NodeId, Position)>;
 
 impl Observer {
     /// Reads a sequencer's message before any other check does.
-    pub(super) fn follow_deputies(
+    pub(super) fn follow_local_followers(
         &mut self,
         (from, to): (NodeId, NodeId),
         message: &Message,
@@ -46,7 +46,7 @@ impl Observer {
         let id = LogId { term: mark.term.number, position: mark.position };
         let is_new = self.tree.holding(mark).next().is_none();
         if is_new && mark.position <= offered && self.tree.offered(leader, id).is_some() {
-            coverage.hit("deputy: it commits before its leader");
+            coverage.hit("local follower: it commits before its leader");
             self.saved.commit_between([leader, from], term, mark.position);
             self.commit(from, mark, now, coverage)?;
         }
@@ -55,9 +55,13 @@ impl Observer {
             _ => matches!(message, Message::ReadIndexReply(_)),
         };
         if is_answer {
-            coverage.hit("deputy: it answers a signer");
+            coverage.hit("local follower: it answers a signer");
             let is_committed = self.tree.holding(mark).next().is_some();
-            require!(is_committed, LogsDisagree, "deputy {from} answered as of {mark:?}, which is not committed");
+            require!(
+                is_committed,
+                LogsDisagree,
+                "local follower {from} answered as of {mark:?}, which is not committed"
+            );
         }
         Ok(())
     }

@@ -1,14 +1,14 @@
 //! A follower that answers for a distant leader, so that a payment or a status crosses between regions only once.
 //!
 //! The leader and one voting follower are a majority. A signer that is far from the leader names its own zone's sequencer as
-//! its *deputy*. That one knows of a commit as soon as both have synced the entry, which is a round trip before the leader's
-//! word could arrive. The leader answers too, so a deputy that fails costs only that round trip.
+//! its *local follower*. That one knows of a commit as soon as both have synced the entry, which is a round trip before the leader's
+//! word could arrive. The leader answers too, so a local follower that fails costs only that round trip.
 
 use super::claim::VerdictRun;
 use crate::{Micros, NodeId, Position};
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// What a leader and a deputy say to each other. It counts only within their common term.
+/// What a leader and a local follower say to each other. It counts only within their common term.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Deputing {
     /// The leader has synced its log this far. An entry up to there is committed once the receiver has synced it too.
@@ -24,7 +24,7 @@ pub enum Deputing {
         /// As in [`Verdicts::floor`](super::claim::Verdicts::floor).
         floor: Micros,
     },
-    /// The deputy has read indexes to answer, and asks where the log ends. This is the number of its question.
+    /// The local follower has read indexes to answer, and asks where the log ends. This is the number of its question.
     AskEnd(u64),
     /// The leader's answer. Both were in this term after the read indexes arrived, so nobody else had been elected.
     End {
