@@ -151,15 +151,15 @@ impl Secrets {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &subject.0).as_bytes()))
     }
 
-    /// The key under which a melt records its allotment beside one input. It is in that input's slot.
-    pub(crate) fn allotment_key(&self, melt: &SpendId, input: &Key) -> Key {
+    /// The key under which a melt records its change record beside one input. It is in that input's slot.
+    pub(crate) fn change_record_key(&self, melt: &SpendId, input: &Key) -> Key {
         let label = [&melt.0.0[..], b"allotment", &input.0].concat();
         let mut key = Key(truncate(blake3::keyed_hash(&self.book_hasher, &label).as_bytes()));
         key.0[..2].copy_from_slice(&input.slot().to_be_bytes());
         key
     }
 
-    /// The key under which a melt recorded its only allotment, until format version 7.
+    /// The key under which a melt recorded its only change record, until format version 7.
     pub(crate) fn change_key(&self, melt: &SpendId) -> Key {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&melt.0.0[..], b"change"].concat()).as_bytes()))
     }

@@ -37,7 +37,7 @@ pub(in crate::task) struct Whole {
     pub writes: Vec<Write>,
     pub input_count: usize,
     /// Whether it is a melt whose change or refund key is no longer on record.
-    pub lacks_allotment: bool,
+    pub lacks_change_record: bool,
 }
 
 impl Mending {
@@ -79,7 +79,7 @@ impl Mending {
                 };
                 let keyset = |write: &Write| known.view.epoch(redeemed_keyset(write.epoch).unwrap_or(write.epoch));
                 let is_frozen = |write: &Write| keyset(write).is_some_and(|it| it.frozen);
-                // Earlier releases kept one allotment for all inputs, so a melt that lacks only those is whole.
+                // Earlier releases kept one change record for all inputs, so a melt that lacks only those is whole.
                 if claim.writes.iter().all(|write| write.epoch == CHANGE) {
                     Ok(Need::Reply(self.outcome.clone()))
                 } else if claim.writes.iter().any(is_frozen) {
@@ -117,7 +117,7 @@ impl Mending {
     fn mend_melt(&self, quote: &MeltQuote, deal: Deal) -> Result<Claim, Stop> {
         let records = self.whole.writes.iter().zip(&self.survey.answers);
         let tabs = Vec::from_iter(records.filter(|(write, _)| write.epoch == TABS).map(|(_, answer)| answer));
-        let would_keep_change = self.whole.lacks_allotment && self.inputs().contains(&Answer::Absent);
+        let would_keep_change = self.whole.lacks_change_record && self.inputs().contains(&Answer::Absent);
         let mut claim = self.missing();
 
         if filing::surely_has_tabs(quote) && tabs.iter().all(|tab| **tab == Answer::Absent) {

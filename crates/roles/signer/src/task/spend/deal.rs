@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | swap | coins or notes | blinded |
 //! | mint | the deposit, in the books | blinded |
-//! | melt | coins | the payout, in the books, and any [change](crate::task::spend::allotment) |
+//! | melt | coins | the payout, in the books, and any [change](crate::task::spend::change_record) |
 //! | redemption | [expired coins](crate::task::spend::redemption) | blinded |
 //!
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.

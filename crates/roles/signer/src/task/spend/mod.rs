@@ -1,6 +1,6 @@
 //! A spend: decode and verify, read, check notes and locks, claim, sign.
 
-pub(super) mod allotment;
+pub(super) mod change_record;
 pub(super) mod deal;
 pub(super) mod recoup;
 pub(super) mod redemption;
@@ -18,7 +18,7 @@ use crate::task::{
     unexpected,
 };
 use crate::work::{Check, Checked, Decoded, Raw};
-use allotment::Allotment;
+use change_record::ChangeRecord;
 use deal::Deal;
 use recoup::Recoup;
 use std::collections::BTreeSet;
@@ -36,7 +36,7 @@ pub(super) struct Spend {
     names: Few<KeyName>,
     /// Their points, once decoded, and then those of any spare blanks.
     points: Few<Decoded>,
-    allotment: Option<Box<Allotment>>,
+    change_record: Option<Box<ChangeRecord>>,
     recoup: Option<Box<Recoup>>,
     /// For a melt's refund.
     coins_hash: CoinsHash,
@@ -100,16 +100,16 @@ impl Spend {
         sales::check_names(deal)?;
         deal.check_refund(setting.known)?;
         let locks = lock::Locks::read(deal.inputs());
-        let allotment = Allotment::of(deal, !locks.is_empty(), setting.known)?;
-        let change = allotment.as_ref().map_or(0, |it| it.change);
+        let change_record = ChangeRecord::of(deal, !locks.is_empty(), setting.known)?;
+        let change = change_record.as_ref().map_or(0, |it| it.change);
         let mut names = terms::key_names(deal, change, setting.known)?;
-        names.extend(allotment.iter().flat_map(|it| &it.paid).map(|(_, name)| *name));
+        names.extend(change_record.iter().flat_map(|it| &it.paid).map(|(_, name)| *name));
         let outputs = if change > 0 { deal.blanks() } else { deal.outputs() };
         let provisos = Provisos { has_unbound_lock: locks.unbound().next().is_some(), ..Provisos::default() };
         let spend = Self {
             recoup: Recoup::of(deal, &names),
             names,
-            allotment,
+            change_record,
             coins_hash: CoinsHash::default(),
             stub: deal.stub_lookup(setting.known).map(Box::new),
             points: Few::new(),
@@ -155,8 +155,10 @@ impl Spend {
                 self.draft_claim(deal, setting);
                 Ok(self.read(setting.refreshed.unwrap_or(0), deal, setting))
             }
-            Progress::Read(_) if let Some(allotment) = self.allotment.as_mut().filter(|it| it.is_looking_up()) => {
-                Ok(allotment
+            Progress::Read(_)
+                if let Some(change_record) = self.change_record.as_mut().filter(|it| it.is_looking_up()) =>
+            {
+                Ok(change_record
                     .advance(progress, deal, &self.points[deal.inputs().len()..], setting.known)?
                     .unwrap_or_else(|| Need::SignAgain(self.to_sign(deal))))
             }
@@ -192,10 +194,10 @@ impl Spend {
             Progress::Claimed(Claimed::ReadAgain(position)) => Ok(self.read(position, deal, setting)),
             Progress::Claimed(Claimed::Barred(doubt)) => Err(doubt.into()),
             Progress::Signed(signed) => {
-                let change = self.allotment.as_ref().map(|it| it.outputs(deal));
+                let change = self.change_record.as_ref().map(|it| it.outputs(deal));
                 let signed = change.as_deref().unwrap_or(deal.outputs()).iter().zip(&signed);
                 let signatures = signed.map(|(output, signed)| blind_signature(output.id, output.amount, signed));
-                let holder = self.allotment.as_ref().map_or(Holder::Bearer, |it| it.holder);
+                let holder = self.change_record.as_ref().map_or(Holder::Bearer, |it| it.holder);
                 let outcome = deal.success(signatures.collect(), holder, self.coins_hash, setting.known)?;
                 let Some(position) = self.committed_by.filter(|_| setting.known.may_have_lost_records()) else {
                     return Ok(Need::Reply(outcome));
@@ -254,7 +256,7 @@ impl Spend {
             self.past_count = self.other_expiries.len() - present_count;
             self.is_drafted_blind = !setting.known.is_synced;
         }
-        let has_change = self.allotment.as_ref().is_some_and(|it| it.change > 0);
+        let has_change = self.change_record.as_ref().is_some_and(|it| it.change > 0);
         let input_side = deal.input_side(self.points.iter().map(|y| Hex(y.point.to_bytes())));
         self.claim.spend = deal.id(input_side, has_change);
         if let Deal::Melt(melt) = deal {
@@ -264,8 +266,8 @@ impl Spend {
         if let Some(recoup) = &self.recoup {
             self.claim.writes.extend(recoup.vouchers(deal, &self.names, &self.claim.spend, setting.known));
         }
-        if self.allotment.is_some() {
-            let copy = |input| allotment::beside(input, &self.claim.spend, setting.known);
+        if self.change_record.is_some() {
+            let copy = |input| change_record::beside(input, &self.claim.spend, setting.known);
             self.claim.writes.extend(self.points[..inputs.len()].iter().map(copy));
         }
     }
@@ -274,8 +276,8 @@ impl Spend {
     /// a coin that it had locked to itself and signed.
     fn lock_refund(&mut self, results: &[Checked]) {
         let common = results.first().filter(|first| results.iter().all(|it| it == *first));
-        if let (Some(&Checked::OpenedBy(key)), Some(allotment)) = (common, &mut self.allotment) {
-            allotment.holder = Holder::Key(key);
+        if let (Some(&Checked::OpenedBy(key)), Some(change_record)) = (common, &mut self.change_record) {
+            change_record.holder = Holder::Key(key);
         }
     }
 
@@ -334,7 +336,7 @@ impl Spend {
             self.sort(&reading.answers, deal);
         // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
         // a recovery can leave them with the ids of rivals, and each of those spends was answered.
-        // A melt's tabs and allotments hold its spend id too.
+        // A melt's tabs and change records hold its spend id too.
         let records = inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
         let is_own = |it: &Answer| matches!(it, Answer::Found(it) if it.spend == Some(self.claim.spend));
         if inputs.iter().chain(outputs).any(is_own) {
@@ -468,8 +470,8 @@ impl Spend {
     /// Answers a retry of a spend that committed by this position.
     fn repeat(&mut self, found_by: Position, deal: Deal, setting: &Setting) -> Need {
         self.committed_by = Some(found_by);
-        match &mut self.allotment {
-            Some(allotment) => allotment.look_up(&self.claim, found_by, setting.known),
+        match &mut self.change_record {
+            Some(change_record) => change_record.look_up(&self.claim, found_by, setting.known),
             // A retry costs its sender nothing, so it must not go ahead of new work.
             None => Need::SignAgain(self.to_sign(deal)),
         }
@@ -477,7 +479,7 @@ impl Spend {
 
     fn epoch_objection(&self, deal: Deal, view: &View) -> Option<Outcome> {
         // A spare blank writes nothing, but with another keyset it makes another spend of a signed request.
-        let blanks = self.allotment.iter().filter(|_| deal.signs_outputs(&self.locks)).flat_map(|it| &it.epochs);
+        let blanks = self.change_record.iter().filter(|_| deal.signs_outputs(&self.locks)).flat_map(|it| &it.epochs);
         let used = self.claim.writes.iter().map(|it| (it.kind, it.epoch)).chain(blanks.map(|it| (Kind::Output, *it)));
         // The books have no epoch, and allow anything.
         let epochs = || used.clone().filter_map(|(kind, epoch)| Some((kind, view.epoch(epoch)?)));
@@ -541,7 +543,7 @@ impl Spend {
             if self.relies_on_time {
                 self.absent_at = self.absent_at.min(setting.known.position);
             }
-            let names_opener = self.allotment.is_some();
+            let names_opener = self.change_record.is_some();
             let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time, names_opener };
             let checks: Few<_> = attempts.into_iter().map(check).collect();
             if !checks.is_empty() {
@@ -551,8 +553,8 @@ impl Spend {
         if let Deal::Melt(melt) = deal {
             refund::check_password(&melt.quote)?;
         }
-        if let (Deal::Melt(melt), Some(allotment)) = (deal, &self.allotment) {
-            refund::check_holder(&melt.quote, allotment.holder, setting.known)?;
+        if let (Deal::Melt(melt), Some(change_record)) = (deal, &self.change_record) {
+            refund::check_holder(&melt.quote, change_record.holder, setting.known)?;
         }
         self.verified = Verified::Everything;
         Ok(self.to_claim(deal))
@@ -560,8 +562,8 @@ impl Spend {
 
     fn to_claim(&self, deal: Deal) -> Need {
         let mut claim = self.claim.clone();
-        if let Some(allotment) = &self.allotment {
-            allotment::fill(&mut claim.writes, &allotment.encode(&self.points[deal.inputs().len()..]));
+        if let Some(change_record) = &self.change_record {
+            change_record::fill(&mut claim.writes, &change_record.encode(&self.points[deal.inputs().len()..]));
         }
         if !self.remnants.is_empty() {
             mending::leave_out(&self.remnants, &mut claim);
@@ -584,16 +586,16 @@ impl Spend {
             denomination,
             witness: None,
         };
-        let recorded = self.allotment.as_ref().and_then(|it| it.recorded.as_deref());
+        let recorded = self.change_record.as_ref().and_then(|it| it.recorded.as_deref());
         let is_fixed = |it: &&Write| {
             matches!(it.epoch, BOOKS | TABS) || refund::is_stub(it) || it.epoch == CHANGE && recorded.is_some()
         };
         let mut writes = Vec::from_iter(inputs.iter().enumerate().map(input));
         writes.extend(self.paid_outputs(deal, output));
         writes.extend(others.iter().filter(is_fixed).cloned());
-        recorded.inspect(|bytes| allotment::fill(&mut writes, bytes));
-        let lacks_allotment = self.allotment.is_some() && recorded.is_none();
-        Whole { spend: self.claim.spend, writes, input_count: inputs.len(), lacks_allotment }
+        recorded.inspect(|bytes| change_record::fill(&mut writes, bytes));
+        let lacks_change_record = self.change_record.is_some() && recorded.is_none();
+        Whole { spend: self.claim.spend, writes, input_count: inputs.len(), lacks_change_record }
     }
 
     /// Stops the node rather than sign what the committed claim did not pay for.
@@ -613,9 +615,9 @@ impl Spend {
     }
 
     fn paid_outputs<T>(&self, deal: Deal, each: impl Fn((KeyName, &Decoded)) -> T) -> Few<T> {
-        if let Some(allotment) = &self.allotment {
+        if let Some(change_record) = &self.change_record {
             let blanks = &self.points[deal.inputs().len()..];
-            return allotment.paid.iter().map(|&(index, name)| each((name, &blanks[index]))).collect();
+            return change_record.paid.iter().map(|&(index, name)| each((name, &blanks[index]))).collect();
         }
         self.names.iter().copied().zip(&self.points).skip(deal.inputs().len()).map(each).collect()
     }

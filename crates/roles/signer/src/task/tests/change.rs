@@ -66,7 +66,7 @@ fn a_retry_gets_its_change_after_the_blanks_keyset_is_archived() {
     let mut rig = Rig::new();
     let first = rig.run(melt(&rig, 11, &["b", "c", "d"]));
     assert_eq!(retry_with_blanks_archived(&mut rig), first);
-    age_allotment(&mut rig);
+    age_change_record(&mut rig);
     rig.view.epochs[0].state = tallow_protocol::EpochState::Archived;
     assert_eq!(retry_with_blanks_archived(&mut rig), first);
 }
@@ -130,8 +130,8 @@ fn backed_by(backing: Backing, mut melt: Operation) -> Operation {
     melt
 }
 
-/// Leaves only the ranks in the allotment, as release 0.5.0 wrote it.
-fn age_allotment(rig: &mut Rig) {
+/// Leaves only the ranks in the change record, as release 0.5.0 wrote it.
+fn age_change_record(rig: &mut Rig) {
     let record = rig.records.iter_mut().find(|record| record.epoch == tallow_protocol::CHANGE).unwrap();
     let bytes = record.witness.take().unwrap();
     record.witness = Some(bytes[2 + 8 + 4..bytes.len() - 1].into());
@@ -151,7 +151,7 @@ fn a_retry_that_changes_the_kind_of_its_input_gets_the_change_that_was_committed
         let first = rig.run(backed_by(real, request.clone()));
         assert_eq!(change(first.clone()).iter().map(|it| it.amount).sum::<u64>(), if is_note { 8 } else { 7 });
         if is_old {
-            age_allotment(&mut rig);
+            age_change_record(&mut rig);
         }
         assert_eq!(rig.run(backed_by(false_kind, request.clone())), first);
         assert_eq!(rig.run(backed_by(real, request)), first);

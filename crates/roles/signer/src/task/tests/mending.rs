@@ -330,7 +330,7 @@ fn a_retry_files_no_payout_for_a_freed_coin_that_has_been_redeemed() {
     assert_eq!((code(melt(&mut rig)), count(&rig, is_tab)), (Code::AlreadySpent, 0));
 }
 
-/// Release 0.6.0 kept one allotment for all inputs, so a loss could take it and leave a coin (ledger-2).
+/// Release 0.6.0 kept one change record for all inputs, so a loss could take it and leave a coin (ledger-2).
 #[test]
 fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change() {
     let steps = |rig: &mut Rig| {
@@ -340,12 +340,12 @@ fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change()
         rig.records.push(Record { key, ..copies[0].clone() });
     };
     let answer = whole(melt).0;
-    let check = |rig: &mut Rig, has_allotment: bool| {
+    let check = |rig: &mut Rig, has_change_record: bool| {
         let (before, coins) = (rig.records.clone(), count(rig, is_input));
         match (melt(rig), coins) {
-            (retry, 1) if !has_allotment => assert_eq!((code(retry), &rig.records), (Code::AlreadySpent, &before)),
+            (retry, 1) if !has_change_record => assert_eq!((code(retry), &rig.records), (Code::AlreadySpent, &before)),
             // The payout is paid for, and filing it takes nothing from the customer.
-            (Outcome::Treasury(_), 2) if !has_allotment => assert_eq!(count(rig, is_tab), 2),
+            (Outcome::Treasury(_), 2) if !has_change_record => assert_eq!(count(rig, is_tab), 2),
             (retry, _) => assert!(retry == answer && count(rig, is_input) == 2 && count(rig, is_tab) > 0),
         }
     };

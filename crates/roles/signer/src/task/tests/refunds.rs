@@ -235,7 +235,7 @@ fn a_copy_of_a_melt_that_loses_the_race_gets_no_refund_for_its_own_key() {
     assert_eq!(rig.finish(&mut task, again), rig.run(call(winner)));
 }
 
-/// theft-2. The refund is derived here as release 0.5.0 did it, which recorded no allotment for a melt without change.
+/// theft-2. The refund is derived here as release 0.5.0 did it, which recorded no change record for a melt without change.
 #[test]
 fn a_melt_of_release_0_5_0_keeps_its_refund_and_its_rejection() {
     let (mut rig, quote) = (Rig::new(), MeltQuote { amount: 8, nonce: Hex([7; 16]), destination: "DE01".into() });

@@ -2,11 +2,11 @@
 //!
 //! The leading blank outputs get the powers of two of the change, smallest first, and are recorded like any outputs. The
 //! spend id covers neither the blanks' order, nor the inputs' kinds, on which the fee depends, nor the witnesses. If a retry
-//! worked its answer out from those, one blank could be signed for two amounts. So the melt records its allotment, and
+//! worked its answer out from those, one blank could be signed for two amounts. So the melt records its change record, and
 //! a retry goes by records alone.
 //!
 //! There is a copy in the slot of each input, in the epoch [`CHANGE`], and one in each tab. A loss takes a slot's records
-//! together, so whatever record shows a request to be a retry, the allotment is left beside it.
+//! together, so whatever record shows a request to be a retry, the change record is left beside it.
 
 use crate::keyring::KeyName;
 use crate::task::queries::survey::Survey;
@@ -32,7 +32,7 @@ struct Recorded {
     refund_key: Option<Point>,
 }
 
-pub(in crate::task) struct Allotment {
+pub(in crate::task) struct ChangeRecord {
     /// What this request overpays. A retry's may differ from that of the melt that committed.
     pub change: u64,
     /// The epoch of each blank. Without change there are none, and the blanks are no part of the spend.
@@ -47,13 +47,13 @@ pub(in crate::task) struct Allotment {
 
 /// What a retry is reading.
 enum Retry {
-    /// The records that hold the allotment, if they are this spend's.
-    Allotment(Survey, SpendId),
-    /// The records of the blanks with these indexes, which have the amounts that an allotment of release 0.5.0 lacks.
+    /// The records that hold the change record, if they are this spend's.
+    ChangeRecord(Survey, SpendId),
+    /// The records of the blanks with these indexes, which have the amounts that a change record of release 0.5.0 lacks.
     Outputs(Survey, Vec<usize>),
 }
 
-impl Allotment {
+impl ChangeRecord {
     /// `None` unless it is a melt that has a locked input, or that overpays and has enough blanks.
     pub fn of(deal: Deal, is_locked: bool, known: &Known) -> Result<Option<Box<Self>>, Stop> {
         let Deal::Melt(_) = deal else { return Ok(None) };
@@ -80,14 +80,14 @@ impl Allotment {
         borsh::to_vec(&(MARKER, recorded)).expect("encoding to memory does not fail").into()
     }
 
-    /// Forgets what the request asked for, and starts to read the allotment of a melt that committed by `found_by`.
+    /// Forgets what the request asked for, and starts to read the change record of a melt that committed by `found_by`.
     pub fn look_up(&mut self, claim: &Claim, found_by: Position, known: &Known) -> Need {
         // One copy tells of all, unless a recovery has lost some.
         let copies = claim.writes.iter().rev().filter(|it| is_copy(it)).cloned();
         let shelf = Shelf { epoch: CHANGE, table: Table::Serials };
         let former = Lookup { key: known.secrets.change_key(&claim.spend), scope: Scope::Shelf(shelf) };
         let (survey, need) = Survey::start(deal::telling(copies, known).chain([former]).collect(), Some(found_by));
-        (self.paid, self.retry) = (Vec::new(), Some(Retry::Allotment(survey, claim.spend)));
+        (self.paid, self.retry) = (Vec::new(), Some(Retry::ChangeRecord(survey, claim.spend)));
         if let Holder::Key(_) = self.holder {
             self.holder = Holder::Nobody;
         }
@@ -98,7 +98,7 @@ impl Allotment {
         self.retry.is_some()
     }
 
-    /// Follows [`Allotment::look_up`]. Once it returns `None`, `paid` and `holder` are as the records have them.
+    /// Follows [`ChangeRecord::look_up`]. Once it returns `None`, `paid` and `holder` are as the records have them.
     pub fn advance(
         &mut self,
         progress: Progress,
@@ -106,19 +106,19 @@ impl Allotment {
         blanks: &[Decoded],
         known: &Known,
     ) -> Result<Option<Need>, Stop> {
-        let mut retry = self.retry.take().expect("the allotment is being looked up");
-        let (Retry::Allotment(survey, _) | Retry::Outputs(survey, _)) = &mut retry;
+        let mut retry = self.retry.take().expect("the change record is being looked up");
+        let (Retry::ChangeRecord(survey, _) | Retry::Outputs(survey, _)) = &mut retry;
         if let Some(need) = survey.advance(progress) {
             self.retry = Some(retry);
             return Ok(Some(need));
         }
         match retry {
-            Retry::Allotment(survey, spend) => self.take_allotment(&survey, spend, deal, blanks),
+            Retry::ChangeRecord(survey, spend) => self.take_change_record(&survey, spend, deal, blanks),
             Retry::Outputs(survey, indexes) => self.take_outputs(&survey.answers, indexes, deal, known).map(|()| None),
         }
     }
 
-    fn take_allotment(
+    fn take_change_record(
         &mut self,
         survey: &Survey,
         spend: SpendId,
@@ -187,16 +187,16 @@ impl Allotment {
     }
 }
 
-/// The record of a melt's allotment that lies beside this input. It is empty until it is [filled](fill).
+/// The record of a melt's change record that lies beside this input. It is empty until it is [filled](fill).
 pub(in crate::task) fn beside(input: &Decoded, spend: &SpendId, known: &Known) -> Write {
     let (key, denomination) =
-        (known.secrets.allotment_key(spend, &input.key), Denomination::of(1).expect("one is a power of two"));
+        (known.secrets.change_record_key(spend, &input.key), Denomination::of(1).expect("one is a power of two"));
     Write { epoch: CHANGE, key, kind: Kind::Coin, denomination, witness: None }
 }
 
-/// Puts an [encoded](Allotment::encode) allotment in each of a melt's writes that holds a copy.
-pub(in crate::task) fn fill(writes: &mut [Write], allotment: &[u8]) {
-    writes.iter_mut().filter(|it| is_copy(it)).for_each(|copy| copy.witness = Some(allotment.into()));
+/// Puts an [encoded](ChangeRecord::encode) change record in each of a melt's writes that holds a copy.
+pub(in crate::task) fn fill(writes: &mut [Write], change_record: &[u8]) {
+    writes.iter_mut().filter(|it| is_copy(it)).for_each(|copy| copy.witness = Some(change_record.into()));
 }
 
 fn is_copy(write: &Write) -> bool {
