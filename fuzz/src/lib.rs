@@ -58,7 +58,7 @@ pub fn read_edited_store(is_chosen: impl Fn(&str) -> bool, edits: &[u8]) {
 /// Reads a store in every way: look-ups, a recount, an export, a scrub and merges.
 pub fn read(engine: &mut Engine) {
     for record in records() {
-        for scope in [Scope::Shelf(record.shelf()), Scope::AllSerials] {
+        for scope in [Scope::EpochTable(record.epoch_table()), Scope::AllSerials] {
             if let Probe::Cold(cold) = engine.lookup(&Lookup { key: record.key, scope }) {
                 engine.finish_read(cold.run());
             }

@@ -14,4 +14,4 @@ To join only runs that touch would be simpler. But a piece of a copy leaves no r
 
 **Cost.** Each repaired block of a closed shelf stays a small file of its own.
 
-**Test.** `two_bad_blocks_of_a_closed_shelf_cost_no_rewrite_of_what_lies_between`, in `crates/storage/runs/tests/engine/damage.rs`. Without the fix, mending a run of 1.4 MB wrote 2.9 MB.
+**Test.** `two_bad_blocks_of_a_closed_epoch_table_cost_no_rewrite_of_what_lies_between`, in `crates/storage/runs/tests/engine/damage.rs`. Without the fix, mending a run of 1.4 MB wrote 2.9 MB.

@@ -45,8 +45,8 @@ pub struct Config {
     pub fetch_bytes_max: usize,
     /// A store copies its slots in about this many pieces. A restart loses only the unfinished ones.
     pub copy_pieces: u32,
-    /// But a piece writes a file for each shelf, so it should bring at least about this much for each.
-    pub piece_shelf_bytes: u64,
+    /// But a piece writes a file for each epoch table, so it should bring at least about this much for each.
+    pub piece_epoch_table_bytes: u64,
     /// How many entries after another replica's last known checkpoint it can vouch for. Each takes four bytes.
     pub trail_entries: Position,
     /// How long to wait for a chunk before asking again.
@@ -78,7 +78,7 @@ impl Config {
             chunk_bytes: 1 << 20,
             fetch_bytes_max: FETCH_BYTES_MAX,
             copy_pieces: 64,
-            piece_shelf_bytes: 1 << 20,
+            piece_epoch_table_bytes: 1 << 20,
             trail_entries: 1 << 17,
             fetch_timeout: Duration::from_secs(2),
             archive: None,
@@ -114,7 +114,7 @@ impl Config {
             chunk_bytes: 1024,
             fetch_bytes_max: 1024,
             copy_pieces: 3,
-            piece_shelf_bytes: 0,
+            piece_epoch_table_bytes: 0,
             trail_entries: 512,
             fetch_timeout: Duration::from_millis(300),
             base_patience: Duration::from_secs(2),

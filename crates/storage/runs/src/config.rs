@@ -24,7 +24,7 @@ pub struct Config {
     pub scrub_bytes: u64,
     /// How many runs of one size are merged. At least two.
     pub fanout: usize,
-    /// How many runs may cover one key of a shelf. At twice this the engine is backlogged. At least one.
+    /// How many runs may cover one key of an epoch table. At twice this the engine is backlogged. At least one.
     pub depth: usize,
     /// How many threads read indexes and filters at the start. At least one, which is the caller's own.
     pub open_threads: usize,

@@ -1,10 +1,10 @@
-//! What the stage of an epoch means for its shelves.
+//! What the stage of an epoch means for its epoch tables.
 
 use crate::format::Filter;
 use crate::rows::Place;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
-use tallow_protocol::{EpochNumber, EpochState, Shelf, Table};
+use tallow_protocol::{EpochNumber, EpochState, EpochTable, Table};
 
 /// The stage of each epoch. One that has not been heard of is issuing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -34,7 +34,7 @@ impl Stages {
     /// Where the rows filed in `place` now belong: archiving deletes outputs and leaves tombstones for serials.
     pub fn destiny(&self, place: Place) -> Option<Place> {
         match place {
-            Place::Shelf(Shelf { epoch, table }) if self.is_archived(epoch) => {
+            Place::EpochTable(EpochTable { epoch, table }) if self.is_archived(epoch) => {
                 (table == Table::Serials).then_some(Place::Tombstones)
             }
             _ => Some(place),
@@ -44,8 +44,8 @@ impl Stages {
     /// Whether swaps still add to it.
     pub fn is_open(&self, place: Place) -> bool {
         match place {
-            Place::Shelf(Shelf { epoch, table: Table::Serials }) => self.of(epoch) <= EpochState::Retired,
-            Place::Shelf(Shelf { epoch, table: Table::Outputs }) => self.of(epoch) == EpochState::Issuing,
+            Place::EpochTable(EpochTable { epoch, table: Table::Serials }) => self.of(epoch) <= EpochState::Retired,
+            Place::EpochTable(EpochTable { epoch, table: Table::Outputs }) => self.of(epoch) == EpochState::Issuing,
             Place::Tombstones => false,
             Place::Locator => true,
         }
@@ -56,9 +56,9 @@ impl Stages {
         match place {
             _ if self.is_open(place) => Some(Filter::FINE),
             // Every wallet searches each keyset that retires, for hundreds of outputs that are nearly always absent.
-            Place::Shelf(shelf) if self.of(shelf.epoch) == EpochState::Retired => Some(Filter::COARSE),
+            Place::EpochTable(epoch_table) if self.of(epoch_table.epoch) == EpochState::Retired => Some(Filter::COARSE),
             // Only full scans look here, and they cost one read without a filter.
-            Place::Shelf(Shelf { table: Table::Outputs, .. }) if !place.is_sales() => None,
+            Place::EpochTable(EpochTable { table: Table::Outputs, .. }) if !place.is_sales() => None,
             _ => Some(Filter::COARSE),
         }
     }
@@ -67,6 +67,6 @@ impl Stages {
     /// with their coins do nothing for the locator.
     pub fn wants_locating(&self, place: Place) -> bool {
         let is_past = |epoch| matches!(self.of(epoch), EpochState::Retired | EpochState::Expired);
-        place.shelf().is_some_and(|shelf| shelf.table == Table::Serials && is_past(shelf.epoch))
+        place.epoch_table().is_some_and(|epoch_table| epoch_table.table == Table::Serials && is_past(epoch_table.epoch))
     }
 }

@@ -4,7 +4,7 @@ use crate::witnesses::Witnesses;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_cashu::{Denomination, Hex, SpendId};
-use tallow_protocol::{EpochNumber, Key, Kind, Record, RecordSum, Shelf, Table, is_sales};
+use tallow_protocol::{EpochNumber, EpochTable, Key, Kind, Record, RecordSum, Table, is_sales};
 
 /// How much of a key its tombstone keeps.
 pub(crate) const TOMBSTONE_BYTES: usize = 12;
@@ -12,11 +12,11 @@ pub(crate) const TOMBSTONE_BYTES: usize = 12;
 const NOTE: u8 = 1 << 6;
 const SPEND_AT: usize = Key::BYTES + 1;
 
-/// Where rows are filed. Tombstones sort after shelves, so a copy that goes in order cannot miss an epoch archived
+/// Where rows are filed. Tombstones sort after epoch tables, so a copy that goes in order cannot miss an epoch archived
 /// meanwhile.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Place {
-    Shelf(Shelf),
+    EpochTable(EpochTable),
     Tombstones,
     /// Says which epochs hold a serial. A row is a key's [`prefix`] and an epoch. It is derived, and never copied.
     Locator,
@@ -24,12 +24,12 @@ pub(crate) enum Place {
 
 impl Place {
     #[inline]
-    pub fn shelf(self) -> Option<Shelf> {
-        if let Self::Shelf(shelf) = self { Some(shelf) } else { None }
+    pub fn epoch_table(self) -> Option<EpochTable> {
+        if let Self::EpochTable(epoch_table) = self { Some(epoch_table) } else { None }
     }
 
     pub fn is_sales(self) -> bool {
-        self.shelf().is_some_and(|shelf| is_sales(shelf.epoch))
+        self.epoch_table().is_some_and(|epoch_table| is_sales(epoch_table.epoch))
     }
 
     #[inline]
@@ -40,8 +40,8 @@ impl Place {
     #[inline]
     pub fn row_bytes(self) -> usize {
         match self {
-            Self::Shelf(Shelf { table: Table::Serials, .. }) => SPEND_AT + size_of::<SpendId>(),
-            Self::Shelf(Shelf { table: Table::Outputs, .. }) => SPEND_AT,
+            Self::EpochTable(EpochTable { table: Table::Serials, .. }) => SPEND_AT + size_of::<SpendId>(),
+            Self::EpochTable(EpochTable { table: Table::Outputs, .. }) => SPEND_AT,
             Self::Tombstones | Self::Locator => TOMBSTONE_BYTES,
         }
     }
@@ -50,11 +50,11 @@ impl Place {
     #[inline(always)]
     pub fn specialize<R>(self, work: impl FnOnce(Self) -> R) -> R {
         match self {
-            Self::Shelf(Shelf { epoch, table: Table::Serials }) => {
-                work(Self::Shelf(Shelf { epoch, table: Table::Serials }))
+            Self::EpochTable(EpochTable { epoch, table: Table::Serials }) => {
+                work(Self::EpochTable(EpochTable { epoch, table: Table::Serials }))
             }
-            Self::Shelf(Shelf { epoch, table: Table::Outputs }) => {
-                work(Self::Shelf(Shelf { epoch, table: Table::Outputs }))
+            Self::EpochTable(EpochTable { epoch, table: Table::Outputs }) => {
+                work(Self::EpochTable(EpochTable { epoch, table: Table::Outputs }))
             }
             Self::Tombstones => work(Self::Tombstones),
             Self::Locator => work(Self::Locator),
@@ -95,7 +95,7 @@ impl Row<'_> {
         EpochNumber::from_be_bytes(*self.bytes.last_chunk().expect("a row of the locator ends with an epoch"))
     }
 
-    /// For a row of a shelf.
+    /// For a row of an epoch table.
     #[inline]
     pub fn kind_and_denomination(self, table: Table) -> (Kind, Denomination) {
         let head = self.bytes[Key::BYTES];
@@ -107,19 +107,19 @@ impl Row<'_> {
         (kind, Denomination::from_exponent(head & (NOTE - 1)).expect("six bits are an exponent"))
     }
 
-    /// Only the rows of a shelf count.
+    /// Only the rows of an epoch table count.
     #[inline(always)]
     pub fn sum(self, place: Place) -> RecordSum {
-        let Place::Shelf(Shelf { epoch, table }) = place else { return RecordSum::default() };
+        let Place::EpochTable(EpochTable { epoch, table }) = place else { return RecordSum::default() };
         let ((kind, denomination), key) = (self.kind_and_denomination(table), &self.bytes[..Key::BYTES]);
         RecordSum::of_fields(epoch, key, kind, denomination, &self.bytes[SPEND_AT..], self.witness)
     }
 
-    pub fn to_record(self, shelf: Shelf) -> Record {
-        let (kind, denomination) = self.kind_and_denomination(shelf.table);
-        let key = Key(*self.bytes.first_chunk().expect("a row of a shelf holds a whole key"));
+    pub fn to_record(self, epoch_table: EpochTable) -> Record {
+        let (kind, denomination) = self.kind_and_denomination(epoch_table.table);
+        let key = Key(*self.bytes.first_chunk().expect("a row of an epoch table holds a whole key"));
         let spend = self.bytes[SPEND_AT..].try_into().ok().map(|id| SpendId(Hex(id)));
-        Record { epoch: shelf.epoch, key, kind, denomination, spend, witness: self.witness.map(Box::from) }
+        Record { epoch: epoch_table.epoch, key, kind, denomination, spend, witness: self.witness.map(Box::from) }
     }
 }
 
@@ -240,14 +240,14 @@ impl Rows {
         rows.take_while(move |row| row.prefix() == prefix)
     }
 
-    /// Turns the rows of a shelf into the locator's rows for them, which may repeat. Other rows stay as they are.
+    /// Turns the rows of an epoch table into the locator's rows for them, which may repeat. Other rows stay as they are.
     pub fn locate(&mut self) {
-        let Place::Shelf(shelf) = self.place else { return };
+        let Place::EpochTable(epoch_table) = self.place else { return };
         let (count, width) = (self.len(), self.place.row_bytes());
         for index in 0..count {
             let (from, to) = (index * width, index * TOMBSTONE_BYTES);
             self.bytes.copy_within(from..from + size_of::<u64>(), to);
-            self.bytes[to + size_of::<u64>()..to + TOMBSTONE_BYTES].copy_from_slice(&shelf.epoch.to_be_bytes());
+            self.bytes[to + size_of::<u64>()..to + TOMBSTONE_BYTES].copy_from_slice(&epoch_table.epoch.to_be_bytes());
         }
         self.bytes.truncate(count * TOMBSTONE_BYTES);
         self.witnesses.clear();

@@ -51,8 +51,8 @@ impl<'a> Source<'a> {
 /// The rows of several sources in key order, as `place` keeps them.
 pub(crate) struct Scan<'a> {
     place: Place,
-    /// The sources that it has not reached yet, nearest last. A large shelf has thousands, of which few cover any one
-    /// key, so reading and comparing them all would make each row cost as much as the shelf is large.
+    /// The sources that it has not reached yet, nearest last. A large epoch table has thousands, of which few cover any one
+    /// key, so reading and comparing them all would make each row cost as much as the epoch table is large.
     ahead: Vec<Source<'a>>,
     sources: Vec<Source<'a>>,
     /// The prefix of each source's current row.

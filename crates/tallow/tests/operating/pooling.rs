@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::path::Path;
 use tallow_cashu::token::Coin;
-use tallow_protocol::{Key, Shelf, Slots};
+use tallow_protocol::{EpochTable, Key, Slots};
 use tempfile::TempDir;
 
 /// Accepts an unknown loss, once enough nodes answer, and returns the report.
@@ -237,7 +237,7 @@ fn a_pooled_seed_that_nobody_has_can_be_given_up_until_it_is_found() {
 }
 
 /// The keys that can be read of a copy of a stopped store's folder, if it lacks this file.
-fn keys_without(folder: &Path, file: &str) -> BTreeSet<(Key, Shelf)> {
+fn keys_without(folder: &Path, file: &str) -> BTreeSet<(Key, EpochTable)> {
     let copy = TempDir::new().unwrap();
     copy_folder(folder, copy.path());
     _ = fs::remove_file(copy.path().join(file));
@@ -245,19 +245,19 @@ fn keys_without(folder: &Path, file: &str) -> BTreeSet<(Key, Shelf)> {
     let mut engine = tallow_runs::Engine::open(disk, tallow_runs::Config::default()).unwrap();
     loop {
         match engine.remains(&[], true).export(Slots::ALL, tallow_runs::Cursor::START, usize::MAX) {
-            Ok(chunk) => return chunk.records().map(|record| (record.key, record.shelf())).collect(),
+            Ok(chunk) => return chunk.records().map(|record| (record.key, record.epoch_table())).collect(),
             Err(damage) => engine.report_damage(damage),
         }
     }
 }
 
 /// Deletes a run that has some records, none of which are among those `lost` already. Returns their keys.
-fn lose_a_run(folder: &Path, lost: &BTreeSet<(Key, Shelf)>) -> BTreeSet<(Key, Shelf)> {
+fn lose_a_run(folder: &Path, lost: &BTreeSet<(Key, EpochTable)>) -> BTreeSet<(Key, EpochTable)> {
     let (all, names) = (keys_without(folder, "no file"), fs::read_dir(folder).unwrap());
     let runs = names.map(|it| it.unwrap().file_name().into_string().unwrap()).filter(|name| name.ends_with(".run"));
     let mut losses = runs.map(|name| (&all - &keys_without(folder, &name), name));
     let (keys, name) =
-        losses.find(|(keys, _)| !keys.is_empty() && keys.is_disjoint(lost)).expect("shelves have their own runs");
+        losses.find(|(keys, _)| !keys.is_empty() && keys.is_disjoint(lost)).expect("epoch tables have their own runs");
     fs::remove_file(folder.join(name)).unwrap();
     keys
 }

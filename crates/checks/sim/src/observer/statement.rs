@@ -143,15 +143,15 @@ fn item(logged: &Logged, slots: &SlotSet) -> Item {
 }
 
 fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree: &Tree) -> bool {
-    if let Scope::Kin(shelf) = lookup.scope {
-        let (first, scope) = (log.first_kin(&lookup.key, reply.mark.position), Scope::Shelf(shelf));
+    if let Scope::Kin(epoch_table) = lookup.scope {
+        let (first, scope) = (log.first_kin(&lookup.key, reply.mark.position), Scope::EpochTable(epoch_table));
         let key = if let Answer::Found(record) = answer { record.key } else { first.unwrap_or(lookup.key) };
         let is_due = |key| log.records(&key).iter().any(|it| log.is_adopted_after(&it.record, reply.mark));
         let skips_none = key.is_kin_from(&lookup.key) && first.is_none_or(|first| key <= first || is_due(first));
         return skips_none && is_true(&Lookup { key, scope }, answer, reply, log, tree);
     }
     let in_scope = |record: &Record| match lookup.scope {
-        Scope::Shelf(shelf) | Scope::Kin(shelf) => record.shelf() == shelf,
+        Scope::EpochTable(epoch_table) | Scope::Kin(epoch_table) => record.epoch_table() == epoch_table,
         Scope::AllSerials => record.kind.table() == Table::Serials,
     };
     let own = log.records(&lookup.key);
@@ -174,10 +174,10 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
         // A tombstone does not name its epoch, so all archived epochs share theirs.
         (Answer::Tombstone, scope) => {
             written.any(|record| record.kind.table() == Table::Serials && is_archived(record.epoch))
-                && !matches!(scope, Scope::Shelf(shelf) if !is_archived(shelf.epoch))
+                && !matches!(scope, Scope::EpochTable(epoch_table) if !is_archived(epoch_table.epoch))
         }
-        (Answer::Archived, Scope::Shelf(shelf)) => {
-            is_archived(shelf.epoch) && (shelf.table == Table::Outputs || is_absent)
+        (Answer::Archived, Scope::EpochTable(epoch_table)) => {
+            is_archived(epoch_table.epoch) && (epoch_table.table == Table::Outputs || is_absent)
         }
         (Answer::Archived, Scope::AllSerials | Scope::Kin(_)) => false,
     }

@@ -1,7 +1,7 @@
 //! A spend as the log holds it. The log's ceiling is its network link, so the encoding is packed by hand.
 
 use crate::records::record::{NO_TAG, Tag, tag};
-use crate::{EpochNumber, Key, Kind, PayoutStep, Record, RecordSum, Shelf, Timestamp};
+use crate::{EpochNumber, EpochTable, Key, Kind, PayoutStep, Record, RecordSum, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::io;
@@ -94,8 +94,8 @@ impl Write {
     }
 
     /// Where it is filed.
-    pub fn shelf(&self) -> Shelf {
-        Shelf { epoch: self.epoch, table: self.kind.table() }
+    pub fn epoch_table(&self) -> EpochTable {
+        EpochTable { epoch: self.epoch, table: self.kind.table() }
     }
 }
 

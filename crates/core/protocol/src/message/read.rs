@@ -1,6 +1,6 @@
 //! Between a signer and a store: look-ups.
 
-use crate::{Class, Fingerprint, Key, Mark, Micros, Position, Record, Shelf};
+use crate::{Class, EpochTable, Fingerprint, Key, Mark, Micros, Position, Record};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::ops::Range;
 use std::time::Duration;
@@ -88,13 +88,13 @@ pub struct Lookup {
 /// Where to look for a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Scope {
-    /// One shelf, or its tombstones.
-    Shelf(Shelf),
+    /// One epoch table, or its tombstones.
+    EpochTable(EpochTable),
     /// The serials of every epoch, and all tombstones. The newest epoch that holds the key answers.
     AllSerials,
-    /// The lowest of the key and its [later kin](Key::is_kin_from), on a shelf that is never archived. No filter can help, so
+    /// The lowest of the key and its [later kin](Key::is_kin_from), on an epoch table that is never archived. No filter can help, so
     /// it reads a block of each run. It says that no lower one is written, so like "absent" it needs a position.
-    Kin(Shelf),
+    Kin(EpochTable),
 }
 
 /// The answers to a read.
@@ -123,7 +123,7 @@ pub enum Answer {
     Found(Box<Record>),
     /// The serial was spent in an epoch that is now archived.
     Tombstone,
-    /// The shelf asked for is archived, and has no tombstone for the key. For an output this tells nothing.
+    /// The epoch table asked for is archived, and has no tombstone for the key. For an output this tells nothing.
     Archived,
     /// This store cannot say: it does not hold the whole range, is overloaded, or met a bad checksum. Or it
     /// need not say, because it found an input of the same spend.

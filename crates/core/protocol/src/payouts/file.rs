@@ -8,7 +8,9 @@
 
 use super::step::PayoutStep;
 use crate::message::read::{Lookup, Scope};
-use crate::{Claim, History, Key, Kind, Ledger, PAYOUT_FEED, Position, Record, Shelf, Table, Term, Timestamp, Write};
+use crate::{
+    Claim, EpochTable, History, Key, Kind, Ledger, PAYOUT_FEED, Position, Record, Table, Term, Timestamp, Write,
+};
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::Denomination;
@@ -17,7 +19,7 @@ use tallow_cashu::treasury::{MeltQuote, Payout};
 /// The slots of the two copies.
 pub const SLOTS: [u16; 2] = [0, u16::MAX];
 
-const SHELF: Shelf = Shelf { epoch: PAYOUT_FEED, table: Table::Serials };
+const EPOCH_TABLE: EpochTable = EpochTable { epoch: PAYOUT_FEED, table: Table::Serials };
 
 /// A payout as the stores keep it.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -71,7 +73,7 @@ pub fn lookup(slot: u16, number: u64) -> Lookup {
     let mut key = Key([0; Key::BYTES]);
     key.0[..Key::KIN_BYTES].copy_from_slice(&hash[..Key::KIN_BYTES]);
     key.0[..2].copy_from_slice(&slot.to_be_bytes());
-    Lookup { key, scope: Scope::Kin(SHELF) }
+    Lookup { key, scope: Scope::Kin(EPOCH_TABLE) }
 }
 
 impl Ledger {

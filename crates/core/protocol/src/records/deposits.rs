@@ -18,7 +18,7 @@
 //! Format version 2 wrote only the item and an output of 1 for the payment id, each in whatever slot its hash gave.
 
 use crate::message::read::{Lookup, Scope};
-use crate::{DEPOSIT_FEED, Key, Kind, Record, Shelf, Table, Timestamp, Write};
+use crate::{DEPOSIT_FEED, EpochTable, Key, Kind, Record, Table, Timestamp, Write};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::Denomination;
 use tallow_cashu::treasury::{DepositRequest, RecordedDeposit};
@@ -62,7 +62,7 @@ fn number_key(number: u64) -> Key {
 }
 
 fn lookup(table: Table, key: Key) -> Lookup {
-    Lookup { key, scope: Scope::Shelf(Shelf { epoch: DEPOSIT_FEED, table }) }
+    Lookup { key, scope: Scope::EpochTable(EpochTable { epoch: DEPOSIT_FEED, table }) }
 }
 
 /// Finds the item with this number, in a feed whose numbers up to `last_v2` are of format version 2.

@@ -9,7 +9,7 @@
 //! Each is in the slot of the record that it stands in for, so the same store writes it.
 
 use crate::message::read::{Lookup, Scope};
-use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, Key, Kind, Record, Shelf, Table, deposits, is_money};
+use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, EpochTable, Key, Kind, Record, Table, deposits, is_money};
 use sha2::{Digest as _, Sha256};
 use tallow_cashu::SpendId;
 
@@ -43,5 +43,8 @@ pub fn payment(listed: &Record) -> Option<Record> {
 
 /// Like [`deposits::payment_lookup`], for a payment that another history listed.
 pub fn payment_lookup(key: Key) -> Lookup {
-    Lookup { scope: Scope::Shelf(Shelf { epoch: DISPLACED, table: Table::Serials }), ..deposits::payment_lookup(key) }
+    Lookup {
+        scope: Scope::EpochTable(EpochTable { epoch: DISPLACED, table: Table::Serials }),
+        ..deposits::payment_lookup(key)
+    }
 }

@@ -44,9 +44,9 @@ pub enum Table {
     Outputs,
 }
 
-/// Where a record is filed. A key is unique within its shelf.
+/// Where a record is filed. A key is unique within its epoch table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Shelf {
+pub struct EpochTable {
     /// The epoch of the coin or output.
     pub epoch: EpochNumber,
     /// Its table.
@@ -107,8 +107,8 @@ pub(crate) fn tag(kind: Kind, epoch: EpochNumber, spend: &[u8; size_of::<SpendId
 
 impl Record {
     /// Where it is filed.
-    pub fn shelf(&self) -> Shelf {
-        Shelf { epoch: self.epoch, table: self.kind.table() }
+    pub fn epoch_table(&self) -> EpochTable {
+        EpochTable { epoch: self.epoch, table: self.kind.table() }
     }
 
     /// Whether it is an output that this spend may have paid for. One from before format version 7 has no tag.

@@ -249,9 +249,9 @@ impl Fetcher {
         let offers = peers.at(0).filter_map(|(_, complete)| open.intersection(complete).stretches().first().copied());
         let Slots { first, last } = offers.min()?;
         let size = replica.followed().count().div_ceil(config.copy_pieces.max(1));
-        let shelves =
+        let epoch_tables =
             2 * replica.view().epochs.iter().filter(|epoch| epoch.state != EpochState::Archived).count() as u64;
-        let size = u64::from(size).max(shelves * config.piece_shelf_bytes / peers.slot_bytes().max(1));
+        let size = u64::from(size).max(epoch_tables * config.piece_epoch_table_bytes / peers.slot_bytes().max(1));
         Some(Slots { first, last: last.min(first.saturating_add((size - 1).try_into().unwrap_or(u16::MAX))) })
     }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::flow::Window;
 use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Read, Scope, SpendLookups};
-use tallow_protocol::{Class, Pool, Shelf, Table, fixture};
+use tallow_protocol::{Class, EpochTable, Pool, Table, fixture};
 
 /// Starts a bank with so many payments, which store 10 has in its memtable. No more follow.
 fn stocked(seed: u64, payments: usize) -> (Rig, Vec<Lookup>) {
@@ -25,7 +25,7 @@ fn stocked(seed: u64, payments: usize) -> (Rig, Vec<Lookup>) {
 }
 
 fn unspent(numbers: Range<u64>) -> Vec<Lookup> {
-    let scope = Scope::Shelf(Shelf { epoch: 1, table: Table::Serials });
+    let scope = Scope::EpochTable(EpochTable { epoch: 1, table: Table::Serials });
     numbers.map(|n| Lookup { key: fixture::key(1 << 40 | n), scope }).collect()
 }
 

@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use tallow_protocol::message::read::{Answer, LOOKUPS_MAX, Lookup, Read, Scope};
-use tallow_protocol::{Class, NodeId, Shelf, Table, fixture};
+use tallow_protocol::{Class, EpochTable, NodeId, Table, fixture};
 
 #[test]
 fn only_the_owner_of_a_key_answers_for_it() {
@@ -92,7 +92,8 @@ fn an_archived_serial_stays_spent_and_its_space_comes_back() {
     for _ in 0..2 {
         assert_eq!(rig.look_up(10, spent), Answer::Tombstone);
         assert_eq!(rig.look_up(10, Lookup { scope: Scope::AllSerials, ..spent }), Answer::Tombstone);
-        let output = Lookup { key: fixture::key(1), scope: Scope::Shelf(Shelf { epoch: 1, table: Table::Outputs }) };
+        let output =
+            Lookup { key: fixture::key(1), scope: Scope::EpochTable(EpochTable { epoch: 1, table: Table::Outputs }) };
         assert_eq!(rig.look_up(10, output), Answer::Archived);
         rig.assert_audit_passes();
         rig.run(3000);

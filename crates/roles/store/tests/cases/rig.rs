@@ -246,7 +246,7 @@ impl Rig {
         let funded = self.log.ledger().totals.contains_key(&epoch);
         let mut input = fixture::write(if funded { Kind::Coin } else { Kind::Note }, epoch, self.keys, 8);
         input.witness = (funded && self.keys.is_multiple_of(7)).then(|| b"witness".as_slice().into());
-        let lookup = Lookup { key: input.key, scope: Scope::Shelf(input.shelf()) };
+        let lookup = Lookup { key: input.key, scope: Scope::EpochTable(input.epoch_table()) };
         let output = fixture::write(Kind::Output, epoch, self.keys + 1, 8);
         self.keys += 2;
         (lookup, fixture::claim([input, output]))
@@ -401,9 +401,10 @@ impl Rig {
     fn read_at_random(&mut self) {
         let numbers = [self.random.u64(..self.keys), self.keys - self.random.u64(1..=2), self.keys];
         let lookup = |key| {
-            let shelf = self.log.records.get(&key).map(|(_, record)| record.shelf());
-            let shelf = shelf.filter(|shelf| shelf.table == Table::Outputs || key.0[5] % 2 == 0);
-            Lookup { key, scope: shelf.map_or(Scope::AllSerials, Scope::Shelf) }
+            let epoch_table = self.log.records.get(&key).map(|(_, record)| record.epoch_table());
+            let epoch_table =
+                epoch_table.filter(|epoch_table| epoch_table.table == Table::Outputs || key.0[5] % 2 == 0);
+            Lookup { key, scope: epoch_table.map_or(Scope::AllSerials, Scope::EpochTable) }
         };
         let lookups: Vec<_> = numbers.map(fixture::key).map(lookup).into();
         for id in self.processes.keys().copied().collect::<Vec<_>>() {
@@ -428,8 +429,9 @@ impl Rig {
                 (Answer::Found(record), _) => written(reply.mark.position) == Some(&**record),
                 (Answer::Tombstone, _) => written(reply.position_after).is_some_and(|record| archived(record.epoch)),
                 (Answer::Archived, Scope::AllSerials | Scope::Kin(_)) => false,
-                (Answer::Archived, Scope::Shelf(shelf)) => {
-                    archived(shelf.epoch) && (shelf.table == Table::Outputs || written(reply.mark.position).is_none())
+                (Answer::Archived, Scope::EpochTable(epoch_table)) => {
+                    archived(epoch_table.epoch)
+                        && (epoch_table.table == Table::Outputs || written(reply.mark.position).is_none())
                 }
             };
             assert!(right, "at {} ms store {store} answered {lookup:?} with {answer:?} in {reply:?}", self.now);

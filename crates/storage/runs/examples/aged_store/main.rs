@@ -8,7 +8,7 @@ use anyhow::Result;
 use clap::Parser;
 use memory::{Memory, bytes_read};
 use std::sync::Arc;
-use store::{Store, Traffic, anywhere, cpu_seconds, on_shelf};
+use store::{Store, Traffic, anywhere, cpu_seconds, on_epoch_table};
 use tallow_disk::Disk;
 use tallow_protocol::{Kind, Slots, sale_epochs};
 use tallow_runs::{Config, Engine};
@@ -85,16 +85,16 @@ fn count_reads(store: &mut Store, disk: &Arc<dyn Disk>, config: Config) -> Resul
         store.engine =
             Engine::open(disk.clone(), Config { memory_bytes, memtable_bytes: 64, run_bytes: 64, ..config })?;
         store.settle()?;
-        let output = |epoch| move |store: &Store, n| on_shelf(store.record(Kind::Output, epoch, u64::MAX - n));
+        let output = |epoch| move |store: &Store, n| on_epoch_table(store.record(Kind::Output, epoch, u64::MAX - n));
         let sale = sale_epochs(store.view.time).map(|epoch| store.reads(false, output(epoch)));
         println!(
             "{weeks:6} | {:.3} | {:.3} | {:.3} | {:.3} | {:.3} | {:.3}",
-            store.reads(false, |store, n| on_shelf(store.unspent(n)))?,
+            store.reads(false, |store, n| on_epoch_table(store.unspent(n)))?,
             store.reads(false, output(store.week()))?,
             sale.into_iter().sum::<Result<f64>>()?,
             store.reads(false, |store, n| anywhere(store.unspent(n)))?,
             store.reads(true, |store, n| anywhere(store.lately_spent(n)))?,
-            store.reads(true, |store, n| on_shelf(store.lately_spent(n)))?,
+            store.reads(true, |store, n| on_epoch_table(store.lately_spent(n)))?,
         );
     }
     Ok(())

@@ -49,8 +49,8 @@ pub fn cpu_seconds() -> f64 {
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
 }
 
-pub fn on_shelf(record: Record) -> Lookup {
-    Lookup { key: record.key, scope: Scope::Shelf(record.shelf()) }
+pub fn on_epoch_table(record: Record) -> Lookup {
+    Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }
 }
 
 pub fn anywhere(record: Record) -> Lookup {
@@ -135,7 +135,7 @@ impl Store {
             self.engine.finish(done)?;
             tasks.extend(std::iter::from_fn(|| self.engine.next_task()));
             // The first look-ups after a change arrange the runs again.
-            for lookup in [on_shelf, anywhere].map(|scope| scope(self.unspent(0))) {
+            for lookup in [on_epoch_table, anywhere].map(|scope| scope(self.unspent(0))) {
                 self.engine.lookup(&lookup);
             }
             std::hint::black_box((self.engine.usage(), self.engine.snapshot()));

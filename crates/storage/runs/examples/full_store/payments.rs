@@ -25,5 +25,5 @@ pub fn output(epoch: u32, n: u64) -> Record {
 
 /// The look-up that a swap makes before it writes the record.
 pub fn lookup(record: &Record) -> Lookup {
-    Lookup { key: record.key, scope: Scope::Shelf(record.shelf()) }
+    Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }
 }

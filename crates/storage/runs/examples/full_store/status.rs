@@ -13,7 +13,7 @@ use tallow_runs::{Config, Engine};
 
 const QUERIES: u64 = 20_000;
 const READ_KEYS: u64 = 25;
-/// A retired epoch's coins are spent in this many rounds, each of which leaves a small run on its shelf.
+/// A retired epoch's coins are spent in this many rounds, each of which leaves a small run on its epoch table.
 const LATE_ROUNDS: u64 = 11;
 
 #[derive(clap::Args)]

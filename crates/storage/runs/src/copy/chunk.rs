@@ -4,12 +4,12 @@ use crate::format::CHUNK_VERSION;
 use crate::rows::{Place, Rows, TOMBSTONE_BYTES};
 use crate::slots::Stretch;
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_protocol::{EpochNumber, Record, Shelf, Slots, Table};
+use tallow_protocol::{EpochNumber, EpochTable, Record, Slots, Table};
 
 /// All that is left of a serial of an archived epoch: the first bytes of its key.
 pub type Tombstone = [u8; TOMBSTONE_BYTES];
 
-/// A point in the order of shelves and keys. It means the same on every store.
+/// A point in the order of epoch tables and keys. It means the same on every store.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Cursor {
     pub(super) place: Place,
@@ -18,7 +18,8 @@ pub struct Cursor {
 
 impl Cursor {
     /// Before everything.
-    pub const START: Self = Self { place: Place::Shelf(Shelf { epoch: 0, table: Table::Serials }), prefix: 0 };
+    pub const START: Self =
+        Self { place: Place::EpochTable(EpochTable { epoch: 0, table: Table::Serials }), prefix: 0 };
 }
 
 /// All that a snapshot holds for some slots, between two cursors.
@@ -54,8 +55,8 @@ impl Chunk {
 
     /// Its records, in order.
     pub fn records(&self) -> impl Iterator<Item = Record> {
-        let shelves = self.batches.iter().filter_map(|Batch { rows, .. }| Some((rows, rows.place.shelf()?)));
-        shelves.flat_map(|(rows, shelf)| rows.iter().map(move |row| row.to_record(shelf)))
+        let epoch_tables = self.batches.iter().filter_map(|Batch { rows, .. }| Some((rows, rows.place.epoch_table()?)));
+        epoch_tables.flat_map(|(rows, epoch_table)| rows.iter().map(move |row| row.to_record(epoch_table)))
     }
 
     /// Its tombstones, in order.

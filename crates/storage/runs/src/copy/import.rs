@@ -109,7 +109,7 @@ impl Import {
         if chunk.slots != self.slots || Some(chunk.from) != self.cursor || self.is_broken {
             return Err(Error::BadChunk("is not the next one"));
         }
-        // Shelves that an earlier chunk skipped as archived would be missing from this peer's tombstones too.
+        // Epoch tables that an earlier chunk skipped as archived would be missing from this peer's tombstones too.
         if !self.imported.archived.iter().all(|epoch| chunk.archived.binary_search(epoch).is_ok()) {
             return Err(Error::BadChunk("comes from a store that is behind the last"));
         }
@@ -172,10 +172,12 @@ impl Import {
         rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
         let own = Batch { rows: own, rows_left: *rows_left };
         let mut lacking = self.sound.lacking(&own).unwrap_or(own);
-        if let Some(shelf) = rows.place.shelf().filter(|it| self.left_out.iter().any(|all| all.contains(&it.epoch))) {
+        if let Some(epoch_table) =
+            rows.place.epoch_table().filter(|it| self.left_out.iter().any(|all| all.contains(&it.epoch)))
+        {
             self.sound
                 .displaced
-                .extend(lacking.rows.iter().filter_map(|row| displaced::payment(&row.to_record(shelf))));
+                .extend(lacking.rows.iter().filter_map(|row| displaced::payment(&row.to_record(epoch_table))));
             lacking.rows.clear();
         }
         lacking
@@ -185,8 +187,8 @@ impl Import {
     fn write_displaced(&mut self) -> io::Result<()> {
         self.close(self.slots.last)?;
         let mut records = std::mem::take(&mut self.sound.displaced);
-        records.sort_unstable_by_key(|record| (record.shelf(), record.key));
-        records.dedup_by_key(|record| (record.shelf(), record.key));
+        records.sort_unstable_by_key(|record| (record.epoch_table(), record.key));
+        records.dedup_by_key(|record| (record.epoch_table(), record.key));
         if records.is_empty() {
             return Ok(());
         }

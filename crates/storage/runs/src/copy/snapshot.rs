@@ -92,24 +92,25 @@ impl Snapshot {
         Ok(chunk)
     }
 
-    /// The records under a key, on every shelf in its scope. Among all serials, a tombstone is given as a coin of 1 in the
+    /// The records under a key, on every epoch table in its scope. Among all serials, a tombstone is given as a coin of 1 in the
     /// first archived epoch, with no spend.
     pub fn find(&self, Lookup { key, scope }: &Lookup) -> Result<Vec<Record>, Damage> {
-        let shelf_of = |place: Place| {
-            place
-                .shelf()
-                .filter(|it| *scope == Scope::Shelf(*it) || *scope == Scope::AllSerials && it.table == Table::Serials)
+        let epoch_table_of = |place: Place| {
+            place.epoch_table().filter(|it| {
+                *scope == Scope::EpochTable(*it) || *scope == Scope::AllSerials && it.table == Table::Serials
+            })
         };
         let (prefixes, mut found) = ((prefix(&key.0), prefix(&key.0)), Vec::new());
-        let runs = self.extents(|place| shelf_of(place).is_some()).filter(|extent| extent.slots.contains(key));
-        let of_runs =
-            runs.filter_map(|Extent { run, .. }| Some((shelf_of(run.summary.place)?, Source::of_run(run, prefixes))));
+        let runs = self.extents(|place| epoch_table_of(place).is_some()).filter(|extent| extent.slots.contains(key));
+        let of_runs = runs
+            .filter_map(|Extent { run, .. }| Some((epoch_table_of(run.summary.place)?, Source::of_run(run, prefixes))));
         let in_memory = self.in_memory().iter();
-        let of_memory = in_memory.filter_map(|rows| Some((shelf_of(rows.place)?, Source::of_rows(rows, prefixes))));
-        for (shelf, source) in of_runs.chain(of_memory) {
-            let mut scan = Scan::new(Place::Shelf(shelf), [source])?;
+        let of_memory =
+            in_memory.filter_map(|rows| Some((epoch_table_of(rows.place)?, Source::of_rows(rows, prefixes))));
+        for (epoch_table, source) in of_runs.chain(of_memory) {
+            let mut scan = Scan::new(Place::EpochTable(epoch_table), [source])?;
             while let Some(row) = scan.next()? {
-                found.extend(row.bytes.starts_with(&key.0).then(|| row.to_record(shelf)));
+                found.extend(row.bytes.starts_with(&key.0).then(|| row.to_record(epoch_table)));
             }
         }
         if let (Scope::AllSerials, Some(epoch)) = (scope, self.0.stages.archived().next()) {

@@ -75,9 +75,11 @@ fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result
                 };
                 if !is_held {
                     lacking.push(row);
-                } else if let Some(shelf) = rows.place.shelf().filter(|_| row.bytes != held.bytes) {
-                    let spend = row.to_record(shelf).spend;
-                    rivals.extend(spend.into_iter().flat_map(|spend| displaced::rival(&held.to_record(shelf), spend)));
+                } else if let Some(epoch_table) = rows.place.epoch_table().filter(|_| row.bytes != held.bytes) {
+                    let spend = row.to_record(epoch_table).spend;
+                    rivals.extend(
+                        spend.into_iter().flat_map(|spend| displaced::rival(&held.to_record(epoch_table), spend)),
+                    );
                 }
             }
         }

@@ -54,7 +54,7 @@ impl Tally {
     #[inline]
     pub fn add_record(&mut self, record: &Record, Scratch(rows, hashed): &mut Scratch) {
         rows.clear();
-        rows.place = Place::Shelf(record.shelf());
+        rows.place = Place::EpochTable(record.epoch_table());
         rows.push_record(record);
         self.add_rows(rows, hashed);
     }
@@ -73,9 +73,9 @@ impl Tally {
         place.serialize(hashed).expect("a vector takes any bytes");
         let place_bytes = hashed.len();
         let (mut books, sum) = match place {
-            Place::Shelf(shelf) => {
-                let (totals, sum) = self.epochs.entry(shelf.epoch).or_default();
-                (Some((shelf.table, totals)), sum)
+            Place::EpochTable(epoch_table) => {
+                let (totals, sum) = self.epochs.entry(epoch_table.epoch).or_default();
+                (Some((epoch_table.table, totals)), sum)
             }
             _ => (None, &mut self.tombstones),
         };

@@ -14,13 +14,18 @@ use tallow_protocol::{Position, Positions};
 impl Engine {
     /// The last entry that may have written a record of a run whose ages are not known, as after an import.
     pub fn undated_through(&self) -> Position {
-        self.shelves.parts().filter(|part| part.written.first == 0).map(|part| part.written.last).max().unwrap_or(0)
+        self.epoch_tables
+            .parts()
+            .filter(|part| part.written.first == 0)
+            .map(|part| part.written.last)
+            .max()
+            .unwrap_or(0)
     }
 
     /// Says that no record which it has or is given was written after this position. Until then any may have been.
     pub fn reach(&mut self, position: Position) {
         if std::mem::replace(&mut self.position, position) > position {
-            self.shelves.bound_ages(position);
+            self.epoch_tables.bound_ages(position);
         }
     }
 

@@ -32,7 +32,7 @@ fn settle(engine: &mut Engine) {
 }
 
 fn answer(engine: &mut Engine, record: &Record) -> Answer {
-    match engine.lookup(&Lookup { key: record.key, scope: Scope::Shelf(record.shelf()) }) {
+    match engine.lookup(&Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }) {
         Probe::Ready(answer) => answer,
         Probe::Cold(read) => engine.finish_read(read.run()),
     }
@@ -42,14 +42,14 @@ fn answer(engine: &mut Engine, record: &Record) -> Answer {
 fn with_a_bit_lost(record: &Record) -> Engine {
     let mut engine = filled(&SimDisk::new(1));
     settle(&mut engine);
-    let part = engine.shelves.parts().find(|part| part.shelf() == Some(record.shelf())).unwrap();
+    let part = engine.epoch_tables.parts().find(|part| part.epoch_table() == Some(record.epoch_table())).unwrap();
     let (id, sound) = (part.run.id(), part.filter.clone().unwrap());
     let mut changed = Filter::empty(sound.bytes());
     changed.insert(&Pattern::of(&record.key.0));
     let (at, &bit) = changed.as_bytes().iter().enumerate().find(|(_, byte)| **byte != 0).unwrap();
     changed.as_bytes_mut().copy_from_slice(sound.as_bytes());
     changed.as_bytes_mut()[at] ^= bit;
-    engine.shelves.set_filter(id, Some(changed.into()));
+    engine.epoch_tables.set_filter(id, Some(changed.into()));
     engine
 }
 
@@ -100,7 +100,7 @@ fn a_record_that_changes_on_its_way_from_the_log_stops_the_store() {
 #[test]
 fn a_record_that_changes_in_an_unfinished_block_is_never_written() {
     let engine = filled(&SimDisk::new(1));
-    let mut rows = Rows::new(Place::Shelf(record(1).shelf()));
+    let mut rows = Rows::new(Place::EpochTable(record(1).epoch_table()));
     rows.push_record(&record(1));
     let is_written = |at: usize, flipped: u8| {
         let mut writer = RunWriter::create(&engine.folder, &engine.config, rows.place, 1).unwrap();
@@ -139,7 +139,7 @@ fn a_filter_that_is_built_again_passes_the_records_that_are_withdrawn() {
     engine.withdraw(slots);
     engine.checkpoint(Vec::new());
     settle(&mut engine);
-    let run = engine.shelves.parts().find(|part| part.shelf().is_some()).unwrap().run.summary;
+    let run = engine.epoch_tables.parts().find(|part| part.epoch_table().is_some()).unwrap().run.summary;
     disk.crash();
     let file = disk.mount().open(&run.id.file_name()).unwrap();
     file.write_at(&[0; 64], run.filter.offset).unwrap();

@@ -7,7 +7,7 @@ use crate::format::{Filter, RunId};
 use crate::rows::Place;
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use tallow_protocol::{EpochNumber, EpochState, Shelf, Table};
+use tallow_protocol::{EpochNumber, EpochState, EpochTable, Table};
 
 /// One that is filling, and two on their way to disk.
 pub(super) const MEMTABLES: usize = 3;
@@ -50,16 +50,17 @@ impl Planner {
     /// A part of each live run that can have a filter, neediest first.
     fn needs(&self, relies_on_locator: bool) -> Vec<(Need, &Part)> {
         let densest = |parts: &Stacks| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
-        let coins = self.layout.places().filter(|(place, _)| place.shelf().is_some() && !place.is_sales());
+        let coins = self.layout.places().filter(|(place, _)| place.epoch_table().is_some() && !place.is_sales());
         let coins_max = coins.map(|(_, parts)| densest(parts)).fold(0.0, f64::max);
         let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), &Part>::new();
         for (place, parts) in self.layout.places() {
-            let shelf = place.shelf().map(|Shelf { epoch, table }| (self.layout.stages().of(epoch), table));
+            let epoch_table =
+                place.epoch_table().map(|EpochTable { epoch, table }| (self.layout.stages().of(epoch), table));
             // Sales pile up for years, so a run that is small among them could still displace the filters of coins.
             let density_max = if place.is_sales() { coins_max } else { densest(parts) };
             for part in parts.iter().filter(|part| part.run.summary.filter_bytes() > 0) {
                 let is_small = part.run.density() * 8.0 < density_max;
-                let need = match shelf {
+                let need = match epoch_table {
                     None if place == Place::Tombstones && is_small => Need::Serials,
                     None if place == Place::Tombstones => Need::Spare,
                     None if relies_on_locator && is_small => Need::Small,
@@ -73,8 +74,8 @@ impl Planner {
                     Some((_, Table::Serials)) => Need::Serials,
                     Some(_) => Need::Closed,
                 };
-                let shelf = place.shelf().filter(|_| !matches!(need, Need::Issuing | Need::Sales));
-                let epoch = shelf.map_or(EpochNumber::MAX, |shelf| shelf.epoch);
+                let epoch_table = place.epoch_table().filter(|_| !matches!(need, Need::Issuing | Need::Sales));
+                let epoch = epoch_table.map_or(EpochNumber::MAX, |epoch_table| epoch_table.epoch);
                 // Any run without a filter costs a read for each look-up in its slots, so the sparsest are best value.
                 needs.insert((need, Reverse(epoch), part.run.density().to_bits(), part.run.id()), part);
             }

@@ -40,7 +40,7 @@ fn replica(records: &[Record], state: EpochState, jump: Option<u32>) -> (SimDisk
     engine.set_stages([(1, state)]);
     engine.checkpoint(Vec::new());
     settle(&mut engine);
-    let part = engine.shelves.parts().find(|part| part.run.summary.place != Place::Locator).unwrap();
+    let part = engine.epoch_tables.parts().find(|part| part.run.summary.place != Place::Locator).unwrap();
     (disk, part.run.id().file_name())
 }
 
@@ -51,7 +51,7 @@ fn overwrite((ours, name): &(SimDisk, String), (theirs, their_name): &(SimDisk, 
 }
 
 fn look_up(engine: &mut Engine, record: &Record) -> Answer {
-    match engine.lookup(&Lookup { key: record.key, scope: Scope::Shelf(record.shelf()) }) {
+    match engine.lookup(&Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }) {
         Probe::Ready(answer) => answer,
         Probe::Cold(read) => engine.finish_read(read.run()),
     }

@@ -8,7 +8,7 @@ use crate::epochs::Stages;
 use crate::rows::Place;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use tallow_protocol::{EpochNumber, Shelf, Table};
+use tallow_protocol::{EpochNumber, EpochTable, Table};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Layout {
@@ -23,8 +23,8 @@ pub(super) struct Layout {
 pub(super) struct Serials {
     /// Tombstones, and the serials that are due to become tombstones.
     pub tombstones: Vec<(Place, Arc<Stacks>)>,
-    /// The shelves that have parts to be searched one by one.
-    pub shelves: Vec<(Shelf, Arc<Stacks>)>,
+    /// The epoch tables that have parts to be searched one by one.
+    pub epoch_tables: Vec<(EpochTable, Arc<Stacks>)>,
     /// Present if the locator is to stand in for the parts that it covers: the newest epoch that has any.
     pub newest_located: Option<EpochNumber>,
 }
@@ -69,11 +69,12 @@ impl Layout {
 
     /// The epochs that have serials and are not archived.
     pub fn epochs(&self) -> impl Iterator<Item = EpochNumber> {
-        let serials = self.places.keys().filter_map(|place| place.shelf()).filter(|it| it.table == Table::Serials);
-        serials.map(|shelf| shelf.epoch).filter(|epoch| !self.stages.is_archived(*epoch))
+        let serials =
+            self.places.keys().filter_map(|place| place.epoch_table()).filter(|it| it.table == Table::Serials);
+        serials.map(|epoch_table| epoch_table.epoch).filter(|epoch| !self.stages.is_archived(*epoch))
     }
 
-    /// Shows `each` the parts of a place that are live in a slot. Those of an archived shelf count until they are merged away.
+    /// Shows `each` the parts of a place that are live in a slot. Those of an archived epoch table count until they are merged away.
     #[inline]
     pub fn at<'a>(&'a self, place: Place, slot: u16, each: impl FnMut(&'a Part)) {
         if let Some(stacks) = self.stacks(place) {
@@ -81,24 +82,24 @@ impl Layout {
         }
     }
 
-    /// It leaves the locator out if the shelves' own filters are in memory and the locator's are not.
+    /// It leaves the locator out if the epoch tables' own filters are in memory and the locator's are not.
     pub fn serials(&self) -> &Serials {
         self.serials.get_or_init(|| {
             let (mut serials, mut located_cost) = (Serials::default(), 0);
             for (place, stacks) in &self.places {
                 match self.stages.destiny(*place) {
-                    Some(Place::Shelf(shelf)) if shelf.table == Table::Serials => {
+                    Some(Place::EpochTable(epoch_table)) if epoch_table.table == Table::Serials => {
                         located_cost += stacks.costs().located;
                         serials.newest_located =
-                            (stacks.costs().located > 0).then_some(shelf.epoch).or(serials.newest_located);
-                        serials.shelves.push((shelf, stacks.clone()));
+                            (stacks.costs().located > 0).then_some(epoch_table.epoch).or(serials.newest_located);
+                        serials.epoch_tables.push((epoch_table, stacks.clone()));
                     }
                     Some(Place::Tombstones) => serials.tombstones.push((*place, stacks.clone())),
                     _ => {}
                 }
             }
             if self.places.get(&Place::Locator).is_some_and(|locator| locator.costs().unlocated < located_cost) {
-                serials.shelves.retain(|(_, stacks)| stacks.costs().unlocated > 0);
+                serials.epoch_tables.retain(|(_, stacks)| stacks.costs().unlocated > 0);
             } else {
                 serials.newest_located = None;
             }

@@ -64,12 +64,13 @@ impl Planner {
 impl Engine {
     /// Gives up a run of the locator. It needs no peer: the runs that it may have covered are located again.
     pub(super) fn drop_damaged_locator(&mut self, id: RunId) {
-        let Some((_, lost)) = self.shelves.extent_of(id).filter(|(_, lost)| !lost.is_empty()) else { return };
-        let affected = self.shelves.parts().filter(|part| lost.iter().any(|slots| slots.overlap(part.slots).is_some()));
+        let Some((_, lost)) = self.epoch_tables.extent_of(id).filter(|(_, lost)| !lost.is_empty()) else { return };
+        let affected =
+            self.epoch_tables.parts().filter(|part| lost.iter().any(|slots| slots.overlap(part.slots).is_some()));
         for run in affected.map(|part| part.run.id()).collect::<Vec<_>>() {
-            self.shelves.set_located(run, false);
+            self.epoch_tables.set_located(run, false);
         }
-        self.shelves.cut_run(Slots::ALL, id);
+        self.epoch_tables.cut_run(Slots::ALL, id);
         self.counters.damage += 1;
         (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
     }

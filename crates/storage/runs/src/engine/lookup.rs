@@ -13,7 +13,7 @@ use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Key, Record, Shelf, Table};
+use tallow_protocol::{EpochNumber, EpochTable, Key, Record, Table};
 
 /// A try at the page cache that misses still starts the read, which costs more than ten look-ups in memory.
 /// So after one miss, this many look-ups go straight to the disk's threads.
@@ -83,12 +83,12 @@ impl<'a> Sieve<'a> {
             None => are_filtered = false,
         };
         match *scope {
-            Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
-                layout.at(Place::Shelf(shelf), slot, |part| list(part, pattern));
+            Scope::EpochTable(epoch_table) if !layout.stages().is_archived(epoch_table.epoch) => {
+                layout.at(Place::EpochTable(epoch_table), slot, |part| list(part, pattern));
             }
             // Even if a block must be read, the lines are then in the cache.
             Scope::AllSerials => serial_parts(key, layout, |part, pattern, _| list(part, pattern)),
-            Scope::Shelf(_) | Scope::Kin(_) => return None,
+            Scope::EpochTable(_) | Scope::Kin(_) => return None,
         }
         are_filtered.then_some((self.probes.len() - before) as u64)
     }
@@ -98,7 +98,7 @@ impl<'a> Sieve<'a> {
 #[inline]
 fn tombstone_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern)) {
     for (place, stacks) in &layout.serials().tombstones {
-        // The filter of a shelf goes by whole keys. It may miss a tombstone that only another key has left.
+        // The filter of an epoch table goes by whole keys. It may miss a tombstone that only another key has left.
         let pattern = Pattern::of_row(*place, &key.0);
         stacks.at(key.slot(), |part| each(part, pattern));
     }
@@ -108,11 +108,11 @@ fn tombstone_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a P
 #[inline]
 fn serial_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern, Meaning)) {
     tombstone_parts(key, layout, |part, pattern| each(part, pattern, Meaning::Tombstone));
-    let (Serials { shelves, newest_located, .. }, pattern) = (layout.serials(), Pattern::of(&key.0));
-    for (shelf, stacks) in shelves {
+    let (Serials { epoch_tables, newest_located, .. }, pattern) = (layout.serials(), Pattern::of(&key.0));
+    for (epoch_table, stacks) in epoch_tables {
         stacks.at(key.slot(), |part| {
             if !part.is_located || newest_located.is_none() {
-                each(part, pattern, Meaning::Record(*shelf));
+                each(part, pattern, Meaning::Record(*epoch_table));
             }
         });
     }
@@ -169,9 +169,9 @@ impl Candidate {
 #[derive(Clone, Copy, Debug)]
 enum Meaning {
     Tombstone,
-    Record(Shelf),
+    Record(EpochTable),
     /// A record that a lower key in another run would displace.
-    Kin(Shelf),
+    Kin(EpochTable),
     /// That an epoch, no newer than this one, is worth searching.
     Lead(EpochNumber),
 }
@@ -181,7 +181,7 @@ impl Meaning {
     fn rank(self) -> Option<(EpochNumber, bool)> {
         match self {
             Self::Tombstone => None,
-            Self::Record(shelf) | Self::Kin(shelf) => Some((shelf.epoch, false)),
+            Self::Record(epoch_table) | Self::Kin(epoch_table) => Some((epoch_table.epoch, false)),
             Self::Lead(epoch) => Some((epoch, true)),
         }
     }
@@ -260,19 +260,24 @@ impl ColdRead {
         let mut read = Self { key, candidates: Vec::new(), otherwise, layout: None, followed: None, unsound };
         let (slot, pattern) = (key.slot(), &Pattern::of(&key.0));
         match scope {
-            Scope::Shelf(shelf) if !layout.stages().is_archived(shelf.epoch) => {
-                layout
-                    .at(Place::Shelf(shelf), slot, |part| read.consider(part, pattern, Meaning::Record(shelf), effort));
+            Scope::EpochTable(epoch_table) if !layout.stages().is_archived(epoch_table.epoch) => {
+                layout.at(Place::EpochTable(epoch_table), slot, |part| {
+                    read.consider(part, pattern, Meaning::Record(epoch_table), effort)
+                });
             }
-            Scope::Shelf(_) => {
+            Scope::EpochTable(_) => {
                 read.otherwise = if read.unsound.is_some() { Answer::Unavailable } else { Answer::Archived };
                 tombstone_parts(&key, layout, |part, pattern| {
                     read.consider(part, &pattern, Meaning::Tombstone, effort)
                 });
             }
             Scope::AllSerials => read.consider_serials(layout, effort),
-            Scope::Kin(shelf) => layout.at(Place::Shelf(shelf), slot, |part| {
-                read.candidates.push(Candidate { run: part.run.clone(), filter: None, meaning: Meaning::Kin(shelf) });
+            Scope::Kin(epoch_table) => layout.at(Place::EpochTable(epoch_table), slot, |part| {
+                read.candidates.push(Candidate {
+                    run: part.run.clone(),
+                    filter: None,
+                    meaning: Meaning::Kin(epoch_table),
+                });
             }),
         }
         read
@@ -330,9 +335,11 @@ impl ColdRead {
             *if wait { &mut effort.cold_reads } else { &mut effort.cached_reads } += 1;
             let answer = match candidate.meaning {
                 Meaning::Tombstone => rows.find(&key[..Place::Tombstones.key_bytes()]).map(|_| Answer::Tombstone),
-                Meaning::Record(shelf) => rows.find(&key).map(|row| Answer::Found(row.to_record(shelf).into())),
-                Meaning::Kin(shelf) => {
-                    let mut records = rows.with_prefix(prefix(&key)).map(|row| row.to_record(shelf));
+                Meaning::Record(epoch_table) => {
+                    rows.find(&key).map(|row| Answer::Found(row.to_record(epoch_table).into()))
+                }
+                Meaning::Kin(epoch_table) => {
+                    let mut records = rows.with_prefix(prefix(&key)).map(|row| row.to_record(epoch_table));
                     let is_lower = |it: &Record| !matches!(&self.otherwise, Answer::Found(best) if best.key <= it.key);
                     if let Some(record) = records.find(|it| it.key.is_kin_from(&self.key)).filter(is_lower) {
                         self.otherwise = Answer::Found(record.into());
@@ -354,9 +361,9 @@ impl ColdRead {
     fn follow_lead(&mut self, epoch: EpochNumber, effort: &mut Effort) {
         let is_new = self.followed.replace(epoch) != Some(epoch) && self.could_prevail(epoch);
         let Some(layout) = self.layout.clone().filter(|it| is_new && !it.stages().is_archived(epoch)) else { return };
-        let (shelf, pattern) = (Shelf { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
-        layout.at(Place::Shelf(shelf), self.key.slot(), |part| {
-            self.consider(part, pattern, Meaning::Record(shelf), effort)
+        let (epoch_table, pattern) = (EpochTable { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
+        layout.at(Place::EpochTable(epoch_table), self.key.slot(), |part| {
+            self.consider(part, pattern, Meaning::Record(epoch_table), effort)
         });
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }
@@ -377,8 +384,8 @@ impl ColdRead {
 impl Engine {
     /// Looks one key up without blocking. [`Self::search`] takes many, and leaves most of the work to any thread.
     ///
-    /// A tombstone names no epoch. A shelf that is not archived therefore never consults them, since the same key
-    /// under another keyset is another coin. An archived shelf consults them all, and may report a tombstone that
+    /// A tombstone names no epoch. An epoch table that is not archived therefore never consults them, since the same key
+    /// under another keyset is another coin. An archived epoch table consults them all, and may report a tombstone that
     /// another archived epoch left: that errs only towards "spent", for a coin that can no longer be spent.
     pub fn lookup(&mut self, lookup: &Lookup) -> Probe {
         self.counters.effort.lookups += 1;
@@ -387,7 +394,7 @@ impl Engine {
             Continue(query) => query,
         };
         let mut reader = self.reader();
-        let probe = reader.probe(query, self.shelves.layout(&self.current.stages), true);
+        let probe = reader.probe(query, self.epoch_tables.layout(&self.current.stages), true);
         self.finish_reader(reader);
         probe
     }
@@ -421,20 +428,23 @@ impl Engine {
         }
         let is_archived = |epoch| self.current.stages.is_archived(epoch);
         let records = self.memtables().flat_map(|memtable| memtable.find(&key));
-        let is_serial = |record: &&Record| record.shelf().table == Table::Serials;
+        let is_serial = |record: &&Record| record.epoch_table().table == Table::Serials;
         let found = |record: &Record| Answer::Found(record.clone().into());
         let answer = match scope {
-            Scope::Shelf(shelf) if !is_archived(shelf.epoch) => {
-                let on_shelf = |memtable: &Memtable| memtable.find(&key).find(|it| it.shelf() == shelf).map(found);
-                self.memtables().find_map(on_shelf)
+            Scope::EpochTable(epoch_table) if !is_archived(epoch_table.epoch) => {
+                let on_epoch_table =
+                    |memtable: &Memtable| memtable.find(&key).find(|it| it.epoch_table() == epoch_table).map(found);
+                self.memtables().find_map(on_epoch_table)
             }
-            Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Some(Answer::Archived),
-            Scope::Shelf(_) => {
+            Scope::EpochTable(EpochTable { table: Table::Outputs, .. }) => Some(Answer::Archived),
+            Scope::EpochTable(_) => {
                 records.filter(is_serial).any(|record| is_archived(record.epoch)).then_some(Answer::Tombstone)
             }
-            Scope::Kin(shelf) => {
+            Scope::Kin(epoch_table) => {
                 let near = self.memtables().flat_map(|memtable| memtable.near(&key));
-                let best = near.filter(|it| it.shelf() == shelf && it.key.is_kin_from(&key)).min_by_key(|it| it.key);
+                let best = near
+                    .filter(|it| it.epoch_table() == epoch_table && it.key.is_kin_from(&key))
+                    .min_by_key(|it| it.key);
                 return Continue(Query { lookup, recalled: best.map(found), unsound: None });
             }
             Scope::AllSerials => {

@@ -4,6 +4,7 @@ mod ages;
 #[cfg(test)]
 mod bad_memory;
 mod budget;
+mod epoch_tables;
 #[cfg(test)]
 mod foreign_files;
 mod layout;
@@ -20,7 +21,6 @@ mod removal;
 mod repair;
 mod report;
 mod search;
-mod shelves;
 mod stacks;
 mod task;
 mod upkeep;
@@ -38,8 +38,8 @@ use crate::memtable::{Memtable, RECORD_BYTES};
 use crate::rows::Place;
 use crate::{Config, Damage, Snapshot};
 use budget::MEMTABLES;
+use epoch_tables::EpochTables;
 use report::Counters;
-use shelves::Shelves;
 use std::sync::Arc;
 use tallow_protocol::{EpochNumber, EpochState, Kind, Position, Positions, Record, Records, SlotSet, Slots};
 
@@ -61,7 +61,7 @@ pub struct Engine {
     flushed: Settled,
     flushed_number: u64,
     durable: u64,
-    shelves: Shelves,
+    epoch_tables: EpochTables,
     /// An older release wrote the runs below this one.
     first_packed: RunId,
     /// No record was written after this.
@@ -211,7 +211,7 @@ impl Engine {
 
     /// The same, less the runs and memtables in which these entries wrote nothing.
     pub fn snapshot_of(&self, written: Positions) -> Snapshot {
-        let places = self.shelves.places().filter(|(place, _)| *place != Place::Locator);
+        let places = self.epoch_tables.places().filter(|(place, _)| *place != Place::Locator);
         let places = places.map(|(place, stacks)| (place, stacks.extents().clone())).collect();
         let memtables = self.memtables().filter(|memtable| memtable.written.is_some_and(|it| it.meets(written)));
         Snapshot::new(self.current.stages.clone(), places, written, memtables.flat_map(Memtable::segments).collect())

@@ -1,9 +1,9 @@
 //! Starting from the last durable checkpoint.
 
 use super::budget::Need;
+use super::epoch_tables::EpochTables;
 use super::part::Part;
 use super::report::Counters;
-use super::shelves::Shelves;
 use super::{Engine, upkeep};
 use crate::folder::{Folder, set_aside_if, take_back};
 use crate::format::{Manifest, Run, RunId, Summary};
@@ -43,15 +43,15 @@ impl Engine {
             Ok((summary.id, Arc::new(run)))
         });
         let runs = runs.into_iter().collect::<io::Result<BTreeMap<_, _>>>()?;
-        let mut shelves = Shelves::default();
+        let mut epoch_tables = EpochTables::default();
         let part = |(Summary { id, .. }, slots)| {
             let written = written.get(&id).copied().unwrap_or(Positions::ALL);
             Part { slots, is_located: coverage.located.contains(&id), ..Part::whole(runs[&id].clone(), 0, written) }
         };
-        parts.into_iter().for_each(|listed| shelves.add_part(part(listed)));
-        withdrawn.into_iter().for_each(|listed| shelves.add_withdrawn(part(listed)));
-        let losses: Vec<_> = shelves.runs().filter_map(|owned| owned.run.loss()).collect();
-        let is_unlisted = |name: &str| RunId::of_file(name).is_some_and(|id| shelves.run(id).is_none());
+        parts.into_iter().for_each(|listed| epoch_tables.add_part(part(listed)));
+        withdrawn.into_iter().for_each(|listed| epoch_tables.add_withdrawn(part(listed)));
+        let losses: Vec<_> = epoch_tables.runs().filter_map(|owned| owned.run.loss()).collect();
+        let is_unlisted = |name: &str| RunId::of_file(name).is_some_and(|id| epoch_tables.run(id).is_none());
         let folder = Folder::new(disk.clone(), next_run.after_jump(config.number_jump));
         if losses.is_empty() && !was_set_aside {
             let unlisted = disk.list()?.into_iter().filter(|name| is_unlisted(name));
@@ -69,7 +69,7 @@ impl Engine {
             flushed: settled,
             flushed_number: 0,
             durable: 0,
-            shelves,
+            epoch_tables,
             first_packed,
             position: Position::MAX,
             fences: Vec::new(),
@@ -93,7 +93,7 @@ impl Engine {
     fn load_issuing_filters(&mut self) {
         let issuing = self.planner().fit_filters().0.into_iter().take_while(|(need, _)| *need == Need::Issuing);
         let mut fits = within(self.config.open_bytes - self.config.open_bytes / INDEXES_DIVISOR);
-        let runs = issuing.filter_map(|(_, id)| self.shelves.extent_of(id));
+        let runs = issuing.filter_map(|(_, id)| self.epoch_tables.extent_of(id));
         let runs: Vec<_> =
             runs.take_while(|(run, _)| fits(run.summary.filter.bytes + run.summary.index.bytes)).collect();
         let load = |(run, slots): &(Arc<Run>, Vec<_>)| (run.id(), run.load_filter(slots));

@@ -3,7 +3,7 @@
 use crate::copy::Extent;
 use crate::format::{Filter, Run};
 use std::sync::Arc;
-use tallow_protocol::{Positions, Shelf, Slots};
+use tallow_protocol::{EpochTable, Positions, Slots};
 
 /// A range of slots in which a run is live.
 #[derive(Clone, Debug)]
@@ -34,7 +34,7 @@ impl Part {
         Extent { run: self.run.clone(), slots: self.slots, written: self.written }
     }
 
-    pub fn shelf(&self) -> Option<Shelf> {
-        self.run.summary.place.shelf()
+    pub fn epoch_table(&self) -> Option<EpochTable> {
+        self.run.summary.place.epoch_table()
     }
 }

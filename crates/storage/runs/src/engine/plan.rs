@@ -1,7 +1,7 @@
 //! Chooses what to merge.
 //!
-//! The runs that cover one slot form a stack, whose depth is what a look-up pays for. An open shelf merges runs of
-//! like size, which rewrites each record a few times and relies on filters. A closed shelf merges down to one run,
+//! The runs that cover one slot form a stack, whose depth is what a look-up pays for. An open epoch table merges runs of
+//! like size, which rewrites each record a few times and relies on filters. A closed epoch table merges down to one run,
 //! so that it costs one read without them. Tombstones and sales outgrow any memory, so nearly all of them are kept
 //! in one run, which costs one read, and only the small runs on top of it need filters.
 
@@ -80,8 +80,8 @@ impl<'a> Family<'a> {
         let depth_max = match self.place {
             Place::Tombstones => TOMBSTONE_DEPTH,
             Place::Locator => LOCATOR_DEPTH.min(config.depth),
-            Place::Shelf(_) if self.is_open => config.depth,
-            Place::Shelf(_) => 1,
+            Place::EpochTable(_) if self.is_open => config.depth,
+            Place::EpochTable(_) => 1,
         };
         let strays = stack.iter().filter(|part| part.run.summary.place != self.place).count();
         let forced = strays.max(if stack.len() > depth_max { stack.len() - depth_max + 1 } else { 0 });
@@ -142,7 +142,7 @@ impl<'a> Family<'a> {
         Merge { place: self.place, slots, inputs: within(slots).map(|(run, slots)| (run.clone(), slots)).collect() }
     }
 
-    /// Joins small runs that lie side by side. A copy leaves one for each of its pieces on every shelf, and each keeps a
+    /// Joins small runs that lie side by side. A copy leaves one for each of its pieces on every epoch table, and each keeps a
     /// file open. No stack is the deeper for them, so no other merge would ever take them.
     ///
     /// `all` has the place's parts that are not free too.

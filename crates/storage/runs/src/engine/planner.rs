@@ -91,7 +91,7 @@ impl Planner {
                 families.entry(place).or_default().extend(parts.iter().filter(is_free));
             }
         }
-        // Only one merge at a time is for a closed place, which leaves the other to the shelves that swaps need.
+        // Only one merge at a time is for a closed place, which leaves the other to the epoch tables that swaps need.
         let only_open = is_urgent || self.merges.iter().any(|class| !class.is_open);
         // Old blocks and bad filters cost no record, so they are rewritten only while no other merge runs.
         let is_idle = !is_urgent && self.merges.is_empty();

@@ -13,7 +13,7 @@ use crate::rows::Place;
 use crate::{Import, Snapshot};
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, Positions, Shelf, SlotSet, Slots, Table};
+use tallow_protocol::{EpochNumber, EpochTable, Positions, SlotSet, Slots, Table};
 
 impl Engine {
     /// All that can still be read, in use or withdrawn. It leaves out the damage that is known.
@@ -21,16 +21,16 @@ impl Engine {
     /// In an epoch of `feeds`, an output says that a serial is there. So where such serials are damaged, it leaves out the
     /// outputs too. Withdrawn records of those epochs count only `with_withdrawn_feeds`.
     pub fn remains(&self, feeds: &[EpochNumber], with_withdrawn_feeds: bool) -> Snapshot {
-        let is_feed = |part: &Part| part.shelf().is_some_and(|shelf| feeds.contains(&shelf.epoch));
-        let withdrawn = self.shelves.withdrawn().iter().filter(|part| with_withdrawn_feeds || !is_feed(part));
-        let mut parts = self.readable(self.shelves.parts(), feeds);
+        let is_feed = |part: &Part| part.epoch_table().is_some_and(|epoch_table| feeds.contains(&epoch_table.epoch));
+        let withdrawn = self.epoch_tables.withdrawn().iter().filter(|part| with_withdrawn_feeds || !is_feed(part));
+        let mut parts = self.readable(self.epoch_tables.parts(), feeds);
         parts.extend(self.readable(withdrawn, feeds));
         self.snapshot_with(parts)
     }
 
     /// The same without any withdrawn record.
     pub fn remains_in_use(&self, feeds: &[EpochNumber]) -> Snapshot {
-        self.snapshot_with(self.readable(self.shelves.parts(), feeds))
+        self.snapshot_with(self.readable(self.epoch_tables.parts(), feeds))
     }
 
     fn snapshot_with(&self, parts: Vec<(Arc<Run>, Slots)>) -> Snapshot {
@@ -45,7 +45,7 @@ impl Engine {
 
     /// The slots of which it may have withdrawn records.
     pub fn withdrawn(&self) -> SlotSet {
-        self.shelves.withdrawn().iter().map(|part| part.slots).collect::<SlotSet>().union(&self.discarding())
+        self.epoch_tables.withdrawn().iter().map(|part| part.slots).collect::<SlotSet>().union(&self.discarding())
     }
 
     /// Starts an import that takes only the keys that are not in use here, and none of the epochs that are `left_out`.
@@ -60,7 +60,7 @@ impl Engine {
         self.rechecks.call_off();
         self.give_up_feeds_with_damage(slots, feeds);
         let mut sound = Sound::by_key();
-        self.readable(self.shelves.parts(), feeds).iter().for_each(|(run, slots)| sound.add(run, *slots));
+        self.readable(self.epoch_tables.parts(), feeds).iter().for_each(|(run, slots)| sound.add(run, *slots));
         self.begin_import(slots).beside(sound).pooling(left_out)
     }
 
@@ -71,7 +71,7 @@ impl Engine {
         let Imported { pooled, repairs, damage_met, .. } = import.into_imported();
         let since = self.last_checkpoint() + 1;
         for run in pooled {
-            self.shelves.add_part(Part::whole(run, since, self.any_age()));
+            self.epoch_tables.add_part(Part::whole(run, since, self.any_age()));
         }
         self.cut_out_with_checkpoint(repairs, since);
         damage_met.into_iter().for_each(|damage| self.report_damage(damage));
@@ -86,7 +86,11 @@ impl Engine {
     /// Counts the outputs of each feed as damaged wherever its serials are, within these slots.
     fn give_up_feeds_with_damage(&mut self, slots: Slots, feeds: &[EpochNumber]) {
         for &epoch in feeds {
-            self.spread_damage(Shelf { epoch, table: Table::Serials }, Shelf { epoch, table: Table::Outputs }, slots);
+            self.spread_damage(
+                EpochTable { epoch, table: Table::Serials },
+                EpochTable { epoch, table: Table::Outputs },
+                slots,
+            );
         }
     }
 
@@ -99,8 +103,12 @@ impl Engine {
         let mut readable = Vec::new();
         for part in &parts {
             let mut sound = SlotSet::from(part.slots).without(&damaged(part));
-            if let Some(shelf) = part.shelf().filter(|it| it.table == Table::Outputs && feeds.contains(&it.epoch)) {
-                let serials = parts.iter().filter(|it| it.shelf() == Some(Shelf { table: Table::Serials, ..shelf }));
+            if let Some(epoch_table) =
+                part.epoch_table().filter(|it| it.table == Table::Outputs && feeds.contains(&it.epoch))
+            {
+                let serials = parts
+                    .iter()
+                    .filter(|it| it.epoch_table() == Some(EpochTable { table: Table::Serials, ..epoch_table }));
                 sound = serials.fold(sound, |sound, serials| sound.without(&damaged(serials)));
             }
             readable.extend(sound.stretches().iter().map(|slots| (part.run.clone(), *slots)));

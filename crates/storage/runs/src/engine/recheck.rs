@@ -1,7 +1,7 @@
 //! Reading damaged blocks again. A read can fail for a moment, and a sound record must not be given up for that.
 
 use super::Engine;
-use super::shelves::Owned;
+use super::epoch_tables::Owned;
 use super::task::Work;
 use crate::Damage;
 use crate::format::Run;
@@ -43,7 +43,7 @@ impl Engine {
         }
         let all = self.damage.iter().chain(&self.withdrawn_damage);
         let start = if self.rechecks.turn < all.clone().count() { self.rechecks.turn } else { 0 };
-        let with_run = |damage: &Damage| Some((self.shelves.run(damage.run)?.clone(), *damage));
+        let with_run = |damage: &Damage| Some((self.epoch_tables.run(damage.run)?.clone(), *damage));
         let stretches = Vec::from_iter(all.skip(start).take(STRETCHES_MAX).filter_map(with_run));
         (self.rechecks.turn, self.rechecks.counts) = (start + STRETCHES_MAX, (!stretches.is_empty()).then_some(true));
         self.rechecks.counts.map(|_| Work::Recheck(stretches))
@@ -57,7 +57,7 @@ impl Engine {
         self.rechecks.turn = self.rechecks.turn.saturating_sub(healed.len());
         (self.rechecks.is_due, self.upkeep.is_stale) = (true, true);
         for (damage, reopened) in healed {
-            reopened.into_iter().for_each(|run| self.shelves.replace_run(Arc::new(run)));
+            reopened.into_iter().for_each(|run| self.epoch_tables.replace_run(Arc::new(run)));
             self.damage.retain(|it| *it != damage);
             self.withdrawn_damage.retain(|it| *it != damage);
         }

@@ -66,11 +66,11 @@ impl Engine {
         let flushed = self.flushed_number;
         for Removal { slots, kind, .. } in self.removals.extract_if(.., |removal| removal.checkpoint <= flushed) {
             if kind != Kind::Replace {
-                self.shelves.withdraw(slots);
+                self.epoch_tables.withdraw(slots);
                 self.upkeep.note_emptied(slots);
             }
             if kind != Kind::Withdraw {
-                self.shelves.cut_withdrawn(slots);
+                self.epoch_tables.cut_withdrawn(slots);
             }
         }
     }

@@ -11,7 +11,7 @@ use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Import};
 use std::sync::Arc;
-use tallow_protocol::{EpochState, Shelf, SlotSet, Slots};
+use tallow_protocol::{EpochState, EpochTable, SlotSet, Slots};
 
 impl Engine {
     /// The slots in which damage has been found, and for which no import has been adopted since.
@@ -26,7 +26,7 @@ impl Engine {
 
     /// The slots in which withdrawn runs are known to be damaged or missing.
     pub fn damaged_withdrawn(&self) -> SlotSet {
-        let lost = self.shelves.withdrawn().iter().filter_map(|part| part.run.loss()?.slots.overlap(part.slots));
+        let lost = self.epoch_tables.withdrawn().iter().filter_map(|part| part.run.loss()?.slots.overlap(part.slots));
         self.withdrawn_damage.iter().map(|damage| damage.slots).chain(lost).collect()
     }
 
@@ -35,18 +35,19 @@ impl Engine {
         !self.damage.is_empty() || !self.withdrawn_damage.is_empty()
     }
 
-    /// Counts the runs of one shelf as damaged wherever another's are within these slots.
-    pub(super) fn spread_damage(&mut self, from: Shelf, to: Shelf, within: Slots) {
-        let is_from = |damage: &&Damage| self.shelves.parts_of(damage.run).any(|part| part.shelf() == Some(from));
+    /// Counts the runs of one epoch table as damaged wherever another's are within these slots.
+    pub(super) fn spread_damage(&mut self, from: EpochTable, to: EpochTable, within: Slots) {
+        let is_from =
+            |damage: &&Damage| self.epoch_tables.parts_of(damage.run).any(|part| part.epoch_table() == Some(from));
         let damaged = self.damage.iter().filter(is_from).filter_map(|damage| damage.slots.overlap(within));
-        let runs = || self.shelves.parts_in(Place::Shelf(to)).map(|part| part.run.id());
+        let runs = || self.epoch_tables.parts_in(Place::EpochTable(to)).map(|part| part.run.id());
         let spread: Vec<_> = damaged.flat_map(|slots| runs().map(move |run| Damage { run, slots })).collect();
         spread.into_iter().for_each(|damage| self.report_damage(damage));
     }
 
     /// Takes note of damage that a [`Snapshot`](crate::Snapshot) met. Look-ups and tasks report their own.
     pub fn report_damage(&mut self, damage: Damage) {
-        if self.shelves.run(damage.run).is_some_and(|owned| owned.run.summary.place == Place::Locator) {
+        if self.epoch_tables.run(damage.run).is_some_and(|owned| owned.run.summary.place == Place::Locator) {
             return self.drop_damaged_locator(damage.run);
         }
         if self.is_withdrawn(damage) && !self.withdrawn_damage.contains(&damage) {
@@ -86,7 +87,7 @@ impl Engine {
         let lasting =
             settled.fold(SlotSet::from(slots).without(&self.discarding()), |all, it| all.intersection(&it.held));
         let mut sound = Sound::default();
-        for part in self.shelves.parts().filter(|part| part.slots.overlap(slots).is_some()) {
+        for part in self.epoch_tables.parts().filter(|part| part.slots.overlap(slots).is_some()) {
             let damaged = self.known_damage().filter(|damage| damage.run == part.run.id()).map(|it| it.slots).collect();
             let whole = lasting.intersection(&part.slots.into()).without(&damaged);
             whole.stretches().iter().for_each(|slots| sound.add(&part.run, *slots));
@@ -104,7 +105,7 @@ impl Engine {
         self.remove(import.slots(), Kind::Replace);
         let Imported { runs, archived, repairs, .. } = import.into_imported();
         let (since, written) = (self.last_checkpoint() + 1, self.any_age());
-        runs.into_iter().for_each(|new| self.shelves.add(new, since, written));
+        runs.into_iter().for_each(|new| self.epoch_tables.add(new, since, written));
         let stages = Arc::make_mut(&mut self.current.stages);
         archived.into_iter().for_each(|epoch| stages.advance(epoch, EpochState::Archived));
         self.cut_out_with_checkpoint(repairs, since);
@@ -133,7 +134,7 @@ impl Engine {
     }
 
     fn is_withdrawn(&self, Damage { run, slots }: Damage) -> bool {
-        self.shelves.withdrawn().iter().any(|part| part.run.id() == run && part.slots.overlap(slots).is_some())
+        self.epoch_tables.withdrawn().iter().any(|part| part.run.id() == run && part.slots.overlap(slots).is_some())
     }
 
     pub(super) fn known_damage(&self) -> impl Iterator<Item = &Damage> {
@@ -141,6 +142,6 @@ impl Engine {
     }
 
     fn live_slots(&self, damage: Damage) -> impl Iterator<Item = Slots> {
-        self.shelves.parts_of(damage.run).filter_map(move |part| part.slots.overlap(damage.slots))
+        self.epoch_tables.parts_of(damage.run).filter_map(move |part| part.slots.overlap(damage.slots))
     }
 }

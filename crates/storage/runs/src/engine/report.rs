@@ -36,7 +36,7 @@ impl Engine {
     /// What it holds.
     pub fn usage(&self) -> Usage {
         let memtable_memory = self.memtables().map(|memtable| memtable.bytes() as u64).sum();
-        Usage { memtable_memory, ..self.shelves.usage() }
+        Usage { memtable_memory, ..self.epoch_tables.usage() }
     }
 
     /// Adds the engine's counters and gauges.

@@ -135,7 +135,12 @@ impl Engine {
             }
             start = all.end;
         }
-        Search { layout: self.shelves.layout(&self.current.stages).clone(), reader: self.reader(), queries, findings }
+        Search {
+            layout: self.epoch_tables.layout(&self.current.stages).clone(),
+            reader: self.reader(),
+            queries,
+            findings,
+        }
     }
 
     /// Takes in a search. Look-ups that it did not get to are unavailable.

@@ -1,10 +1,10 @@
 //! The work that may block. A task owns all that it needs, and touches nothing of the engine's.
 
+use super::epoch_tables::Owned;
 use super::listing::Listing;
 use super::plan::Merge;
 use super::planner::{Plan, Planner};
 use super::recheck::{Healed, recheck};
-use super::shelves::Owned;
 use crate::epochs::Stages;
 use crate::error::changed_in_memory;
 use crate::folder::Folder;
@@ -171,17 +171,17 @@ impl Scribe<'_> {
             }
             io::Result::Ok(())
         };
-        let mut shelves = memtable::sort(segments);
-        for rows in shelves.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
+        let mut epoch_tables = memtable::sort(segments);
+        for rows in epoch_tables.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
             write(rows.place, std::slice::from_ref(rows))?;
         }
         // This comes after the writes, so that it covers all the time for which the records had no other checksum.
-        if shelves.iter().map(Rows::sum).sum::<RecordSum>() != sum {
+        if epoch_tables.iter().map(Rows::sum).sum::<RecordSum>() != sum {
             return Err(changed_in_memory());
         }
-        shelves.retain(|rows| stages.wants_locating(rows.place));
-        shelves.iter_mut().for_each(Rows::locate);
-        write(Place::Locator, &shelves)?;
+        epoch_tables.retain(|rows| stages.wants_locating(rows.place));
+        epoch_tables.iter_mut().for_each(Rows::locate);
+        write(Place::Locator, &epoch_tables)?;
         Ok(runs)
     }
 

@@ -1,10 +1,10 @@
 //! Hands out tasks and takes in their results.
 
+use super::epoch_tables::Owned;
 use super::listing::Listing;
 use super::part::Part;
 use super::plan::Merge;
 use super::planner::{MergeClass, Plan, Planner};
-use super::shelves::Owned;
 use super::task::{Done, Litter, Outcome, Task, Work};
 use super::{Engine, Pending};
 use crate::format::{Filter, NewRun, Run, RunId};
@@ -111,7 +111,7 @@ impl Engine {
     }
 
     fn report_worn(&mut self, id: RunId) {
-        self.upkeep.worn.retain(|id| self.shelves.run(*id).is_some());
+        self.upkeep.worn.retain(|id| self.epoch_tables.run(*id).is_some());
         if self.upkeep.worn.insert(id) {
             tracing::error!(
                 file = id.file_name(),
@@ -126,7 +126,7 @@ impl Engine {
         // A plan that was made meanwhile did not know that it would take memory.
         self.upkeep.is_stale |= self.upkeep.to_load.is_empty();
         match result {
-            Ok(filter) => self.upkeep.litter.filters.extend(self.shelves.set_filter(id, Some(filter.into()))),
+            Ok(filter) => self.upkeep.litter.filters.extend(self.epoch_tables.set_filter(id, Some(filter.into()))),
             Err(damage) => self.report_damage(damage),
         }
     }
@@ -138,20 +138,20 @@ impl Engine {
         match result {
             Ok(new) => {
                 let is_located =
-                    place.shelf().is_some() && merging.inputs.iter().all(|id| self.shelves.is_located(*id));
+                    place.epoch_table().is_some() && merging.inputs.iter().all(|id| self.epoch_tables.is_located(*id));
                 for (run, slots) in inputs {
                     if *place == Place::Locator && run.summary.place != Place::Locator {
-                        self.shelves.set_located(run.id(), merging.emptied.is_empty());
+                        self.epoch_tables.set_located(run.id(), merging.emptied.is_empty());
                     } else {
                         let merged = SlotSet::from(*slots).without(&merging.emptied);
-                        merged.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, run.id()));
+                        merged.stretches().iter().for_each(|slots| self.epoch_tables.cut_run(*slots, run.id()));
                     }
                 }
                 let id = new.as_ref().map(|new| new.run.id());
                 self.add_runs(new.map(|new| (new, is_located)), merging.written);
                 self.cut_unkept();
                 if let Some(id) = id {
-                    merging.emptied.stretches().iter().for_each(|slots| self.shelves.cut_run(*slots, id));
+                    merging.emptied.stretches().iter().for_each(|slots| self.epoch_tables.cut_run(*slots, id));
                 }
             }
             Err(damage) => self.report_damage(damage),
@@ -176,7 +176,7 @@ impl Engine {
             self.upkeep.litter.memtables.push(pending.memtable);
         }
         for (_, repair) in self.repairs.extract_if(.., |(since, _)| *since <= checkpoint) {
-            self.shelves.cut_run(repair.slots, repair.run);
+            self.epoch_tables.cut_run(repair.slots, repair.run);
         }
         self.add_runs(runs, written.unwrap_or(Positions::ALL));
         self.cut_unkept();
@@ -188,8 +188,8 @@ impl Engine {
         for (new, is_located) in runs {
             let id = new.run.id();
             self.counters.bytes_written += new.run.disk_bytes();
-            self.shelves.add(new, 0, written);
-            self.shelves.set_located(id, is_located);
+            self.epoch_tables.add(new, 0, written);
+            self.epoch_tables.set_located(id, is_located);
         }
         (self.upkeep.is_stale, self.upkeep.is_unsaved) = (true, true);
     }
@@ -198,24 +198,24 @@ impl Engine {
     fn cut_unkept(&mut self) {
         let is_flushed = |part: &Part| part.since <= self.flushed_number;
         for slots in SlotSet::from(Slots::ALL).without(&self.flushed.held).stretches() {
-            self.shelves.cut(*slots, |_| true, is_flushed);
-            self.shelves.cut_withdrawn(*slots);
+            self.epoch_tables.cut(*slots, |_| true, is_flushed);
+            self.epoch_tables.cut_withdrawn(*slots);
         }
-        self.shelves.cut(Slots::ALL, |place| self.flushed.stages.destiny(place).is_none(), is_flushed);
+        self.epoch_tables.cut(Slots::ALL, |place| self.flushed.stages.destiny(place).is_none(), is_flushed);
     }
 
     fn next_save(&mut self) -> Option<Work> {
         if self.upkeep.saving.is_some() || !std::mem::take(&mut self.upkeep.is_unsaved) {
             return None;
         }
-        let (dead, idle_filters) = self.shelves.take_dead();
+        let (dead, idle_filters) = self.epoch_tables.take_dead();
         self.upkeep.litter.filters.extend(idle_filters);
         self.upkeep.saving = Some(dead);
         Some(Work::Save(Listing {
             checkpoint: self.flushed_number,
             settled: self.flushed.clone(),
-            layout: self.shelves.layout(&self.current.stages).clone(),
-            withdrawn: self.shelves.withdrawn().clone(),
+            layout: self.epoch_tables.layout(&self.current.stages).clone(),
+            withdrawn: self.epoch_tables.withdrawn().clone(),
             next_run: self.folder.next_run(),
             first_packed: self.first_packed,
         }))
@@ -239,11 +239,11 @@ impl Engine {
             return None;
         }
         let Upkeep { scrubbed, scrub_end, .. } = &mut self.upkeep;
-        if self.shelves.stretches_after(*scrubbed, *scrub_end).next().is_none() {
+        if self.epoch_tables.stretches_after(*scrubbed, *scrub_end).next().is_none() {
             (*scrubbed, *scrub_end) = (None, self.folder.next_run());
         }
         let (mut stretches, mut bytes) = (Vec::new(), 0);
-        for (owned, slots) in self.shelves.stretches_after(*scrubbed, *scrub_end) {
+        for (owned, slots) in self.epoch_tables.stretches_after(*scrubbed, *scrub_end) {
             let (id, last) = (owned.run.id(), slots.prefixes().1);
             bytes += owned.run.bytes_in(slots).max(self.config.scrub_bytes / SCRUB_PARTS_MAX);
             if bytes > self.config.scrub_bytes && !stretches.is_empty() {
@@ -270,8 +270,8 @@ impl Engine {
     pub(super) fn planner(&mut self) -> Planner {
         Planner {
             config: self.config,
-            layout: self.shelves.layout(&self.current.stages).clone(),
-            withdrawn: self.shelves.withdrawn().clone(),
+            layout: self.epoch_tables.layout(&self.current.stages).clone(),
+            withdrawn: self.epoch_tables.withdrawn().clone(),
             flushed: self.flushed.clone(),
             flushed_number: self.flushed_number,
             fences: self.fences.clone(),
@@ -287,7 +287,7 @@ impl Engine {
     fn follow(&mut self, Plan { depth, merges, to_load, to_drop }: Plan) {
         (self.upkeep.is_planning, self.upkeep.depth, self.upkeep.to_load) = (false, depth, to_load);
         self.counters.plans += 1;
-        self.upkeep.litter.filters.extend(to_drop.into_iter().filter_map(|id| self.shelves.set_filter(id, None)));
+        self.upkeep.litter.filters.extend(to_drop.into_iter().filter_map(|id| self.epoch_tables.set_filter(id, None)));
         for (merge, class) in merges {
             self.upkeep.is_stale |= self.begin_merge(merge, class).is_none();
         }
@@ -298,7 +298,7 @@ impl Engine {
         let stages = self.flushed.stages.clone();
         let part_of = |(run, slots): &(Arc<Run>, Slots)| {
             let is_whole = |part: &&Part| part.slots.overlap(*slots) == Some(*slots);
-            self.shelves.parts_of(run.id()).find(is_whole).filter(|_| !self.is_damaged(run.id()))
+            self.epoch_tables.parts_of(run.id()).find(is_whole).filter(|_| !self.is_damaged(run.id()))
         };
         let parts: Vec<_> = merge.inputs.iter().map(part_of).collect::<Option<_>>()?;
         stages.destiny(merge.place).filter(|place| *place == merge.place)?;
@@ -307,7 +307,7 @@ impl Engine {
         // The largest run of tombstones would never get the memory for a filter.
         let is_input = |part: &Part| inputs.contains(&part.run.id());
         let is_largest =
-            merge.place == Place::Tombstones && self.shelves.parts_over(merge.place, merge.slots).all(is_input);
+            merge.place == Place::Tombstones && self.epoch_tables.parts_over(merge.place, merge.slots).all(is_input);
         let filter_bits = stages.filter_bits(merge.place).filter(|_| !is_largest);
         self.upkeep.merges.push(Merging { class, inputs, written, emptied: SlotSet::default() });
         self.upkeep.planned.push(Work::Merge { merge, is_urgent: class.is_urgent, stages, filter_bits });
@@ -317,8 +317,10 @@ impl Engine {
     fn next_filter(&mut self) -> Option<Work> {
         while self.upkeep.loading.len() < FILTER_LOADS_MAX {
             let id = self.upkeep.to_load.pop()?;
-            if !self.upkeep.loading.contains(&id) && self.shelves.run(id).is_some_and(|owned| owned.filter.is_none()) {
-                let (run, slots) = self.shelves.extent_of(id)?;
+            if !self.upkeep.loading.contains(&id)
+                && self.epoch_tables.run(id).is_some_and(|owned| owned.filter.is_none())
+            {
+                let (run, slots) = self.epoch_tables.extent_of(id)?;
                 self.upkeep.loading.push(id);
                 return Some(Work::LoadFilter { run, slots });
             }

@@ -1,6 +1,6 @@
 //! How much the engine holds.
 
-use super::shelves::Owned;
+use super::epoch_tables::Owned;
 use crate::rows::Place;
 
 /// What the engine holds, in bytes unless it says otherwise.
@@ -38,7 +38,7 @@ impl Usage {
     pub(super) fn count(&mut self, Owned { run, filter }: &Owned, operation: fn(u64, u64) -> u64) {
         let (change, rows) = (|total: &mut u64, by| *total = operation(*total, by), run.summary.rows);
         let disk = match run.summary.place {
-            Place::Shelf(_) => {
+            Place::EpochTable(_) => {
                 change(&mut self.records, rows);
                 change(&mut self.filtered_records, filter.as_ref().map_or(0, |_| rows));
                 &mut self.record_disk

@@ -27,7 +27,7 @@ pub(crate) struct Pattern {
 impl Pattern {
     #[inline]
     pub fn of_row(place: Place, row: &[u8]) -> Self {
-        if place.shelf().is_none() { Self::of_prefix(row) } else { Self::of(row) }
+        if place.epoch_table().is_none() { Self::of_prefix(row) } else { Self::of(row) }
     }
 
     /// The locator and tombstones keep only a prefix of each key, which has too few bits to use as they are.

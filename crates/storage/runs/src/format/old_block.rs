@@ -6,7 +6,7 @@ use crate::witnesses::Witnesses;
 
 /// Adds to the empty `rows` the `count` that `body` holds, unless it is malformed.
 pub(super) fn decode(mut body: &[u8], count: usize, rows: &mut Rows) -> Option<()> {
-    if rows.place.shelf().is_some() {
+    if rows.place.epoch_table().is_some() {
         rows.bytes.extend_from_slice(body.split_off(..count * rows.place.row_bytes())?);
         rows.witnesses = Witnesses::read(&mut body, count).ok()?;
         return Some(());

@@ -19,7 +19,7 @@ const HEAD_BYTES: usize = PREFIX_BYTES + size_of::<u32>() + 3;
 #[inline]
 fn number_at(place: Place) -> Range<usize> {
     match place {
-        Place::Shelf(_) => Key::BYTES..Key::BYTES + 1,
+        Place::EpochTable(_) => Key::BYTES..Key::BYTES + 1,
         Place::Tombstones => TOMBSTONE_BYTES..TOMBSTONE_BYTES,
         Place::Locator => PREFIX_BYTES..TOMBSTONE_BYTES,
     }
@@ -28,7 +28,7 @@ fn number_at(place: Place) -> Range<usize> {
 #[inline]
 fn number(place: Place, row: Row) -> u32 {
     match place {
-        Place::Shelf(_) => row.bytes[Key::BYTES].into(),
+        Place::EpochTable(_) => row.bytes[Key::BYTES].into(),
         Place::Tombstones => 0,
         Place::Locator => row.located_epoch(),
     }
@@ -261,10 +261,11 @@ mod tests {
     use super::*;
     use proptest::collection::vec;
     use proptest::prelude::*;
-    use tallow_protocol::{Shelf, Table};
+    use tallow_protocol::{EpochTable, Table};
 
     fn places() -> impl Strategy<Value = Place> {
-        let [serials, outputs] = [Table::Serials, Table::Outputs].map(|table| Place::Shelf(Shelf { epoch: 1, table }));
+        let [serials, outputs] =
+            [Table::Serials, Table::Outputs].map(|table| Place::EpochTable(EpochTable { epoch: 1, table }));
         proptest::sample::select(vec![serials, outputs, Place::Tombstones, Place::Locator])
     }
 

@@ -66,7 +66,7 @@ impl RunWriter {
 
     /// Has it fail if a record changes between [`RunWriter::push`] and the checksum of its block.
     pub fn check_blocks(&mut self) {
-        self.check = self.place.shelf().map(|_| (RecordSum::default(), Rows::new(self.place)));
+        self.check = self.place.epoch_table().map(|_| (RecordSum::default(), Rows::new(self.place)));
     }
 
     pub fn id(&self) -> RunId {

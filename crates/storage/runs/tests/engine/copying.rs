@@ -213,7 +213,11 @@ fn runs_that_lie_side_by_side_are_joined() {
         rig.engine.adopt(import);
     }
     rig.save();
-    assert_eq!(rig.engine.usage().runs, 3 * 2 * 2, "one for each shelf, on each side of the slots that are not held");
+    assert_eq!(
+        rig.engine.usage().runs,
+        3 * 2 * 2,
+        "one for each epoch table, on each side of the slots that are not held"
+    );
     rig.model = source.model;
     [LOW, fourth].into_iter().for_each(|slots| rig.check(slots));
 }

@@ -6,7 +6,7 @@ use proptest::sample::Index;
 use tallow_protocol::{EpochState, Slots, Table};
 use tallow_runs::{Config, Engine, Error};
 
-/// Open, closed and archived shelves.
+/// Open, closed and archived epoch tables.
 fn stocked(seed: u64) -> Rig {
     let mut rig = Rig::new(seed, Config::tiny());
     (1..=3).for_each(|epoch| rig.fill(epoch, u64::from(epoch) * 40..u64::from(epoch) * 40 + 60));
@@ -65,7 +65,7 @@ fn flipped_bits_are_found_and_repaired() {
 
 /// disks-4: the two repairs were joined into one run, which lay on top of all the sound records between them.
 #[test]
-fn two_bad_blocks_of_a_closed_shelf_cost_no_rewrite_of_what_lies_between() {
+fn two_bad_blocks_of_a_closed_epoch_table_cost_no_rewrite_of_what_lies_between() {
     let config = Config { open_threads: 1, ..Config::default() };
     let mut peer = Rig::new(1, config);
     peer.fill(1, 0..20_000);

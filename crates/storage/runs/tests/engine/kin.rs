@@ -20,7 +20,7 @@ fn kin_are_found_in_order_across_runs_and_memtables() {
         (0..100).for_each(|family| bytes.into_iter().for_each(|byte| rig.insert(record(family, byte))));
     }
     for family in 0..101 {
-        let (scope, mut next, mut found) = (Scope::Kin(record(0, 0).shelf()), Some(key(family, 0)), Vec::new());
+        let (scope, mut next, mut found) = (Scope::Kin(record(0, 0).epoch_table()), Some(key(family, 0)), Vec::new());
         while let Some(Answer::Found(record)) = next.map(|key| rig.lookup(Lookup { key, scope })) {
             found.push(record.key.0[Key::BYTES - 1]);
             next = record.key.next_kin();

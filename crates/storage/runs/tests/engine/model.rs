@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, EpochState, Key, Kind, Record, Shelf, Slots, Table, Totals, fixture};
+use tallow_protocol::{EpochNumber, EpochState, EpochTable, Key, Kind, Record, Slots, Table, Totals, fixture};
 
 #[derive(Clone, Debug, Default)]
 pub struct Model {
-    pub records: BTreeMap<(Key, Shelf), Record>,
+    pub records: BTreeMap<(Key, EpochTable), Record>,
     pub stages: BTreeMap<EpochNumber, EpochState>,
 }
 
@@ -22,13 +22,13 @@ impl Model {
             if found { Answer::Tombstone } else { otherwise }
         };
         match scope {
-            Scope::Shelf(shelf) if !self.is_archived(shelf.epoch) => {
-                self.records.get(&(key, shelf)).cloned().map(Box::new).map_or(Answer::Absent, Answer::Found)
+            Scope::EpochTable(epoch_table) if !self.is_archived(epoch_table.epoch) => {
+                self.records.get(&(key, epoch_table)).cloned().map(Box::new).map_or(Answer::Absent, Answer::Found)
             }
-            Scope::Shelf(Shelf { table: Table::Outputs, .. }) => Answer::Archived,
-            Scope::Shelf(_) => tombstone_or(Answer::Archived),
-            Scope::Kin(shelf) => {
-                let kin = self.records.values().find(|it| it.shelf() == shelf && it.key.is_kin_from(&key));
+            Scope::EpochTable(EpochTable { table: Table::Outputs, .. }) => Answer::Archived,
+            Scope::EpochTable(_) => tombstone_or(Answer::Archived),
+            Scope::Kin(epoch_table) => {
+                let kin = self.records.values().find(|it| it.epoch_table() == epoch_table && it.key.is_kin_from(&key));
                 kin.cloned().map(Box::new).map_or(Answer::Absent, Answer::Found)
             }
             Scope::AllSerials => match serials().rfind(|record| record.key == key && !self.is_archived(record.epoch)) {
@@ -61,7 +61,7 @@ pub fn key(n: u64) -> Key {
     key
 }
 
-/// The record that the `n`th key has on a shelf, if it has one there.
+/// The record that the `n`th key has on an epoch table, if it has one there.
 pub fn record(epoch: EpochNumber, table: Table, n: u64) -> Record {
     let mut random = fastrand::Rng::with_seed(n << 16 | u64::from(epoch));
     let kind = match table {

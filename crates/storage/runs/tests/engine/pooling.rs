@@ -35,9 +35,9 @@ fn rival(n: u64, history: u8) -> Record {
 }
 
 fn expect_unless_taken(rig: &mut Rig, record: &Record) {
-    let held = rig.model.records.entry((record.key, record.shelf())).or_insert(record.clone());
+    let held = rig.model.records.entry((record.key, record.epoch_table())).or_insert(record.clone());
     let displaced = tallow_protocol::displaced::rival(held, record.spend.unwrap());
-    rig.model.records.extend(displaced.map(|it| ((it.key, it.shelf()), it)));
+    rig.model.records.extend(displaced.map(|it| ((it.key, it.epoch_table()), it)));
 }
 
 /// pool-1
@@ -94,7 +94,8 @@ fn a_displaced_spend_is_known_whichever_spend_holds_its_coin() {
         pool(&mut rigs[next], Slots::ALL, &donor, &[]);
     }
     let pooled = rigs[2].engine.snapshot();
-    let is_found = |it: Record| pooled.find(&Lookup { key: it.key, scope: Scope::Shelf(it.shelf()) }).unwrap() == [it];
+    let is_found =
+        |it: Record| pooled.find(&Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) }).unwrap() == [it];
     let is_known =
         |history| tallow_protocol::displaced::rival(&rival(7, 2), rival(7, history).spend.unwrap()).any(is_found);
     assert_eq!([0, 1, 3].map(is_known), [true, true, false]);
@@ -112,7 +113,7 @@ fn a_recovery_finds_a_twin_whose_keyset_is_archived() {
             let key = model::record(1, Table::Serials, n).key;
             rig.engine.snapshot().find(&Lookup { key, scope: Scope::AllSerials }).unwrap()
         };
-        assert_eq!(Vec::from_iter(find(7).iter().map(|it| it.shelf().table)), [Table::Serials]);
+        assert_eq!(Vec::from_iter(find(7).iter().map(|it| it.epoch_table().table)), [Table::Serials]);
         assert_eq!(find(6000), []);
         rig.save();
     }

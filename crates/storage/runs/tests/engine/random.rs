@@ -6,7 +6,7 @@ use crate::model::{self, Model};
 use crate::rig::{self, Rig};
 use proptest::prelude::*;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Record, Shelf, Slots, Table};
+use tallow_protocol::{EpochState, EpochTable, Record, Slots, Table};
 use tallow_runs::{ColdRead, Config, Error, Probe, Snapshot};
 
 const RANGES: [Slots; 4] = [
@@ -60,10 +60,10 @@ impl History {
     fn random_lookup(&mut self) -> Lookup {
         let random = &mut self.subject.random;
         let table = if random.bool() { Table::Serials } else { Table::Outputs };
-        let shelf = Shelf { epoch: random.u32(0..=EPOCHS), table };
+        let epoch_table = EpochTable { epoch: random.u32(0..=EPOCHS), table };
         Lookup {
             key: model::key(random.u64(..300)),
-            scope: if random.bool() { Scope::Shelf(shelf) } else { Scope::AllSerials },
+            scope: if random.bool() { Scope::EpochTable(epoch_table) } else { Scope::AllSerials },
         }
     }
 
@@ -158,7 +158,7 @@ impl History {
         for entry in &self.log[..note.0] {
             match entry {
                 Entry::Record(record) => {
-                    _ = self.subject.model.records.insert((record.key, record.shelf()), record.clone())
+                    _ = self.subject.model.records.insert((record.key, record.epoch_table()), record.clone())
                 }
                 Entry::Stage(epoch, state) => _ = self.subject.model.stages.insert(*epoch, *state),
             }

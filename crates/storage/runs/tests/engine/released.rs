@@ -15,7 +15,7 @@ fn contents() -> Model {
     let records =
         keys.flat_map(|(epoch, n)| [Table::Serials, Table::Outputs].map(|table| model::record(epoch, table, n)));
     let untagged = |it: Record| Record { witness: it.witness.filter(|_| it.spend.is_some()), ..it };
-    let records = records.map(untagged).map(|record| ((record.key, record.shelf()), record)).collect();
+    let records = records.map(untagged).map(|record| ((record.key, record.epoch_table()), record)).collect();
     Model { records, stages: [(1, EpochState::Archived), (2, EpochState::Expired)].into() }
 }
 

@@ -37,7 +37,7 @@ impl Rig {
     }
 
     pub fn insert(&mut self, record: Record) {
-        self.model.records.insert((record.key, record.shelf()), record.clone());
+        self.model.records.insert((record.key, record.epoch_table()), record.clone());
         self.engine.insert(record);
     }
 
@@ -102,7 +102,9 @@ impl Rig {
     /// Looks up every record in `slots` both ways, and returns how many answers were unavailable. None may be wrong.
     pub fn check_records(&mut self, slots: Slots) -> usize {
         let records = self.model.records.keys().filter(|(key, _)| slots.contains(key));
-        let both = |&(key, shelf)| [Scope::Shelf(shelf), Scope::AllSerials].map(|scope| Lookup { key, scope });
+        let both = |&(key, epoch_table)| {
+            [Scope::EpochTable(epoch_table), Scope::AllSerials].map(|scope| Lookup { key, scope })
+        };
         let lookups: Vec<_> = records.flat_map(both).collect();
         let is_unavailable = |lookup: &Lookup| {
             let answer = self.lookup(*lookup);

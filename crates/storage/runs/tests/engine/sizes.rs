@@ -4,7 +4,7 @@ use crate::model;
 use crate::rig::Rig;
 use std::ops::Range;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Job, Pool, Record, Shelf, Slots, Table, fixture};
+use tallow_protocol::{EpochState, EpochTable, Job, Pool, Record, Slots, Table, fixture};
 use tallow_runs::{Config, Cursor};
 
 fn config() -> Config {
@@ -33,7 +33,7 @@ fn reads(rig: &mut Rig, scope: Scope) -> f64 {
 }
 
 fn serials(epoch: u32) -> Scope {
-    Scope::Shelf(Shelf { epoch, table: Table::Serials })
+    Scope::EpochTable(EpochTable { epoch, table: Table::Serials })
 }
 
 #[test]
@@ -104,7 +104,7 @@ fn filters_go_first_from_expired_epochs_then_from_the_oldest_retired() {
         }
     }
     assert_eq!(lost, [3, 1, 2, 4]);
-    assert!(reads(&mut rig, serials(3)) <= 1.0, "a closed shelf is one run deep");
+    assert!(reads(&mut rig, serials(3)) <= 1.0, "a closed epoch table is one run deep");
 }
 
 /// scan-4
@@ -114,7 +114,7 @@ fn a_search_of_a_retired_epoch_for_unsigned_outputs_seldom_reads_the_disk() {
     pay(&mut rig, 1, 0..10_000);
     rig.advance(1, EpochState::Retired);
     rig.save();
-    let reads = reads(&mut rig, Scope::Shelf(Shelf { epoch: 1, table: Table::Outputs }));
+    let reads = reads(&mut rig, Scope::EpochTable(EpochTable { epoch: 1, table: Table::Outputs }));
     assert!(reads < 0.05, "{reads} reads for each");
 }
 
@@ -126,7 +126,7 @@ fn small_runs_keep_their_filters_when_even_an_issuing_epochs_do_not_fit() {
     for memory_bytes in (1_900_000..2_000_000).step_by(2000) {
         rig.config.memory_bytes = memory_bytes;
         rig.reopen().unwrap();
-        // Each shelf has one large run in any slot, and the filters of all the others take under 8,000 bytes.
+        // Each epoch table has one large run in any slot, and the filters of all the others take under 8,000 bytes.
         if (8000..70_000).contains(&rig.engine.usage().filter_memory) {
             let reads = reads(&mut rig, serials(1));
             assert!(reads < 1.05, "{reads} reads with {:?}", rig.engine.usage());

@@ -29,12 +29,12 @@ impl Verdict {
             // The lead's ledger has applied its own payout steps, and the payouts of other logs become doubtful.
             let mut repair = Claim { spend: claim.spend, provisos, ..Claim::blank() };
             for write in claim.writes.iter().filter_map(|write| place(write, claim, is_counted)) {
-                let stored = self.stored.get(&(write.key, write.shelf()));
+                let stored = self.stored.get(&(write.key, write.epoch_table()));
                 // The first record of a key stands, and another spend's differs at least in its tag.
                 let alone =
                     Claim { spend: claim.spend, writes: [write.clone()].into_iter().collect(), payout: None, provisos };
                 let is_own = stored.is_none_or(|record| alone.into_records().eq([record.clone()]));
-                if is_own && taken.insert((write.key, write.shelf())) {
+                if is_own && taken.insert((write.key, write.epoch_table())) {
                     if is_counted || stored.is_some() {
                         adoption.rewritten.entry(write.epoch).or_default().add(write.kind, write.denomination);
                     }

@@ -7,7 +7,7 @@ use crate::work::{Decoded, Raw};
 use tallow_cashu::{BlindedMessage, Code, RestoreRequest, RestoreResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Shelf, Table};
+use tallow_protocol::{EpochNumber, EpochTable, Table};
 
 #[derive(Default)]
 pub(in crate::task) struct Restore {
@@ -31,7 +31,7 @@ impl Restore {
                 self.points = on_curve(decoded)?.into_vec();
                 let lookup = |(b, &epoch): (&Decoded, _)| Lookup {
                     key: b.key,
-                    scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }),
+                    scope: Scope::EpochTable(EpochTable { epoch, table: Table::Outputs }),
                 };
                 let need;
                 (self.survey, need) =

@@ -7,7 +7,7 @@ use tallow_cashu::limits::SALE_NAMES_MAX;
 use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Kind, Shelf, Table, Timestamp, Write};
+use tallow_protocol::{EpochNumber, EpochTable, Kind, Table, Timestamp, Write};
 
 pub(in crate::task) fn check_names(deal: Deal) -> Result<(), Refusal> {
     let Some(names) = deal.sale() else { return Ok(()) };
@@ -42,7 +42,7 @@ pub(in crate::task) fn past_lookups(sale: &Sale, known: &Known) -> impl Iterator
 
 fn lookup_of(sale: &Sale, known: &Known) -> impl Fn(EpochNumber) -> Lookup + use<> {
     let key = known.secrets.sale_key(&sale.name);
-    move |epoch| Lookup { key, scope: Scope::Shelf(Shelf { epoch, table: Table::Outputs }) }
+    move |epoch| Lookup { key, scope: Scope::EpochTable(EpochTable { epoch, table: Table::Outputs }) }
 }
 
 /// Whether these answers, of which the last few are to [`past_lookups`], leave every key free.

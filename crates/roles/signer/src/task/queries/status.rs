@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use tallow_cashu::{Code, Hex, Point, Receipt, Spent, StatusRequest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, EpochState, Key, Record, Shelf, Table, redeemed_keyset, redemptions_of, witness};
+use tallow_protocol::{
+    EpochNumber, EpochState, EpochTable, Key, Record, Table, redeemed_keyset, redemptions_of, witness,
+};
 
 pub(in crate::task) struct Status {
     /// Whether the serials that have no record are known to be on the curve.
@@ -29,7 +31,7 @@ impl Status {
         within_limit(request.ys.len(), Code::TooManyInputs, "serials")?;
         let keyset = request.keyset.as_ref().map(|id| known.epoch_of(id)).transpose()?;
         let redemptions = keyset.filter(|keyset| has_expired(*keyset, known)).map(redemptions_of);
-        let serials = |epoch| Scope::Shelf(Shelf { epoch, table: Table::Serials });
+        let serials = |epoch| Scope::EpochTable(EpochTable { epoch, table: Table::Serials });
         let lookups_in = |scope| {
             request.ys.iter().map(move |y| Lookup { key: known.secrets.key_of_encoding(Table::Serials, y), scope })
         };

@@ -19,7 +19,7 @@ use tallow_cashu::treasury::PasswordSource;
 use tallow_cashu::{BlindedMessage, Code, Denomination, Point, SpendId, fee};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{CHANGE, Claim, EpochNumber, EpochState, Kind, Position, Shelf, TABS, Table, Write};
+use tallow_protocol::{CHANGE, Claim, EpochNumber, EpochState, EpochTable, Kind, Position, TABS, Table, Write};
 
 /// Comes before a [`Recorded`]. Release 0.5.0 recorded only the ranks, as 16-bit numbers, and none is this high.
 const MARKER: [u8; 2] = [0xff; 2];
@@ -84,8 +84,8 @@ impl ChangeRecord {
     pub fn look_up(&mut self, claim: &Claim, found_by: Position, known: &Known) -> Need {
         // One copy tells of all, unless a recovery has lost some.
         let copies = claim.writes.iter().rev().filter(|it| is_copy(it)).cloned();
-        let shelf = Shelf { epoch: CHANGE, table: Table::Serials };
-        let former = Lookup { key: known.secrets.change_key(&claim.spend), scope: Scope::Shelf(shelf) };
+        let epoch_table = EpochTable { epoch: CHANGE, table: Table::Serials };
+        let former = Lookup { key: known.secrets.change_key(&claim.spend), scope: Scope::EpochTable(epoch_table) };
         let (survey, need) = Survey::start(deal::telling(copies, known).chain([former]).collect(), Some(found_by));
         (self.paid, self.retry) = (Vec::new(), Some(Retry::ChangeRecord(survey, claim.spend)));
         if let Holder::Key(_) = self.holder {
@@ -148,7 +148,7 @@ impl ChangeRecord {
         }
         let lookup = |&index: &usize| Lookup {
             key: blanks[index].key,
-            scope: Scope::Shelf(Shelf { epoch: self.epochs[index], table: Table::Outputs }),
+            scope: Scope::EpochTable(EpochTable { epoch: self.epochs[index], table: Table::Outputs }),
         };
         let (survey, need) = survey.follow(indexes.iter().map(lookup).collect());
         self.retry = Some(Retry::Outputs(survey, indexes));

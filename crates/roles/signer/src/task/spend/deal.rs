@@ -70,7 +70,7 @@ pub(in crate::task) fn telling(writes: impl Iterator<Item = Write>, known: &Know
 }
 
 pub(in crate::task) fn lookup(write: &Write) -> Lookup {
-    Lookup { key: write.key, scope: Scope::Shelf(write.shelf()) }
+    Lookup { key: write.key, scope: Scope::EpochTable(write.epoch_table()) }
 }
 
 /// Whether no other rising list of as many powers of two has the same sum.

@@ -351,7 +351,7 @@ impl Spend {
                 return Ok(self.read(reading.found_by, deal, setting));
             }
             let marks = records.flat_map(|held| displaced::rival(held, self.claim.spend));
-            let lookups = marks.map(|it| Lookup { key: it.key, scope: Scope::Shelf(it.shelf()) });
+            let lookups = marks.map(|it| Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) });
             let (survey, need) = Survey::start(lookups.collect(), Some(reading.found_by));
             self.displacement = Some(survey.into());
             return Ok(need);

@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::{Backing, SpendId};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, Shelf, Table, Write, voucher};
+use tallow_protocol::{EpochNumber, EpochTable, Table, Write, voucher};
 
 pub(in crate::task) struct Recoup {
     /// The inputs that have a factor, by index.
@@ -62,7 +62,7 @@ impl Recoup {
     pub fn lookups(&self) -> impl ExactSizeIterator<Item = Lookup> {
         self.origins.iter().zip(&self.coins).map(|(origin, (_, name))| Lookup {
             key: origin.key,
-            scope: Scope::Shelf(Shelf { epoch: name.epoch, table: Table::Outputs }),
+            scope: Scope::EpochTable(EpochTable { epoch: name.epoch, table: Table::Outputs }),
         })
     }
 

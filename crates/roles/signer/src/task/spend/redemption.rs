@@ -12,7 +12,7 @@ use tallow_cashu::treasury::{self as api, ExpiredKeyset, ExpiredKeysets};
 use tallow_cashu::{Backing, Code, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, EpochState, Shelf, Table, View, Write, redeemed_keyset, redemptions_of};
+use tallow_protocol::{Claim, EpochState, EpochTable, Table, View, Write, redeemed_keyset, redemptions_of};
 
 /// A note is no coin, and a blinding factor serves only a revoked keyset.
 pub(in crate::task) fn check_inputs(deal: Deal) -> Result<(), Refusal> {
@@ -36,7 +36,7 @@ pub(in crate::task) fn coin_count(deal: Deal) -> usize {
 pub(in crate::task) fn lookups(deal: Deal, claim: &Claim) -> impl Iterator<Item = Lookup> {
     claim.writes[..coin_count(deal)].iter().map(|write| {
         let epoch = redeemed_keyset(write.epoch).expect("the inputs are filed as redeemed");
-        Lookup { key: write.key, scope: Scope::Shelf(Shelf { epoch, table: Table::Serials }) }
+        Lookup { key: write.key, scope: Scope::EpochTable(EpochTable { epoch, table: Table::Serials }) }
     })
 }
 

@@ -1,7 +1,7 @@
 //! Stores a witness that several coins share only once.
 //!
 //! Under SIG_ALL every coin has the first input's witness. The first coin of each keyset keeps it, and the others keep a
-//! reference to that coin's record, which is on the same shelf and so is archived with theirs. No
+//! reference to that coin's record, which is on the same epoch table and so is archived with theirs. No
 //! [stored witness](tallow_protocol::witness) begins with the byte that begins a reference.
 
 use tallow_protocol::message::read::{Lookup, Scope};
@@ -27,5 +27,5 @@ pub(in crate::task) fn share(inputs: &mut [Write]) {
 /// Where a record's witness is, if the record holds only a reference to it.
 pub(in crate::task) fn holder(record: &Record) -> Option<Lookup> {
     let key = record.witness.as_deref()?.strip_prefix(&[REFERENCE])?.try_into().ok()?;
-    Some(Lookup { key: Key(key), scope: Scope::Shelf(record.shelf()) })
+    Some(Lookup { key: Key(key), scope: Scope::EpochTable(record.epoch_table()) })
 }

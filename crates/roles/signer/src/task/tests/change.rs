@@ -72,12 +72,15 @@ fn a_retry_gets_its_change_after_the_blanks_keyset_is_archived() {
 }
 
 fn retry_with_blanks_archived(rig: &mut Rig) -> Outcome {
-    let is_blank = |shelf: tallow_protocol::Shelf| (shelf.epoch, shelf.table) == (1, tallow_protocol::Table::Outputs);
+    let is_blank = |epoch_table: tallow_protocol::EpochTable| {
+        (epoch_table.epoch, epoch_table.table) == (1, tallow_protocol::Table::Outputs)
+    };
     let (mut task, mut need) = rig.start(melt(rig, 11, &["b", "c", "d"]));
     while let Need::Read(lookups, _) = &need {
         let Progress::Read(mut reading) = rig.read(&need, &[]) else { unreachable!() };
         let answers = lookups.iter().zip(&mut reading.answers);
-        let archived = answers.filter(|(lookup, _)| matches!(lookup.scope, Scope::Shelf(shelf) if is_blank(shelf)));
+        let archived = answers
+            .filter(|(lookup, _)| matches!(lookup.scope, Scope::EpochTable(epoch_table) if is_blank(epoch_table)));
         archived.for_each(|(_, answer)| *answer = Answer::Archived);
         need = rig.give(&mut task, Progress::Read(reading));
     }

@@ -22,10 +22,10 @@ fn count(rig: &Rig, is_it: fn(&Record) -> bool) -> usize {
 
 /// The records in order. Tabs are left out, since a retry writes none while one is left.
 fn sorted(rig: &Rig) -> Vec<Record> {
-    let keys = BTreeSet::from_iter(rig.records.iter().map(|it| (it.key, it.shelf())));
+    let keys = BTreeSet::from_iter(rig.records.iter().map(|it| (it.key, it.epoch_table())));
     assert_eq!(keys.len(), rig.records.len(), "a record is written twice");
     let mut records = Vec::from_iter(rig.records.iter().filter(|it| !is_tab(it)).cloned());
-    records.sort_by_key(|it| (it.key, it.shelf()));
+    records.sort_by_key(|it| (it.key, it.epoch_table()));
     records
 }
 

@@ -152,11 +152,12 @@ impl Rig {
             let kin = self.records.iter().filter(|record| record.key.is_kin_from(&lookup.key));
             return kin.min_by_key(|record| record.key).map_or(Answer::Absent, |it| Answer::Found(it.clone().into()));
         }
-        if matches!(lookup.scope, Scope::Shelf(it) if Some(it.epoch) == self.deleted_sales) {
+        if matches!(lookup.scope, Scope::EpochTable(it) if Some(it.epoch) == self.deleted_sales) {
             return Answer::Archived;
         }
-        let in_scope =
-            |record: &Record| lookup.scope == Scope::AllSerials || lookup.scope == Scope::Shelf(record.shelf());
+        let in_scope = |record: &Record| {
+            lookup.scope == Scope::AllSerials || lookup.scope == Scope::EpochTable(record.epoch_table())
+        };
         let found = self.records.iter().find(|record| record.key == lookup.key && in_scope(record));
         found.cloned().map_or(Answer::Absent, |record| Answer::Found(Box::new(record)))
     }

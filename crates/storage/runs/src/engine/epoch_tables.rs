@@ -1,6 +1,6 @@
 //! Which runs answer for which keys.
 //!
-//! A run's file never changes, but the slots for which it is live can shrink. Merging a stretch of a shelf,
+//! A run's file never changes, but the slots for which it is live can shrink. Merging a stretch of an epoch table,
 //! giving up a range and cutting out a damaged block all only take slots away. A run with none left is deleted.
 
 use super::layout::Layout;
@@ -23,7 +23,7 @@ pub(super) struct Owned {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Shelves {
+pub(super) struct EpochTables {
     layout: Arc<Layout>,
     /// Parts that answer for nothing, and are kept in case no import ever replaces them.
     withdrawn: Arc<Vec<Part>>,
@@ -35,7 +35,7 @@ pub(super) struct Shelves {
     shrunk: BTreeSet<RunId>,
 }
 
-impl Shelves {
+impl EpochTables {
     #[inline]
     pub fn layout(&mut self, stages: &Arc<Stages>) -> &Arc<Layout> {
         if !Arc::ptr_eq(self.layout.stages(), stages) {
