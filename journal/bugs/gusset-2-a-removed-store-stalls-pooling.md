@@ -11,4 +11,4 @@
 
 **Not covered.** By reading, such a store is still the source if it is fuller than every peer. `--without` that store ended the stall above.
 
-**Test.** `a_store_that_the_donor_has_removed_reads_nothing_that_its_peers_can_read`.
+**Test.** `a_store_that_the_input_copy_has_removed_reads_nothing_that_its_peers_can_read`.

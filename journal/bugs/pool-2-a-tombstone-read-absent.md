@@ -4,4 +4,4 @@
 - **Cause.** A tombstone answers only for an archived epoch. A donor had archived one that the chosen history had not.
 - **Fix.** Each epoch takes the latest stage of any donor, archived included.
 - **Cost.** A retry under that epoch is "too old to tell" sooner than the lead's log time would have it.
-- **Test.** `an_epoch_that_any_donor_has_archived_is_archived`.
+- **Test.** `an_epoch_that_any_input_copy_has_archived_is_archived`.

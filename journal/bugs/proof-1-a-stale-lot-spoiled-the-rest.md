@@ -5,4 +5,4 @@
 - **Cause.** What a source had taken was valid for one chosen history only, so it had to be dropped if the choice changed. A store could not tell it from its own withdrawn records.
 - **Fix.** With [pooling](../pooling.md), a source takes only records that hold whichever history leads, and drops none.
 - **Cost.** A store that has pooled serves nothing until a recovery ends.
-- **Tests.** `what_an_interrupted_run_had_a_store_pool_is_kept_though_its_donor_is_gone`, `a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log`.
+- **Tests.** `what_an_interrupted_run_had_a_store_pool_is_kept_though_its_input_copy_is_gone`, `a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log`.

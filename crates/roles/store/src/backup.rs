@@ -1,4 +1,4 @@
-//! The data folder of a store that is not running, as a donor for a recovery.
+//! The data folder of a store that is not running, as an input copy for a recovery.
 //!
 //! A removed store's certificate never counts again. So `tallow recover` reads its files itself, and changes none.
 
@@ -9,7 +9,7 @@ use crate::replica::{Frozen, Replica};
 use std::io;
 use std::sync::Arc;
 use tallow_disk::{Disk, Sidestep, Untouched};
-use tallow_protocol::message::recover::{Donor, Holdings, Parcel};
+use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Fingerprint, Lot, NodeId, Slots};
 use tallow_runs::{Chunk, Cursor, Engine, Error};
@@ -65,7 +65,7 @@ impl Backup {
     }
 }
 
-impl Donor for Backup {
+impl InputCopy for Backup {
     fn node(&self) -> Option<NodeId> {
         Some(self.replica.id())
     }

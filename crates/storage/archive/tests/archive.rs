@@ -5,12 +5,12 @@
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use tallow_archive::{
-    Appended, Archive, ArchiveDonor, Base, Bucket, Chain, Condition, Error, Flaw, Reader, Scrubbed, SimBucket, Tip,
+    Appended, Archive, ArchiveInputCopy, Base, Bucket, Chain, Condition, Error, Flaw, Reader, Scrubbed, SimBucket, Tip,
     TipState,
 };
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
-use tallow_protocol::message::recover::{Donor, Parcel};
+use tallow_protocol::message::recover::{InputCopy, Parcel};
 use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
 use tallow_protocol::{Lot, Route};
 
@@ -115,10 +115,11 @@ impl Bank {
 
     /// The keys that `tallow recover` gets, unless it refuses.
     fn restore(&self, skips_damage: bool) -> Option<BTreeSet<Key>> {
-        let mut donor = ArchiveDonor::open(self.archive.clone(), |call| call(), skips_damage, |_| {}).ok()??;
+        let mut input_copy =
+            ArchiveInputCopy::open(self.archive.clone(), |call| call(), skips_damage, |_| {}).ok()??;
         let (route, slots, head, origins) = (Route::Command, Slots::ALL, Mark::default(), Vec::new());
         let lot = Lot {
-            donor: NodeId(0),
+            input_copy: NodeId(0),
             route,
             slots,
             complete: Default::default(),
@@ -129,7 +130,7 @@ impl Bank {
         };
         let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
         while let Some(cursor) = next.as_deref() {
-            let Parcel { chunks, records, next: following } = donor.read(&lot, cursor)?;
+            let Parcel { chunks, records, next: following } = input_copy.read(&lot, cursor)?;
             keys.extend(chunks.iter().flat_map(|chunk| borsh::from_slice::<Vec<Key>>(chunk).unwrap()));
             keys.extend(records.iter().map(|record| record.key));
             next = following;

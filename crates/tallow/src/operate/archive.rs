@@ -9,9 +9,9 @@ use std::process::ExitCode;
 use std::rc::Rc;
 use std::time::Instant;
 use tallow_admin::{CheckBundles, Evidence, RecoverOptions};
-use tallow_archive::{ArchiveDonor, Error};
+use tallow_archive::{ArchiveInputCopy, Error};
 use tallow_protocol::Slots;
-use tallow_protocol::message::recover::Donor;
+use tallow_protocol::message::recover::InputCopy;
 use tallow_setup::ArchiveAccess;
 
 /// How many damaged objects are named for people.
@@ -125,26 +125,27 @@ impl Trouble {
 }
 
 /// The bank's archive, if it has one. Only a recovery that the logs prove to lose nothing goes on without it unasked.
-pub fn donor(
+pub fn input_copy(
     operator @ Operator { folder, plan, .. }: &Operator,
     options: &RecoverOptions,
     skips_damage: bool,
     trouble: &Trouble,
-) -> Result<Option<Box<dyn Donor>>> {
+) -> Result<Option<Box<dyn InputCopy>>> {
     let open = |access: ArchiveAccess| {
         let (archive, trouble) = (access.open()?, trouble.clone());
         let url = archive.url();
-        let donor = ArchiveDonor::open(
+        let input_copy = ArchiveInputCopy::open(
             archive.clone(),
             |call| _ = std::thread::spawn(call),
             skips_damage,
             move |it| trouble.note(it),
         );
-        let donor = donor.with_context(|| format!("cannot read the archive at {url}"))?;
-        if donor.as_ref().and_then(|it| it.summary().ledger.archive).is_some_and(|named| !archive.is_named(named)) {
+        let input_copy = input_copy.with_context(|| format!("cannot read the archive at {url}"))?;
+        if input_copy.as_ref().and_then(|it| it.summary().ledger.archive).is_some_and(|named| !archive.is_named(named))
+        {
             eprintln!("{}", super::archive_change::UNTOLD);
         }
-        donor.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`, and use the newest copy of vault/"))
+        input_copy.with_context(|| format!("{url} holds nothing that this bank's key opens; check `url` and `key_number`, and use the newest copy of vault/"))
     };
     let is_past_proof = options.accepted_loss.is_some() || options.disks_are_current;
     let opened = match (folder.archive()?, &plan.archive) {
@@ -158,19 +159,19 @@ pub fn donor(
         (Some(access), _) => refuse_other_places(operator, &access, options).map(|()| open(access))?,
     };
     match opened {
-        Ok(donor) => {
+        Ok(input_copy) => {
             // The vault may be another user's.
-            let seen = [Evidence::of_log(&donor.summary().ledger.view)];
+            let seen = [Evidence::of_log(&input_copy.summary().ledger.view)];
             if folder.vault(plan).is_ok_and(|vault| vault.holdings().check_seeds(&seen).is_err()) {
                 trouble.warn(LACKS_SEED.into());
             }
-            if let Some(bound) = donor.loss_bound() {
+            if let Some(bound) = input_copy.loss_bound() {
                 eprintln!(
                     "note: `at_risk` was set, so unless the bucket has gone back, the payments that the archive lacks are \
                      worth at most {bound}"
                 );
             }
-            Ok(Some(Box::new(donor)))
+            Ok(Some(Box::new(input_copy)))
         }
         Err(error) if is_past_proof => {
             bail!(

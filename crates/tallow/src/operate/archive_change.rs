@@ -6,7 +6,7 @@ use super::drift::{Setting, lifts};
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
 use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk};
-use tallow_archive::{Archive, ArchiveDonor};
+use tallow_archive::{Archive, ArchiveInputCopy};
 use tallow_protocol::{Edition, Fingerprint, Generation};
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
 
@@ -52,8 +52,10 @@ impl Without {
 pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
     let Some(planned) = &plan.archive else { return Ok(()) };
     let archive = ArchiveAccess::new(planned, vault)?.open()?;
-    match ArchiveDonor::open(archive, |call| call(), false, |_| {}) {
-        Ok(donor) => donor.iter().for_each(|donor| vault.roster.follow(&donor.summary().ledger.view, false)),
+    match ArchiveInputCopy::open(archive, |call| call(), false, |_| {}) {
+        Ok(input_copy) => {
+            input_copy.iter().for_each(|input_copy| vault.roster.follow(&input_copy.summary().ledger.view, false))
+        }
         Err(error) => eprintln!("warning: the members were not compared with those in the archive: {error}"),
     }
     Ok(())

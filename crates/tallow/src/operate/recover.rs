@@ -12,7 +12,7 @@ use tallow_admin::{
 };
 use tallow_cashu::amount::Typed;
 use tallow_disk::OsDisk;
-use tallow_protocol::message::recover::Donor;
+use tallow_protocol::message::recover::InputCopy;
 use tallow_protocol::{Fingerprint, Role};
 use tallow_runtime::{block_on, identify};
 use tallow_setup::{Kept, PlannedNode};
@@ -118,8 +118,8 @@ pub fn run(options: Options) -> Result<ExitCode> {
         "only vault/ can check the disks against the archive; run this beside admin/ and vault/, or add `--without archive`"
     );
     if archives.is_empty() && !is_named {
-        match archive::donor(&operator, &options, skips_damage, &trouble)? {
-            Some(donor) => recover.add_donor(donor),
+        match archive::input_copy(&operator, &options, skips_damage, &trouble)? {
+            Some(input_copy) => recover.add_input_copy(input_copy),
             // The sequencers may have been too late to say that there is one.
             None if accepted_loss.is_some() || disks_are_current => recover.expect_no_archive(),
             None => {}
@@ -195,7 +195,7 @@ fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[
     }
     for folder in backups {
         let bank = settings.credentials.identity().bank;
-        recover.add_donor(
+        recover.add_input_copy(
             open_backup(folder, backups, bank)
                 .with_context(|| format!("cannot use the backup {}", folder.display()))?,
         );
@@ -217,7 +217,7 @@ fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[
     Ok(recover)
 }
 
-fn open_backup(folder: &Path, all: &[PathBuf], bank: Fingerprint) -> Result<Box<dyn Donor>> {
+fn open_backup(folder: &Path, all: &[PathBuf], bank: Fingerprint) -> Result<Box<dyn InputCopy>> {
     ensure!(folder.is_dir(), "there is no such folder");
     let given = Vec::from_iter(all.iter().filter_map(|it| it.canonicalize().ok()));
     for entry in folder.read_dir()? {

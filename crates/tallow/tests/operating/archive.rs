@@ -8,7 +8,7 @@ use serde_json::Value;
 use std::fs;
 use std::path::PathBuf;
 use std::time::Duration;
-use tallow_archive::ArchiveDonor;
+use tallow_archive::ArchiveInputCopy;
 use tallow_setup::{ArchiveAccess, BankFolder, Plan};
 use tallow_wallet::{CoreSystem, Outcome};
 use tempfile::TempDir;
@@ -173,8 +173,8 @@ fn a_thief_of_a_store_cannot_forge_the_archives_books() {
     let mut books = archive.summary(&tip).unwrap().unwrap();
     books.ledger.fees = 12345;
     _ = archive.append(&tip, tip.state.clone(), Vec::new(), Some(books));
-    let donor = ArchiveDonor::open(archive, |call| call(), false, |_| {}).ok().flatten();
-    assert!(donor.is_none_or(|it| it.summary().ledger.fees != 12345), "a restore takes forged books");
+    let input_copy = ArchiveInputCopy::open(archive, |call| call(), false, |_| {}).ok().flatten();
+    assert!(input_copy.is_none_or(|it| it.summary().ledger.fees != 12345), "a restore takes forged books");
 }
 
 /// Whether the key that this folder's vault derives finds a log in the plan's archive.

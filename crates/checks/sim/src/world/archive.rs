@@ -7,10 +7,10 @@ use crate::report::require;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_admin::Recover;
-use tallow_archive::{Archive, ArchiveDonor, Catalogue, Condition, SimBucket};
+use tallow_archive::{Archive, ArchiveInputCopy, Catalogue, Condition, SimBucket};
 use tallow_cashu::treasury::Answer;
 use tallow_protocol::message::operation::Outcome;
-use tallow_protocol::message::recover::{Donor, Holdings};
+use tallow_protocol::message::recover::{Holdings, InputCopy};
 use tallow_protocol::{Mark, Message, NodeId, Slots};
 
 #[derive(Default)]
@@ -76,18 +76,19 @@ impl World {
             self.coverage.hit("recover: the archive is damaged");
         }
         self.archive.iter_mut().for_each(|archived| archived.was_offered = true);
-        let donor = ArchiveDonor::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
-        let Some(donor) = donor else { return };
+        let input_copy =
+            ArchiveInputCopy::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
+        let Some(input_copy) = input_copy else { return };
         self.coverage.hit("recover: the archive is given");
         // The judge demands of it what the wire showed of its history, if it calls itself complete and has lost nothing.
-        let holdings = donor.holdings();
+        let holdings = input_copy.holdings();
         let Holdings::Records(held) = &holdings else { unreachable!("an archive holds records") };
         let is_whole = self.setup.disaster.is_some() && held.summary.ledger.losses.is_empty();
         let records = self.observer.tree.claims_through(held.head(), 0).flat_map(|(_, claim)| claim.into_records());
         let records = records.filter(|record| is_whole && held.complete.contains(&record.key)).collect();
         let shelved = Shelved { all: Rows { records, ..Rows::default() }, ..Shelved::default() };
         inquiry.folders.push((NodeId(0), holdings, Arc::new(shelved)));
-        recover.add_donor(Box::new(donor));
+        recover.add_input_copy(Box::new(input_copy));
     }
 
     /// Checks an answer that a signer gives the core system.

@@ -4,7 +4,7 @@ use super::World;
 use crate::observer::{Rows, Shelved};
 use std::sync::Arc;
 use tallow_disk::{Sidestep, SimDisk};
-use tallow_protocol::message::recover::{Donor, Holdings};
+use tallow_protocol::message::recover::{Holdings, InputCopy};
 use tallow_protocol::{Message, NUMBERED, NodeId, Role, Slots};
 use tallow_runs::{Config, Cursor, Engine, Snapshot};
 
@@ -39,13 +39,13 @@ impl World {
     }
 
     /// A copy of the folder of each sequencer and store that some history has removed, with a store's records.
-    pub(super) fn folders_of_removed(&mut self) -> Vec<(NodeId, Box<dyn Donor>, Arc<Shelved>)> {
+    pub(super) fn folders_of_removed(&mut self) -> Vec<(NodeId, Box<dyn InputCopy>, Arc<Shelved>)> {
         let (bank, mut folders) = (self.log().view().charter.bank, Vec::new());
         for (&id, node) in self.nodes.iter().filter(|(id, _)| self.observer.tree.has_revoked(**id)) {
             let disk = node.disk.copy();
             let folder = match node.member.role {
                 Role::Store => {
-                    tallow_store::Backup::open(disk.mount(), bank).ok().map(|it| Box::new(it) as Box<dyn Donor>)
+                    tallow_store::Backup::open(disk.mount(), bank).ok().map(|it| Box::new(it) as Box<dyn InputCopy>)
                 }
                 Role::Sequencer => tallow_sequencer::Backup::open(disk.mount(), bank).ok().map(|it| Box::new(it) as _),
                 _ => None,

@@ -84,7 +84,7 @@ impl World {
         for (node, folder, shelved) in if gives_folders { self.folders_of_removed() } else { Vec::new() } {
             self.coverage.hit("recover: a removed node's folder is given");
             inquiry.folders.push((node, folder.holdings(), shelved));
-            recover.add_donor(folder);
+            recover.add_input_copy(folder);
         }
         let lost = self
             .log()

@@ -41,7 +41,7 @@ pub struct Fence {
     pub incarnations: Incarnations,
 }
 
-/// Has a source take lots, for good. Their donors get it too, so that they let the source in. It is safe to send again.
+/// Has a source take lots, for good. Their input copies get it too, so that they let the source in. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Backfill {
     /// The generation that the recovery is to begin.
@@ -84,7 +84,7 @@ pub struct FetchLot {
 pub struct Delivery {
     /// From the question.
     pub id: u64,
-    /// There is none if the donor is not ready.
+    /// There is none if the input copy is not ready.
     pub parcel: Option<Parcel>,
 }
 
@@ -102,7 +102,7 @@ pub struct Parcel {
 /// A copy of the bank's data that no node serves, such as a stopped node's folder. The command reads it for the sources.
 ///
 /// Its history may be the one that goes on, but it is never a source or a voter.
-pub trait Donor {
+pub trait InputCopy {
     /// The node that wrote it, if one did. A recovery does not wait for that node's records.
     fn node(&self) -> Option<NodeId>;
 
@@ -128,7 +128,7 @@ pub trait Donor {
     /// What it has. A log's holdings come with its [`Tail`].
     fn holdings(&self) -> Holdings;
 
-    /// Tells it from every copy that could give other records. A donor without one is read by each recovery that is given it.
+    /// Tells it from every copy that could give other records. An input copy without one is read by each recovery that is given it.
     fn fingerprint(&self) -> Option<Fingerprint> {
         None
     }
@@ -209,7 +209,7 @@ pub enum Holdings {
 }
 
 impl Holdings {
-    /// The [fingerprint](Donor::fingerprint) of a node's folder that holds this, and of which these parts cannot be read.
+    /// The [fingerprint](InputCopy::fingerprint) of a node's folder that holds this, and of which these parts cannot be read.
     pub fn fingerprint(&self, node: NodeId, unreadable: &impl BorshSerialize) -> Fingerprint {
         let bytes = borsh::to_vec(&(node, self, unreadable)).expect("it fits in memory");
         tallow_cashu::Hex(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash is longer"))

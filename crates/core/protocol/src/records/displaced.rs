@@ -1,6 +1,6 @@
 //! What [pooling](crate::Pooled) keeps of a record that it cannot take. Only pooling writes to the epoch [`DISPLACED`].
 //!
-//! | The donor's record | Why it cannot be taken | What stands in for it | Serves to |
+//! | The input copy's record | Why it cannot be taken | What stands in for it | Serves to |
 //! |---|---|---|---|
 //! | A serial | Another spend holds it | An output of its value, under a hash of it and both spends | Count what was honoured twice |
 //! | The same | | A note under a hash of it and its own spend | Recognise that spend's retry, whichever holds the serial by then |

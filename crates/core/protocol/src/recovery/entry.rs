@@ -184,7 +184,7 @@ pub struct Loss {
     /// How far the whole logs of two voters both held the history that went on, if two did. It
     /// [ends the tails](crate::Retention::has_replaced) of the logs that were silent.
     pub seconded: Option<Position>,
-    /// The [folders](crate::message::recover::Donor::fingerprint) that its recovery read. A node is sealed instead.
+    /// The [folders](crate::message::recover::InputCopy::fingerprint) that its recovery read. A node is sealed instead.
     pub folders: Vec<crate::Fingerprint>,
     /// The most by which the records can fall short of the books. A [recount](crate::Recount) replaces this estimate.
     pub unrecorded: BTreeMap<EpochNumber, Totals>,

@@ -1,37 +1,37 @@
 //! Pooling: a recovery keeps the committed records of every history in reach, whichever one it goes on from.
 //!
-//! Each slot has one *source*, a store that reads what it may lack from every *donor*: any other store, log or folder.
+//! Each slot has one *source*, a store that reads what it may lack from every *input copy*: any other store, log or folder.
 //! No node drops a record until the history that it joins is known to [have it](Retention).
 
 use crate::{Epoch, Generation, History, Loss, Mark, NodeId, Payouts, Position, SlotSet, Slots, Summary};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeSet;
 
-/// What one donor has of some slots. A source adds each record whose key it lacks.
+/// What one input copy has of some slots. A source adds each record whose key it lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lot {
-    /// The donor.
-    pub donor: NodeId,
+    /// The input copy.
+    pub input_copy: NodeId,
     /// How the source reads it.
     pub route: Route,
     /// The slots.
     pub slots: Slots,
     /// Those of them of which a store is counted on for every record. It gives nothing while it holds less than that.
     pub complete: SlotSet,
-    /// An entry of the donor's history through which nothing need be read. For a log it is always present, and its hash
+    /// An entry of the input copy's history through which nothing need be read. For a log it is always present, and its hash
     /// may not be known.
     pub after: Option<Mark>,
-    /// The entry at which the donor stands.
+    /// The entry at which the input copy stands.
     pub head: Mark,
     /// The last entries of the histories whose records it may hold.
     pub origins: Vec<Mark>,
     /// Whether the records of [numbered feeds](crate::NUMBERED) are taken too. Two histories give one number to
-    /// different items, so a source takes them only if both it and the donor are on the history that goes on.
+    /// different items, so a source takes them only if both it and the input copy are on the history that goes on.
     pub with_feeds: bool,
 }
 
 impl Lot {
-    /// Whether taking this one takes the other too. A donor that has since become more complete must be read again.
+    /// Whether taking this one takes the other too. An input copy that has since become more complete must be read again.
     pub fn includes(&self, other: &Self) -> bool {
         other.complete.without(&self.complete).is_empty()
             && *self == Self { complete: self.complete.clone(), ..other.clone() }
@@ -47,7 +47,7 @@ pub enum Route {
     Log,
     /// From the [former log](crate::message::recover::FormerLog) that ends at the lot's head, on a sequencer that runs.
     FormerLog,
-    /// From the command, which reads a [`Donor`](crate::message::recover::Donor).
+    /// From the command, which reads a [`InputCopy`](crate::message::recover::InputCopy).
     Command,
 }
 
@@ -66,7 +66,7 @@ pub struct Pooled {
     pub has_tails: bool,
 }
 
-/// What the books of other histories say of their records. A source saves it, since the donors may be gone by the next run.
+/// What the books of other histories say of their records. A source saves it, since the input copies may be gone by the next run.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Bequest {
     /// The latest stage of each epoch. A tombstone protects no keyset that is still live.

@@ -1,4 +1,4 @@
-//! The log of a sequencer that is not running, as a donor for a recovery.
+//! The log of a sequencer that is not running, as an input copy for a recovery.
 //!
 //! A removed sequencer's certificate never counts again. So `tallow recover` reads its files itself, and changes none.
 
@@ -9,7 +9,7 @@ use crate::Error;
 use std::sync::Arc;
 use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::peer::{LogEntry, Report};
-use tallow_protocol::message::recover::{Donor, Holdings, LogHoldings, Parcel};
+use tallow_protocol::message::recover::{Holdings, InputCopy, LogHoldings, Parcel};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Fingerprint, Lot, NodeId, Position, Records};
 
@@ -79,7 +79,7 @@ impl Backup {
     }
 }
 
-impl Donor for Backup {
+impl InputCopy for Backup {
     fn node(&self) -> Option<NodeId> {
         Some(self.replay.node)
     }

@@ -3,7 +3,7 @@
 use crate::archive::{alarms, archived_keys, bank, clears, is_archived, restart_with};
 use crate::at_risk::limited_bank;
 use crate::rig::{Rig, VOTERS, deposit, keys_of, ms};
-use tallow_archive::{ArchiveDonor, Condition, SimBucket};
+use tallow_archive::{ArchiveInputCopy, Condition, SimBucket};
 use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::sequencer_admin::Action;
 use tallow_protocol::{Command, Edition, Kind};
@@ -38,7 +38,7 @@ fn clears_with(rig: &mut Rig, place: &SimBucket, n: u64) -> bool {
 
 /// Whether a restore would take this archive, and so lose this deposit.
 fn loses(place: &SimBucket, n: u64) -> bool {
-    let is_taken = matches!(ArchiveDonor::open(place.archive(), |call| call(), false, |_| {}), Ok(Some(_)));
+    let is_taken = matches!(ArchiveInputCopy::open(place.archive(), |call| call(), false, |_| {}), Ok(Some(_)));
     is_taken && !archived_keys(place).contains(&keys_of(n..n + 1)[0])
 }
 

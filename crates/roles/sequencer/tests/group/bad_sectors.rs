@@ -3,7 +3,7 @@
 use crate::rejoin::{assert_all_hold, assert_no_leader, committed_on_two, newest_file};
 use crate::rig::*;
 use tallow_disk::SimDisk;
-use tallow_protocol::message::recover::{Donor, Holdings};
+use tallow_protocol::message::recover::{Holdings, InputCopy};
 
 const BLOCK: usize = 4096;
 

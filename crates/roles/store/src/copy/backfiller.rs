@@ -20,7 +20,7 @@ use tallow_runs::{Error, Import};
 
 /// How long it goes on for a command that has fallen silent.
 const WANTED_FOR: Duration = Duration::from_secs(60);
-/// How soon a donor that was not ready is asked again.
+/// How soon an input copy that was not ready is asked again.
 const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
@@ -74,7 +74,7 @@ impl Backfiller {
             self.stop(cx);
             self.taken = (generation, Vec::new());
         }
-        // A donor finds its damage as it is read, and the lot must not start again each time.
+        // An input copy finds its damage as it is read, and the lot must not start again each time.
         for begun in
             self.haul.iter_mut().map(|haul| &mut haul.lot).chain(self.unfinished.iter_mut().map(|it| &mut it.0))
         {
@@ -184,7 +184,7 @@ impl Backfiller {
             }
         });
         let Err(error @ Error::BadChunk(_)) = result else { return result };
-        tracing::error!(donor = %haul.lot.donor, %error, "starting a lot again");
+        tracing::error!(input_copy = %haul.lot.input_copy, %error, "starting a lot again");
         self.stop(cx);
         Ok(())
     }
@@ -209,7 +209,7 @@ impl Backfiller {
             self.haul = lot.map(|lot| Haul::new(lot.clone(), rest, replica, cx));
         }
         let haul = self.haul.as_mut()?;
-        let (id, Lot { donor, slots, head, .. }) = (haul.id, haul.lot.clone());
+        let (id, Lot { input_copy, slots, head, .. }) = (haul.id, haul.lot.clone());
         let is_due = haul.import.is_some() && cx.now >= haul.ask_at;
         match &mut haul.supply {
             Supply::Store if is_due => {
@@ -226,14 +226,14 @@ impl Backfiller {
                     bytes_max: config.chunk_bytes as u32,
                     remains: Some(haul.lot.complete.clone()),
                 };
-                if donor == config.id {
+                if input_copy == config.id {
                     return Some(fetch);
                 }
-                cx.send(donor, fetch);
+                cx.send(input_copy, fetch);
             }
             Supply::Parcels { cursor } if is_due => {
                 haul.ask_at = cx.now + config.fetch_timeout;
-                let to = if haul.lot.route == Route::FormerLog { Peer::dialled(donor) } else { command };
+                let to = if haul.lot.route == Route::FormerLog { Peer::dialled(input_copy) } else { command };
                 cx.reply(to, FetchLot { id, lot: haul.lot.clone().into(), cursor: cursor.clone() });
             }
             Supply::Log { tap, records, bytes } => {
@@ -291,7 +291,7 @@ impl Haul {
             Route::Command | Route::FormerLog => Supply::Parcels { cursor: Bytes::new() },
             Route::Log => {
                 let stretch = (lot.after.unwrap_or_default(), lot.head);
-                let tap = Box::new(Tap::new(lot.donor, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));
+                let tap = Box::new(Tap::new(lot.input_copy, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));
                 Supply::Log { tap, records: Vec::new(), bytes: 0 }
             }
         });

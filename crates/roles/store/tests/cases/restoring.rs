@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use std::ops::Range;
-use tallow_archive::{Appended, ArchiveDonor, Base, Chain, Flaw, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, ArchiveInputCopy, Base, Chain, Flaw, SimBucket, Tip, TipState};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{
@@ -32,11 +32,11 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
             }
         }
     }
-    let (donor, route, head) = (NodeId(u32::MAX - 2), Route::Command, summary.history.head());
+    let (input_copy, route, head) = (NodeId(u32::MAX - 2), Route::Command, summary.history.head());
     (
         bucket,
         Lot {
-            donor,
+            input_copy,
             route,
             slots: Slots::ALL,
             complete: Default::default(),
@@ -52,7 +52,8 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
 fn restore(bucket: &SimBucket, lot: &Lot, has_archive: bool, skips_damage: bool) -> Rig {
     let mut rig = Rig::new(1, 1);
     (rig.paying, rig.archive) = (false, has_archive.then(|| bucket.archive()));
-    rig.donor = ArchiveDonor::open(bucket.archive(), |call| call(), skips_damage, |_| {}).expect("it is sound");
+    rig.input_copy =
+        ArchiveInputCopy::open(bucket.archive(), |call| call(), skips_damage, |_| {}).expect("it is sound");
     rig.stop(10);
     rig.start(10);
     rig.ask_to_backfill(10, std::slice::from_ref(lot));

@@ -4,11 +4,11 @@ use crate::log::{Log, RECOVERY, SEQUENCERS};
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_admin::{Admin, Audit, Error, Procedure, Verdict};
-use tallow_archive::{Archive, ArchiveDonor};
+use tallow_archive::{Archive, ArchiveInputCopy};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
 use tallow_protocol::message::recover::{
-    Backfill, Delivery, Donor, FetchLot, Holdings, Inspect, Inspected, RecordHoldings, Seal,
+    Backfill, Delivery, FetchLot, Holdings, InputCopy, Inspect, Inspected, RecordHoldings, Seal,
 };
 use tallow_protocol::{
     Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Lot, Machine, Member, Message, Metrics,
@@ -52,7 +52,7 @@ pub struct Rig {
     /// The archive in the bundles of the stores that start from now on.
     pub archive: Option<Archive>,
     /// What the operator's command reads for a source, and how many parcels it has sent.
-    pub donor: Option<ArchiveDonor>,
+    pub input_copy: Option<ArchiveInputCopy>,
     pub parcels: usize,
     genesis: View,
     random: fastrand::Rng,
@@ -84,7 +84,7 @@ impl Rig {
             excused: None,
             tune: |_| {},
             archive: None,
-            donor: None,
+            input_copy: None,
             parcels: 0,
             genesis,
             random: fastrand::Rng::with_seed(seed),
@@ -359,7 +359,7 @@ impl Rig {
             match (to, message) {
                 (SIGNER, Message::ReadReply(reply)) => self.check(from, reply),
                 (OPERATOR, Message::FetchLot(FetchLot { id, lot, cursor })) => {
-                    let parcel = self.donor.as_mut().and_then(|donor| donor.read(&lot, &cursor));
+                    let parcel = self.input_copy.as_mut().and_then(|input_copy| input_copy.read(&lot, &cursor));
                     self.parcels += usize::from(parcel.is_some());
                     self.send(OPERATOR, from, Delivery { id, parcel }.into());
                 }

@@ -10,11 +10,11 @@ use tallow_runs::{Config, Cursor, Snapshot, Tally};
 const LOW: Slots = Slots { first: 0, last: 0x7fff };
 const HIGH: Slots = Slots { first: 0x8000, last: 0xffff };
 
-/// Pools these slots of a donor, whose chunks hold all slots.
-fn pool(rig: &mut Rig, slots: Slots, donor: &Snapshot, left_out: &[u32]) {
+/// Pools these slots of an input copy, whose chunks hold all slots.
+fn pool(rig: &mut Rig, slots: Slots, input_copy: &Snapshot, left_out: &[u32]) {
     let (mut import, mut next) = (rig.engine.begin_pooling(slots, &[], left_out), Some(Cursor::START));
     while let Some(cursor) = next {
-        let chunk = donor.export(Slots::ALL, cursor, 500).unwrap();
+        let chunk = input_copy.export(Slots::ALL, cursor, 500).unwrap();
         import.pool_chunk(&chunk).unwrap();
         next = chunk.next();
     }
@@ -44,15 +44,15 @@ fn expect_unless_taken(rig: &mut Rig, record: &Record) {
 #[test]
 fn a_rivals_record_changes_no_answer_through_later_merges() {
     for seed in 0..20 {
-        let (mut rig, mut donor) = (Rig::new(seed, Config::tiny()), Rig::new(seed + 100, Config::tiny()));
+        let (mut rig, mut input_copy) = (Rig::new(seed, Config::tiny()), Rig::new(seed + 100, Config::tiny()));
         rig.fill(1, 0..200);
         for record in (100..300).map(|n| rival(n, 1)) {
             expect_unless_taken(&mut rig, &record);
-            donor.insert(record);
+            input_copy.insert(record);
         }
         for round in 0..2 {
             rig.save();
-            [LOW, HIGH].into_iter().for_each(|slots| pool(&mut rig, slots, &donor.engine.snapshot(), &[]));
+            [LOW, HIGH].into_iter().for_each(|slots| pool(&mut rig, slots, &input_copy.engine.snapshot(), &[]));
             rig.check(Slots::ALL);
             rig.fill(1, 1000 + round * 500..1500 + round * 500);
             rig.check(Slots::ALL);
@@ -90,8 +90,8 @@ fn a_displaced_spend_is_known_whichever_spend_holds_its_coin() {
         rig
     });
     for next in [1, 2] {
-        let donor = rigs[next - 1].engine.snapshot();
-        pool(&mut rigs[next], Slots::ALL, &donor, &[]);
+        let input_copy = rigs[next - 1].engine.snapshot();
+        pool(&mut rigs[next], Slots::ALL, &input_copy, &[]);
     }
     let pooled = rigs[2].engine.snapshot();
     let is_found =
@@ -121,12 +121,12 @@ fn a_recovery_finds_a_twin_whose_keyset_is_archived() {
 
 #[test]
 fn an_epoch_that_is_left_out_gives_nothing() {
-    let (mut rig, mut donor) = (Rig::new(1, Config::tiny()), Rig::new(2, Config::tiny()));
-    donor.fill(1, 0..50);
-    rig.model.records = donor.model.records.clone();
-    donor.fill(2, 50..100);
+    let (mut rig, mut input_copy) = (Rig::new(1, Config::tiny()), Rig::new(2, Config::tiny()));
+    input_copy.fill(1, 0..50);
+    rig.model.records = input_copy.model.records.clone();
+    input_copy.fill(2, 50..100);
     rig.save();
-    pool(&mut rig, Slots::ALL, &donor.engine.snapshot(), &[2]);
+    pool(&mut rig, Slots::ALL, &input_copy.engine.snapshot(), &[2]);
     rig.check(Slots::ALL);
 }
 

@@ -66,7 +66,7 @@ fn holds(copy: &Holder, mark: &Mark) -> bool {
 /// The copies that may lead. The books and the outline of a barred log still count a claim that has been dropped.
 fn candidates<'a>(inventory: &Inventory<'a>) -> impl Iterator<Item = Holder<'a>> + use<'a> {
     let barred = &inventory.known.barred;
-    inventory.donors().filter(move |copy| !barred.contains(&copy.node))
+    inventory.input_copies().filter(move |copy| !barred.contains(&copy.node))
 }
 
 /// The copy to go on from.
@@ -96,7 +96,7 @@ fn standing_generation<'a>(inventory: &Inventory<'a>) -> Option<Generation> {
     let lineages: Vec<Lineage> = held.iter().map(|generation| inventory.lineage(*generation)).collect();
     let standing = held.into_iter().filter(|generation| lineages.iter().all(|it| !it.overrules(*generation)));
     standing.max_by_key(|generation| {
-        let copies = || inventory.donors().filter(|copy| settled(copy) == *generation);
+        let copies = || inventory.input_copies().filter(|copy| settled(copy) == *generation);
         let sequencers = copies().filter(|copy| copy.log.is_some());
         let spent = copies().map(|copy| copy.ledger.spent()).max();
         (inventory.led == Some(*generation), zones(inventory, sequencers), zones(inventory, copies()), spent)
@@ -108,7 +108,7 @@ pub(in crate::recover) fn followers<'a>(
     inventory: &Inventory<'a>,
     lead: Holder<'a>,
 ) -> impl Iterator<Item = Holder<'a>> + use<'a> {
-    inventory.donors().filter(move |copy| {
+    inventory.input_copies().filter(move |copy| {
         let head = copy.log.and_then(|log| log.report.committed).unwrap_or(copy.history.head());
         lead.history.covers(&head)
     })
@@ -150,7 +150,7 @@ pub(in crate::recover) fn rivals<'a>(inventory: &Inventory<'a>, chosen: &Lineage
             rivals.entry(generation).or_default().note(node, position, books);
         }
     };
-    for copy in inventory.donors() {
+    for copy in inventory.input_copies() {
         note(settled(&copy), Some(copy.node), copy.history.head().position, Some(copy.ledger));
     }
     let seen = inventory.answers.iter().flat_map(|(node, it)| it.seen.marks.iter().map(|mark| (Some(*node), *mark)));
@@ -167,13 +167,13 @@ pub(in crate::recover) fn forks<'a>(
 ) -> (BTreeMap<Mark, Rival>, BTreeSet<Mark>) {
     let (mut forks, mut unheld) = (BTreeMap::new(), BTreeSet::new());
     while let Some(furthest) = lacked.pop_last() {
-        let Some(end) = inventory.donors().find(|copy| holds(copy, &furthest)) else {
+        let Some(end) = inventory.input_copies().find(|copy| holds(copy, &furthest)) else {
             unheld.insert(furthest);
             continue;
         };
         let own: Vec<Mark> = lacked.extract_if(.., |mark| holds(&end, mark)).chain([furthest]).collect();
         let mut fork = Rival::default();
-        for copy in inventory.donors().filter(|copy| own.iter().any(|mark| holds(copy, mark))) {
+        for copy in inventory.input_copies().filter(|copy| own.iter().any(|mark| holds(copy, mark))) {
             fork.note(Some(copy.node), furthest.position, Some(copy.ledger));
         }
         forks.insert(furthest, fork);
@@ -181,7 +181,7 @@ pub(in crate::recover) fn forks<'a>(
     (forks, unheld)
 }
 
-/// Adds to the `forks` the donors that still have records which an earlier recovery gave up, or had them pool.
+/// Adds to the `forks` the input copies that still have records which an earlier recovery gave up, or had them pool.
 pub(super) fn add_given_up(
     inventory: &Inventory,
     (lead, losses, lineage): (Holder, &[Loss], &Lineage),
@@ -189,7 +189,7 @@ pub(super) fn add_given_up(
     forks: &mut BTreeMap<Mark, Rival>,
 ) {
     let retention = Retention::new(lead.history, losses);
-    for copy in inventory.donors() {
+    for copy in inventory.input_copies() {
         let is_named = rivals.values().chain(forks.values()).any(|rival| rival.holders.contains(&copy.node));
         let is_news = |mark: &Mark| inventory.growing.is_some_and(|end| mark.term == end.term && *mark > end);
         // The tail of an interrupted run's own generation is no commit.

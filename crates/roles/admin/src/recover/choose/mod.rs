@@ -91,7 +91,7 @@ impl Choice {
 
     /// The lead's copy.
     pub fn lead<'a>(&self, inventory: &Inventory<'a>) -> Holder<'a> {
-        inventory.donors().find(|copy| copy.node == self.origin).expect("the choice was made from this inventory")
+        inventory.input_copies().find(|copy| copy.node == self.origin).expect("the choice was made from this inventory")
     }
 }
 
@@ -125,7 +125,7 @@ pub(super) fn choose(inventory: &Inventory) -> Option<Choice> {
     let (mut forks, unheld) = histories::forks(inventory, lacked);
     histories::add_given_up(inventory, (lead, &finished, &lineage), &rivals, &mut forks);
 
-    let is_twice = |mark: &Mark| inventory.donors().any(|copy| copy.history.is_forked_by(mark));
+    let is_twice = |mark: &Mark| inventory.input_copies().any(|copy| copy.history.is_forked_by(mark));
     let doubt = |it: &Mark| if is_twice(it) { Doubt::WrittenTwice(it.position) } else { Doubt::Unheld(it.position) };
     let mut doubts = Vec::from_iter(unheld.last().map(doubt));
     let proof = proof::proof(inventory, lead, &marks, &lineage);

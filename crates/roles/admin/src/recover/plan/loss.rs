@@ -45,15 +45,15 @@ pub(in crate::recover) struct Numbering {
 
 /// The slots that may lack something that the parent's books count, the position up to which none does, and the most that
 /// they lack. Each slot gets all that the fullest complete copy of the lead's history has, and no more is counted on.
-pub(super) fn shortfall(donors: &[&Replica], parent: &Summary) -> (SlotSet, Position, Books) {
+pub(super) fn shortfall(input_copies: &[&Replica], parent: &Summary) -> (SlotSet, Position, Books) {
     let (books, mut open) = (&parent.ledger.totals, SlotSet::from(Slots::ALL));
-    let mut donors = Vec::from_iter(donors.iter().filter(|it| it.descends));
-    donors.sort_by_key(|it| Reverse((it.reach.1 == Some(books), it.reach.0)));
+    let mut input_copies = Vec::from_iter(input_copies.iter().filter(|it| it.descends));
+    input_copies.sort_by_key(|it| Reverse((it.reach.1 == Some(books), it.reach.0)));
     let (mut short, mut emptiest) = (open.clone(), (0, None));
-    for donor in donors {
-        if !donor.held.complete.intersection(&open).is_empty() {
-            (open, emptiest) = (open.without(&donor.held.complete), donor.reach);
-            short = if donor.reach.1 == Some(books) { open.clone() } else { short };
+    for input_copy in input_copies {
+        if !input_copy.held.complete.intersection(&open).is_empty() {
+            (open, emptiest) = (open.without(&input_copy.held.complete), input_copy.reach);
+            short = if input_copy.reach.1 == Some(books) { open.clone() } else { short };
         }
     }
     let (position, had) = if open.is_empty() { emptiest } else { (0, None) };

@@ -1,7 +1,7 @@
 //! Which stores a new generation takes its records from, if no log can bring them there.
 //!
 //! Any listed store would do, since it reads all that the others have beyond it. The fullest has the least to read. Slots
-//! of which it is not a complete replica are its *orphans*, and count as complete once it has read every donor.
+//! of which it is not a complete replica are its *orphans*, and count as complete once it has read every input copy.
 
 use crate::recover::choose::Choice;
 use crate::recover::survey::Inventory;
@@ -30,7 +30,7 @@ pub(super) struct Replica<'a> {
 /// Replicas, each with the slots that it is to be a source of.
 pub(super) type Shares<'r, 'a> = Vec<(&'r Replica<'a>, SlotSet)>;
 
-/// Every donor that has records in runs. Those on the lead's history come first, and the furthest first among them.
+/// Every input copy that has records in runs. Those on the lead's history come first, and the furthest first among them.
 pub(super) fn replicas<'a>(inventory: &Inventory<'a>, choice: &Choice) -> Vec<Replica<'a>> {
     let mut all = Vec::from_iter(inventory.stores().map(|(node, held)| replica(inventory, choice, node, held)));
     all.sort_by_key(|it| {

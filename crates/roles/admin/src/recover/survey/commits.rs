@@ -22,8 +22,8 @@ impl Commits {
     }
 
     /// Forgets the outlines of the other nodes, which may be a thief's.
-    pub fn keep_donors(&mut self, is_donor: impl Fn(NodeId) -> bool) {
-        self.outlines.retain(|node, _| is_donor(*node));
+    pub fn keep_input_copies(&mut self, is_input_copy: impl Fn(NodeId) -> bool) {
+        self.outlines.retain(|node, _| is_input_copy(*node));
     }
 
     /// Learns from an answer.

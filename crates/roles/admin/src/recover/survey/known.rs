@@ -28,7 +28,7 @@ pub(in crate::recover) struct Known {
     pub has_archive: bool,
     /// For each [folder](super::folders)'s id, the node that wrote it, or else what to call it.
     folders: BTreeMap<NodeId, Result<NodeId, String>>,
-    /// The [fingerprints](tallow_protocol::message::recover::Donor::fingerprint) of those that have one.
+    /// The [fingerprints](tallow_protocol::message::recover::InputCopy::fingerprint) of those that have one.
     pub fingerprints: BTreeMap<NodeId, Fingerprint>,
     /// For each folder that some books name, the last generation whose recovery read it.
     read_for: BTreeMap<Fingerprint, Generation>,

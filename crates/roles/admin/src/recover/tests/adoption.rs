@@ -198,7 +198,7 @@ fn a_source_that_has_yet_to_apply_the_adopted_claims_reads_a_store_that_has_them
     (10..=15).for_each(|id| bank.store_on(id, begun.clone()));
     assert_eq!(bank.plan().unwrap().intact, 10, "a silent store may drop the claim's records");
     bank.store_on(12, install.parent.clone());
-    assert!(bank.plan().unwrap().lots.values().flatten().any(|lot| lot.donor == NodeId(12)));
+    assert!(bank.plan().unwrap().lots.values().flatten().any(|lot| lot.input_copy == NodeId(12)));
 }
 
 #[test]

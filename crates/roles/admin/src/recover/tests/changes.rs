@@ -29,9 +29,9 @@ impl Bank {
     }
 }
 
-/// The source and the donor of each lot.
+/// The source and the input copy of each lot.
 fn readings(plan: &Plan) -> Vec<(u32, u32)> {
-    plan.lots.iter().flat_map(|(source, lots)| lots.iter().map(|lot| (source.0, lot.donor.0))).collect()
+    plan.lots.iter().flat_map(|(source, lots)| lots.iter().map(|lot| (source.0, lot.input_copy.0))).collect()
 }
 
 fn view_after(plan: &Plan) -> View {
@@ -125,7 +125,7 @@ fn removed_stores_that_any_store_refuses_give_only_through_their_folders() {
     (1..=3).for_each(|id| bank.log(id, 10, 10).after_min = 6);
     bank.store_of(30).refused.extend((10..=15).map(NodeId));
     let plan = bank.plan_for(&roster).unwrap();
-    assert!(readings(&plan).iter().all(|(_, donor)| *donor <= 3), "a revoked machine adds records unasked");
+    assert!(readings(&plan).iter().all(|(_, input_copy)| *input_copy <= 3), "a revoked machine adds records unasked");
     assert_eq!((plan.missed.len(), plan.is_accepted(Some(0))), (6, false));
     [10, 13].into_iter().for_each(|id| bank.give_folder(id));
     let plan = bank.plan_for(&roster).unwrap();
@@ -140,8 +140,8 @@ fn replaced_stores_whose_backups_are_damaged_pool_what_they_have() {
     bank.follow(&roster);
     (10..=12).for_each(|id| bank.store(id, 10));
     (13..=15).for_each(|id| _ = bank.partial(id, 5));
-    let donors = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, donor)| donor);
-    assert_eq!(std::collections::BTreeSet::from_iter(donors), [10, 13, 14, 15].into());
+    let input_copies = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, input_copy)| input_copy);
+    assert_eq!(std::collections::BTreeSet::from_iter(input_copies), [10, 13, 14, 15].into());
 }
 
 /// heir-5
@@ -153,8 +153,8 @@ fn the_heirs_of_replaced_stores_read_those_and_the_logs() {
     (10..=15).for_each(|id| bank.store(id, 4));
     bank.log(1, 10, 10).after_min = 6;
     bank.answer(5, vec![summary(1, 20, 11).history.head()], Holdings::Nothing);
-    let donors = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, donor)| donor);
-    assert_eq!(std::collections::BTreeSet::from_iter(donors), [1, 10, 13].into());
+    let input_copies = readings(&bank.plan_for(&roster).unwrap()).into_iter().map(|(_, input_copy)| input_copy);
+    assert_eq!(std::collections::BTreeSet::from_iter(input_copies), [1, 10, 13].into());
 }
 
 /// crate-1
@@ -351,7 +351,10 @@ fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
     let (bank, roster) = with_a_removal_remembered();
     let plan = bank.plan_for(&roster).unwrap();
     assert!(plan.missed.len() == 1 && !plan.is_accepted(Some(0)));
-    assert!(plan.lots.values().flatten().all(|lot| lot.donor != NodeId(10)), "a revoked machine adds records unasked");
+    assert!(
+        plan.lots.values().flatten().all(|lot| lot.input_copy != NodeId(10)),
+        "a revoked machine adds records unasked"
+    );
 }
 
 /// heir-2
@@ -362,7 +365,7 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     let plan_with = |bank: &mut Bank| {
         bank.give_folder(10);
         let plan = bank.plan_for(&roster).unwrap();
-        assert!(plan.lots.values().flatten().any(|lot| lot.donor == folder));
+        assert!(plan.lots.values().flatten().any(|lot| lot.input_copy == folder));
         plan
     };
     let plan = plan_with(&mut bank);

@@ -212,7 +212,7 @@ fn the_last_sequencer_or_store_of_a_zone_stays_and_the_report_says_to_replace_it
 
 /// gusset-2
 #[test]
-fn a_store_that_the_donor_has_removed_reads_nothing_that_its_peers_can_read() {
+fn a_store_that_the_input_copy_has_removed_reads_nothing_that_its_peers_can_read() {
     let readers = |removed: &[u32]| {
         let left = fixture::view(2).members.into_iter().filter(|it| !removed.contains(&it.id.0));
         let (bank, _) = forked(&rotations(60), &[Command::Members(left.collect())]);

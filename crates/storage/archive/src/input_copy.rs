@@ -1,4 +1,4 @@
-//! The archive as one more donor of a recovery.
+//! The archive as one more input copy of a recovery.
 
 use crate::end::End;
 use crate::log::{Tip, TipState};
@@ -7,7 +7,7 @@ use crate::{Archive, Catalogue, Error, Page, Reader};
 use bytes::Bytes;
 use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
-use tallow_protocol::message::recover::{Donor, Holdings, Parcel, RecordHoldings};
+use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel, RecordHoldings};
 use tallow_protocol::message::view::Seen;
 use tallow_protocol::{Generation, Lot, SlotSet, Slots, Summary};
 
@@ -20,7 +20,7 @@ pub type Spawn = fn(Box<dyn FnOnce() + Send>);
 type Pending<T> = Arc<OnceLock<Result<T, Error>>>;
 
 /// Reads an archive for `tallow recover`.
-pub struct ArchiveDonor {
+pub struct ArchiveInputCopy {
     archive: Archive,
     spawn: Spawn,
     contents: Contents,
@@ -78,7 +78,7 @@ fn state_before_closings(archive: &Archive, tip: &Tip) -> Result<TipState, Error
     Ok(state)
 }
 
-impl ArchiveDonor {
+impl ArchiveInputCopy {
     /// Reads the archive's books, unless it is empty.
     ///
     /// Every later failure goes to `report`, and holds the recovery up. So does an object that is damaged and that no other
@@ -159,7 +159,7 @@ impl ArchiveDonor {
     }
 }
 
-impl Donor for ArchiveDonor {
+impl InputCopy for ArchiveInputCopy {
     fn node(&self) -> Option<tallow_protocol::NodeId> {
         None
     }
