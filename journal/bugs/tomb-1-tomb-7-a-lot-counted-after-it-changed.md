@@ -22,4 +22,4 @@ Watching for a change in the set of damaged slots would not do: it misses a seco
 **Cost.** New fields in `Lot`, `Fetch` and `Seal`. Damage during a recovery has its lots read again.
 
 **Tests.** `a_source_takes_a_lot_again_if_what_it_pooled_is_damaged`, `damage_after_the_seal_is_not_taken_for_part_of_the_loss`,
-`a_input_copy_that_is_repaired_after_it_was_read_is_read_again`, `a_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for`.
+`an_input_copy_that_is_repaired_after_it_was_read_is_read_again`, `an_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for`.

@@ -80,7 +80,7 @@ fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
 }
 
 #[test]
-fn a_input_copy_passes_over_damage_that_it_had_not_found_and_a_lot_that_is_called_off_holds_up_no_other() {
+fn an_input_copy_passes_over_damage_that_it_had_not_found_and_a_lot_that_is_called_off_holds_up_no_other() {
     let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| match store {
         11 => old.iter().for_each(|name| rig.disk(11).flip(name, 800)),
         _ => remove(rig, store, new),
@@ -109,7 +109,7 @@ fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
 }
 
 #[test]
-fn a_source_or_a_input_copy_that_crashes_at_any_point_of_a_haul_costs_no_record() {
+fn a_source_or_an_input_copy_that_crashes_at_any_point_of_a_haul_costs_no_record() {
     for victim in [10, 11] {
         let has_cut_short = |millis: &u64| {
             let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| {
@@ -385,7 +385,7 @@ fn runs_that_could_not_be_read_at_the_start_count_again_once_they_can() {
 
 /// tomb-7
 #[test]
-fn a_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
+fn an_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
     let (mut rig, ..) = damaged(|rig, store, old, _| remove(rig, store, old));
     let lots = [Lot { complete: Slots::ALL.into(), ..lot(&mut rig, 11, None) }];
     rig.ask_to_backfill(10, &lots);
