@@ -2,9 +2,9 @@
 
 Several fixes add work to a payment's path, so we timed `2037051b` against release 0.6.0, which is `f9ea6dea`. Later commits were not timed.
 
-**One-coin payments were slower.** All three runs of the new code were below all three of 0.6.0, by 3% between the nearest two and by 12% between the medians.
-Three runs on a shared host do not settle the size. For the other two shapes the ranges overlap, and they are wide enough to hide a cost of a tenth.
-The new code has the worst run of each shape.
+**The runs show no repeatable change in the ceiling.** In the first three rounds, every one-coin run of the new code was below every one of 0.6.0, by 12% between the medians, and we took that for a cost.
+It did not recur in [six more rounds](#one-coin-payments-again) on a quieter host, where the new code's median was 3% higher. For the other two shapes the ranges overlap, and they are wide enough to hide a cost of a tenth.
+The new code has the worst run of each shape. The next two tables give the first three rounds.
 
 | Median (range) of three | Ceiling of `f9ea6dea`, thousands a second | Of `2037051b` | CPU of `f9ea6dea`, µs a payment | Of `2037051b` |
 |---|--:|--:|--:|--:|
@@ -13,7 +13,7 @@ The new code has the worst run of each shape.
 | Invoices | 17.5 (16.9–18.5) | 18.1 (15.7–18.4) | 417.8 (390.6–425.1) | 399.6 (393.0–463.4) |
 
 **The stores do more work in every shape.** A busy host slows all roles together, so a role's CPU is steadier as a share of the same run's *curve* CPU, which is that of the signers' computing threads.
-By that measure the stores take 13% to 19% more, which is 1% to 1.5% of all CPU. With one-coin payments, the shares of the gateways, signers and sequencers rose too, and we have not found out why.
+By that measure the stores take 13% to 19% more, which is 1% to 1.5% of all CPU. With one-coin payments, the shares of the gateways, signers and sequencers rose too, but not in the six later rounds.
 
 | CPU as % of the curve's | `f9ea6dea`, three rounds | `2037051b` |
 |---|--:|--:|
@@ -68,6 +68,35 @@ The host disturbed the new code's first round: the machine's processors waited 1
 | | | 2 | 18.1 | 3,326 | 399.6 | 229.1 | 42.7 | 45.1 | 46.1 | 36.7 |
 | | | 3 | 15.7 | 4,620 | 463.4 | 266.6 | 49.2 | 53.8 | 51.9 | 41.9 |
 
+## One-coin payments again
+
+We repeated the one-coin shape alone for six rounds, with the same commits and release builds, on another such machine. Its processors waited at most 0.5 s for the host's in any run.
+Every range overlaps. The stores' median share is higher again, by about 0.6% of all CPU. One commit's runs differ by up to a fifth, so a cost of several percent would not have shown.
+
+| Median (range) | `f9ea6dea` | `2037051b` |
+|---|--:|--:|
+| Ceiling, thousands a second | 81.8 (77.9–91.4) | 83.9 (76.3–92.9) |
+| CPU, µs a payment | 92.0 (81.8–95.7) | 88.8 (80.4–97.8) |
+| Stores, % of the curve's CPU | 13.4 (12.3–15.0) | 14.6 (13.9–16.0) |
+| Sequencers, % of the curve's CPU | 15.9 (15.5–17.6) | 15.8 (15.4–16.6) |
+| All other roles, % of the curve's CPU | 76.4 (73.3–78.4) | 76.0 (73.0–77.8) |
+| The curve, % of all CPU | 48.4 (48.2–49.3) | 48.4 (48.0–49.3) |
+
+| Commit | Round | Thousands a second | CPU | Curve | Signer | Gateway | Store | Sequencer |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| `f9ea6dea` | 1 | 79.8 | 95.6 | 46.1 | 7.7 | 27.3 | 6.3 | 8.1 |
+| | 2 | 77.9 | 95.1 | 45.9 | 7.7 | 28.3 | 6.0 | 7.3 |
+| | 3 | 83.8 | 88.9 | 43.8 | 7.2 | 25.7 | 5.4 | 6.8 |
+| | 4 | 89.4 | 83.1 | 40.2 | 6.8 | 24.1 | 5.6 | 6.4 |
+| | 5 | 78.1 | 95.7 | 46.3 | 7.8 | 28.4 | 5.8 | 7.4 |
+| | 6 | 91.4 | 81.8 | 40.1 | 6.7 | 22.7 | 6.0 | 6.3 |
+| `2037051b` | 1 | 79.7 | 94.9 | 45.7 | 7.8 | 27.5 | 6.6 | 7.4 |
+| | 2 | 83.4 | 89.1 | 43.3 | 7.0 | 25.7 | 6.3 | 6.8 |
+| | 3 | 84.4 | 88.4 | 42.5 | 6.8 | 25.7 | 6.8 | 6.6 |
+| | 4 | 76.3 | 97.8 | 46.9 | 7.8 | 28.7 | 6.5 | 7.8 |
+| | 5 | 85.6 | 88.1 | 43.0 | 7.0 | 24.5 | 6.8 | 6.8 |
+| | 6 | 92.9 | 80.4 | 39.6 | 6.4 | 22.5 | 5.8 | 6.1 |
+
 ## Output tags
 
 Each output's record now has four bytes of its spend id, and we allowed that to cost 3% of the bank's rate. We timed `06bd15e7` against its parent, on another such machine, with wallet-shaped payments alone and eight rounds.
@@ -80,7 +109,7 @@ The ceilings' medians differ by 0.7% too, but one commit's runs differ by up to 
 
 | Median (range) | `acffdc22` | `06bd15e7` |
 |---|--:|--:|
-| Ceiling, thousands a second | 22.30 (19.5–24.0) | 22.15 (20.6–23.5) |
+| Ceiling, thousands a second | 22.3 (19.5–24.0) | 22.15 (20.6–23.5) |
 | CPU, µs a payment | 343.8 (323.2–400.7) | 345.9 (331.3–376.4) |
 | Stores, % of the curve's CPU | 15.3 (14.8–20.1) | 16.5 (16.0–17.3) |
 | Sequencers, % of the curve's CPU | 12.5 (12.1–15.4) | 12.3 (11.9–13.1) |
