@@ -8,7 +8,7 @@ use crate::coins::{Coin, Secrets};
 use crate::judge::Verdict;
 use crate::keysets::{Keysets, Known};
 use crate::render::render;
-use crate::schedule::{Route, Schedule, Supply, Timetable};
+use crate::schedule::{Job, Route, Schedule, Supply, Timetable};
 use crate::shape::Shape;
 use crate::tally::{Count, Kind, Tally};
 use serde_json::json;
@@ -32,7 +32,7 @@ fn key(byte: u8) -> SigningKey {
     SigningKey::new(&[byte; 32]).unwrap()
 }
 
-fn batch(payments: usize, shape: Shape, mix: Mix, secrets: &Secrets) -> Batch {
+pub fn batch(payments: usize, shape: Shape, mix: Mix, secrets: &Secrets) -> Batch {
     let mut random = fastrand::Rng::with_seed(1);
     let sides = vec![shape.draw(&mut random); payments];
     let coin = |&exponent| Coin { secret: u64::MAX, keyset: 0, exponent, c: Hex([2; 33]) };
@@ -46,24 +46,28 @@ fn batch(payments: usize, shape: Shape, mix: Mix, secrets: &Secrets) -> Batch {
     )
 }
 
+pub fn keysets() -> Keysets {
+    let info = KeysetInfo {
+        id: ID,
+        unit: "sat".into(),
+        active: true,
+        input_fee_ppk: 0,
+        final_expiry: None,
+        frozen: false,
+        expired: false,
+        revoked: false,
+        generation: 0,
+    };
+    let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
+    Keysets::new(Known::new(Keyset { info, keys }, 5).unwrap())
+}
+
 impl Rig {
     /// One wallet-shaped payment with one rival.
     fn new() -> Self {
-        let info = KeysetInfo {
-            id: ID,
-            unit: "sat".into(),
-            active: true,
-            input_fee_ppk: 0,
-            final_expiry: None,
-            frozen: false,
-            expired: false,
-            revoked: false,
-            generation: 0,
-        };
-        let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();
         let secrets = Secrets::new(&[7; 32]);
         let batch = batch(1, Shape::Wallet, Mix { rivals: 1.0, polls: 1.0, ..Mix::default() }, &secrets);
-        Self { batch, secrets, keysets: Keysets::new(Known::new(Keyset { info, keys }, 5).unwrap()) }
+        Self { batch, secrets, keysets: keysets() }
     }
 
     fn answer(&mut self, step: Step, status: u16, reply: impl Fn(&[u8]) -> serde_json::Value) -> Verdict {
@@ -150,30 +154,33 @@ fn two_winners_no_winner_and_a_false_proof_are_caught() {
 
 /// Runs 100 payments a second for 10 s against a bank that answers at once whenever `is_up`.
 fn follow(cut: std::ops::Range<Duration>, is_up: impl Fn(Duration) -> bool) -> Tally {
-    play(cut, |schedule, now| {
+    play(2, cut, |schedule, now| {
         while let Some(job) = is_up(now).then(|| schedule.next(Route::Kept(0), now)).flatten() {
             schedule.answered(job, Verdict::Cleared, now);
         }
     })
 }
 
-/// Runs 100 payments a second for 10 s, and calls `bank` each millisecond.
-fn play(cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
-    let supply = Arc::new(Supply::default());
-    supply.fresh.lock().extend((0..11).map(|_| batch(100, Shape::OneCoin, Mix::default(), &Secrets::new(&[7; 32]))));
-    let (duration, backlog_gap) = (Duration::from_secs(10), Duration::from_millis(5));
-    let timetable = Timetable {
+pub fn timetable(gateways: usize, duration: Duration) -> Timetable {
+    Timetable {
         duration,
-        patience: duration,
+        patience: Duration::from_secs(10),
         send_delay_max: None,
-        cut,
-        backlog_gap,
+        cut: Duration::ZERO..Duration::ZERO,
+        backlog_gap: Duration::from_millis(5),
         loses_replies: false,
         copies: 0,
         phone_share: 0.0,
-        gateways: 2,
+        gateways,
         hedges_max: 5,
-    };
+    }
+}
+
+/// Runs 100 payments a second for 10 s, and calls `bank` each millisecond.
+fn play(gateways: usize, cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
+    let supply = Arc::new(Supply::default());
+    supply.fresh.lock().extend((0..11).map(|_| batch(100, Shape::OneCoin, Mix::default(), &Secrets::new(&[7; 32]))));
+    let timetable = Timetable { cut, ..timetable(gateways, Duration::from_secs(10)) };
     let random = fastrand::Rng::with_seed(1);
     let arrivals = Arrivals::new(Pattern::Even, 100.0, random.clone());
     let mut schedule = Schedule::new(timetable, Arc::clone(&supply), arrivals, random);
@@ -213,7 +220,7 @@ const LATE: Duration = Duration::from_millis(100);
 /// Plays against two gateways, which take turns at new requests. Each answers at the time that `answer_at` gives.
 fn play_two(late: Duration, answer_at: impl Fn(usize, Duration) -> Duration) -> Tally {
     let (mut held, mut turn) = (Vec::new(), 0);
-    play(Duration::ZERO..Duration::ZERO, |schedule, now| {
+    play(2, Duration::ZERO..Duration::ZERO, |schedule, now| {
         for gateway in [turn, 1 - turn] {
             while let Some(mut job) = schedule.next(Route::Kept(gateway), now) {
                 schedule.sent(&mut job, gateway, now);
@@ -254,4 +261,70 @@ fn a_bank_that_is_slow_or_stalled_everywhere_gets_no_hedges() {
     let slow = play_two(LATE, |_, now| now + Duration::from_millis(30 * now.as_secs()));
     let stalled = play_two(LATE, |_, now| if now.as_secs() == 3 { Duration::from_secs(4) } else { now });
     assert_eq!([slow, stalled].map(|tally| tally.count(Count::Hedges)), [0, 0]);
+}
+
+/// Sends the first payment to gateway 0, which stays silent, and its hedge to gateway 1. `then` gets both each
+/// millisecond, for as long as it leaves them in place. Gateway 2 clears every other request at once.
+fn play_hedged(mut then: impl FnMut(&mut Schedule, &mut Option<Job>, &mut Option<Job>, Duration)) -> Tally {
+    let (mut original, mut hedge, mut has_begun, mut is_hedged) = (None, None, false, false);
+    play(3, Duration::ZERO..Duration::ZERO, |schedule, now| {
+        let send = |schedule: &mut Schedule, gateway| {
+            let mut job = schedule.next(Route::Kept(gateway), now)?;
+            schedule.sent(&mut job, gateway, now);
+            Some(job)
+        };
+        if !has_begun {
+            original = send(schedule, 0);
+            has_begun = original.is_some();
+        } else if !is_hedged && now >= 2 * LATE {
+            schedule.hedge(original.as_mut().unwrap(), now);
+            (hedge, is_hedged) = (send(schedule, 1), true);
+            assert!(!hedge.as_ref().unwrap().is_first_attempt() && schedule.tally.count(Count::Hedges) == 1);
+        } else if is_hedged {
+            then(schedule, &mut original, &mut hedge, now);
+        }
+        while let Some(job) = send(schedule, 2) {
+            schedule.answered(job, Verdict::Cleared, now);
+        }
+    })
+}
+
+fn lose(schedule: &mut Schedule, job: &mut Option<Job>, now: Duration) {
+    job.take().into_iter().for_each(|job| schedule.answered(job, Verdict::Again("lost".into()), now));
+}
+
+/// A hedge can go to another gateway of the same dead zone (tail-1).
+#[test]
+fn a_hedge_that_meets_silence_is_hedged_too() {
+    let tally = play_hedged(|schedule, original, hedge, now| {
+        if now.as_secs() == 5 {
+            [original, hedge].into_iter().for_each(|job| lose(schedule, job, now));
+        } else if now >= 3 * LATE {
+            [original, hedge].into_iter().flatten().for_each(|job| schedule.hedge(job, now));
+        }
+    });
+    let waits = &tally.latency[&Kind::Payment];
+    assert_eq!((waits.count(), tally.count(Count::Hedges), tally.count(Count::Unanswered)), (1000, 2, 0));
+    assert!(waits.quantile_ms(1.0) < 305.0);
+}
+
+/// The original may hang for as long as its gateway's fault lasts (tail-1).
+#[test]
+fn a_hedge_that_fails_is_sent_again_while_the_original_hangs() {
+    let tally = play_hedged(|schedule, original, hedge, now| {
+        lose(schedule, if now.as_secs() == 5 { original } else { hedge }, now);
+    });
+    let waits = &tally.latency[&Kind::Payment];
+    assert_eq!((waits.count(), tally.count(Count::Unanswered)), (1000, 0));
+    assert!(waits.quantile_ms(1.0) < 500.0);
+}
+
+#[test]
+fn a_payment_whose_hedge_gave_up_is_unanswered_and_is_timed_once() {
+    let tally = play_hedged(|schedule, original, hedge, now| match now.as_secs() {
+        11 => lose(schedule, hedge, now),
+        12 => original.take().into_iter().for_each(|job| schedule.answered(job, Verdict::Cleared, now)),
+        _ => {}
+    });
+    assert_eq!((tally.latency[&Kind::Payment].count(), tally.count(Count::Unanswered)), (1000, 1));
 }
