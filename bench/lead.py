@@ -29,7 +29,7 @@ from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from rig import sleep_until
+from slow_bank import sleep_until
 
 ZONES = "abc"
 NODES = [f"{zone}-{role}" for zone in ZONES for role in ("gateway", "signer", "sequencer", "store")]

@@ -1,4 +1,4 @@
-// Makes one process's disk slow. It is loaded with LD_PRELOAD, and used by rig.py.
+// Makes one process's disk slow. It is loaded with LD_PRELOAD, and used by slow_bank.py.
 //
 // While the file $SLOW_DISK/<pid> holds "<bytes a second> <microseconds>", each sync of that process waits for as long
 // as the bytes written since the last would take, and for that many microseconds more. Syncs wait for each other.

@@ -17,7 +17,7 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from rig import Bank, Load, new_bank, pin, sleep_until, slow_disks
+from slow_bank import Bank, Load, new_bank, pin, sleep_until, slow_disks
 
 SHARE_MIN = 0.9
 PAUSE_MAX = 1.0

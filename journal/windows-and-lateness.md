@@ -95,7 +95,7 @@ first version was no better. [docs/storms.md](../docs/storms.md#starved-parts) h
 ## On real processes
 
 These are single runs, side by side on a machine with a load average near 100, so they show only large differences. The load was 3,000
-wallet-shaped payments a second with polls (`bench/failover.py`). Times are in ms.
+wallet-shaped payments a second with polls (`bench/failover.py`, which `bench/rig/` has since replaced). Times are in ms.
 
 | | 0.2.0 | Now |
 |---|--:|--:|
