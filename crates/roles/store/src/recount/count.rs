@@ -6,8 +6,8 @@ use crate::job::{Scan, Work};
 use crate::replica::Replica;
 use std::time::Duration;
 use tallow_protocol::message::store_admin::{RangeCount, Recount, RecountState};
-use tallow_protocol::{Mark, Position, Slots};
-use tallow_runs::{Cursor, Snapshot, Tally};
+use tallow_protocol::{Mark, Position, SlotSet, Slots};
+use tallow_runs::{Cursor, Damage, Snapshot, Tally};
 
 /// How many jobs may be counting while an operator waits. A periodic comparison takes one.
 const AUDIT_JOBS_MAX: usize = 4;
@@ -20,13 +20,12 @@ struct Part {
     /// What its summary said, if it had one.
     expected: Option<RangeCount>,
     tally: Tally,
-    stage: Stage,
-}
-
-enum Stage {
-    Next(Cursor),
-    Reading,
-    Counted,
+    /// The stretches that are left, each with where to go on. There is more than one only after damage.
+    unread: Vec<(Slots, Cursor)>,
+    /// Whether a job is reading the last of those.
+    is_reading: bool,
+    /// A damaged range gives no count. It is still read to its end, so that one repair covers all of its damage.
+    is_damaged: bool,
 }
 
 pub(super) struct Count {
@@ -34,7 +33,7 @@ pub(super) struct Count {
     position: Position,
     /// Released once every part is counted.
     snapshot: Option<Snapshot>,
-    /// The ranges that the store owned completely, less those in which it has met damage.
+    /// The ranges that the store owned completely. A damaged one is dropped once it has been read.
     parts: Vec<Part>,
     rows_expected: u64,
     /// Whether to count yet.
@@ -54,7 +53,9 @@ impl Count {
             slots,
             expected: replica.summary(slots),
             tally: Tally::default(),
-            stage: Stage::Next(Cursor::START),
+            unread: vec![(slots, Cursor::START)],
+            is_reading: false,
+            is_damaged: false,
         };
         let parts: Vec<Part> = ranges.clone().map(|range| part(range.slots)).collect();
         let comparison = Some(Comparison::new(ranges.flat_map(|range| &range.replicas).filter(|id| **id != me)));
@@ -81,41 +82,51 @@ impl Count {
         let bytes_max = chunk_bytes * CHUNKS_PER_JOB;
         let jobs_max = if self.expires_at.is_some() { AUDIT_JOBS_MAX } else { 1 };
         for part in &mut self.parts {
-            if let Stage::Next(cursor) = &part.stage
+            if let Some(&(slots, cursor)) = part.unread.last()
+                && !part.is_reading
                 && *jobs < jobs_max
             {
-                let scan = Scan { snapshot: snapshot.clone(), slots: part.slots, cursor: *cursor, bytes_max };
+                let scan = Scan { snapshot: snapshot.clone(), slots, cursor, bytes_max };
                 cx.spawn(Work::Count { position: self.position, scan }.into());
-                part.stage = Stage::Reading;
+                part.is_reading = true;
                 *jobs += 1;
             }
         }
     }
 
-    /// Takes in a job's tally and where the next begins, or `None` if it could not be read.
-    pub(super) fn add(&mut self, slots: Slots, chunk: Option<(Tally, Option<Cursor>)>) {
-        match (chunk, self.parts.iter_mut().find(|part| part.slots == slots)) {
-            (Some((tally, next)), Some(part)) => {
+    /// Takes in a job's tally and where the next begins, or the damage that stopped it.
+    pub(super) fn add(&mut self, slots: Slots, chunk: Result<(Tally, Option<Cursor>), Damage>) {
+        let Some(part) = self.parts.iter_mut().find(|part| part.slots.overlap(slots).is_some()) else { return };
+        let Some((_, cursor)) = part.unread.pop() else { return };
+        part.is_reading = false;
+        match chunk {
+            Ok((tally, next)) => {
                 part.tally.absorb(&tally);
-                part.stage = next.map_or(Stage::Counted, Stage::Next);
+                part.unread.extend(next.map(|next| (slots, next)));
             }
-            _ => self.parts.retain(|part| part.slots != slots),
+            Err(damage) => {
+                part.is_damaged = true;
+                let rest = SlotSet::from(slots).without(&damage.slots.into());
+                part.unread.extend(rest.stretches().iter().filter(|it| **it != slots).map(|it| (*it, cursor)));
+            }
         }
-        if self.parts.iter().all(|part| matches!(part.stage, Stage::Counted)) {
+        self.parts.retain(|part| !(part.is_damaged && part.unread.is_empty()));
+        if self.parts.iter().all(|part| part.unread.is_empty()) {
             self.snapshot = None;
         }
     }
 
     /// The tally of a part that is done, and whether its summary was right.
     pub(super) fn counted(&self, slots: Slots) -> Option<(&Tally, bool)> {
-        let part = self.parts.iter().find(|part| part.slots == slots && matches!(part.stage, Stage::Counted))?;
+        let part = self.parts.iter().find(|part| part.slots == slots && part.unread.is_empty())?;
         Some((&part.tally, part.expected.as_ref().is_none_or(|it| it.agrees_with(&part.tally.of_range(slots)))))
     }
 
     /// The summaries, if every part has one and the count has more than this to read.
     pub(super) fn summaries(&self, rows_max: u64) -> Option<Vec<RangeCount>> {
         let is_long = !self.is_finished() && self.rows_expected > rows_max;
-        is_long.then(|| self.parts.iter().map(|part| part.expected.clone()).collect())?
+        is_long
+            .then(|| self.parts.iter().filter(|part| !part.is_damaged).map(|part| part.expected.clone()).collect())?
     }
 
     pub(super) fn state(&self) -> RecountState {

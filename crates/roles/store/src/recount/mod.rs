@@ -99,7 +99,7 @@ impl Recounts {
         replica: &mut Replica,
     ) {
         self.jobs -= 1;
-        let chunk = result.map_err(|damage| replica.engine.report_damage(damage)).ok();
+        let chunk = result.inspect_err(|damage| replica.engine.report_damage(*damage));
         let Some(count) = self.counts.get_mut(&position) else { return };
         count.add(slots, chunk);
         let Some((tally, was_expected)) = count.counted(slots) else { return };

@@ -204,6 +204,27 @@ fn the_scrub_finds_damage_that_nothing_reads() {
     rig.assert_audit_passes();
 }
 
+/// A recount used to stop at a range's first bad block, so a disk with many needed an audit for each (rot-1).
+#[test]
+fn one_audit_finds_every_damaged_block_and_passes_once_they_are_repaired() {
+    let mut rig = Rig::new(5, 1);
+    rig.tune = |config| {
+        (config.scrub_interval, config.scrub_round) = (Duration::from_hours(1), Duration::from_hours(10_000));
+        (config.compare_seconds, config.engine.run_bytes) = (1 << 40, 1 << 20);
+    };
+    rig.paying = false;
+    rig.pay_together(1500);
+    rig.run(100);
+    rig.stop(10);
+    rig.start(10);
+    rig.run(1000);
+    let runs = crate::remnants::files(&rig, 10).into_iter().filter(|name| name.ends_with(".run"));
+    let run = runs.max().unwrap();
+    (0..8).for_each(|block| rig.disk(10).flip(&run, 99 + block * 3000));
+    assert_eq!(rig.operate(Audit::new()).unwrap().verdict, Verdict::Pass);
+    assert!(rig.store(10).status().copied_bytes > 0, "nothing was damaged");
+}
+
 #[test]
 fn files_whose_manifest_is_lost_are_kept_until_the_store_is_rebuilt() {
     let mut rig = Rig::new(6, 1);
