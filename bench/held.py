@@ -52,7 +52,7 @@ class Series:
     def hold(self, args: argparse.Namespace) -> float:
         """The p99 of the slowest kind of request, or infinity if the run was ended once it could not pass."""
         # A soak respends its coins, so it starts at once. It would have to buy locked ones while the clock runs.
-        mode = "run" if re.search("invoice|locked|peak", self.traffic) else "soak"
+        mode = "run" if re.search("invoice|locked|peak|uneven", self.traffic) else "soak"
         with new_bank(self.program, args) as folder:
             command = load_command(mode, self.traffic, self.rate, args.seconds, folder, args)
             lines, slow_seconds = [], 0

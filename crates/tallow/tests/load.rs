@@ -74,5 +74,6 @@ fn every_mode_clears_and_checks_every_payment() {
     assert_eq!(tally["counts"]["proofs_verified"], 6 * payments.as_u64().unwrap());
 
     tallow(folder, &format!("load soak --dir . --rate 50 --duration 5s --shape mixed {MIX}"));
+    tallow(folder, &format!("load run --dir . --rate 100 --duration 1s --shape uneven {MIX}"));
     tallow(folder, "audit --dir .");
 }

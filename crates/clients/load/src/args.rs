@@ -103,8 +103,9 @@ pub(crate) struct Load {
     /// Spread the plain coins over this many keysets. The run waits for the mint to rotate after each but the last.
     #[arg(long, default_value = "1", value_name = "COUNT")]
     pub keysets: NonZeroU32,
-    /// How payments are spread over time.
-    #[arg(long, value_enum, default_value_t = Pattern::Poisson)]
+    /// How payments are spread over time [default: bursty for the uneven shape, and otherwise poisson]
+    #[arg(long, value_enum, default_value_t = Pattern::Poisson, default_value_if("shape", "uneven", "bursty"))]
+    #[arg(hide_default_value = true)]
     pub arrivals: Pattern,
     #[command(flatten)]
     pub mix: Mix,

@@ -3,7 +3,7 @@
 use crate::args::Mix;
 use crate::coins::{Coin, Secrets, serials_of};
 use crate::locks::Locked;
-use crate::shape::Exponent;
+use crate::shape::{Exponent, Payment};
 use crate::tally::Kind;
 use std::ops::Range;
 use tallow_cashu::Point;
@@ -74,16 +74,16 @@ pub struct Step {
 }
 
 impl Batch {
-    /// Does all the cryptography for payments with these `sides`. `inputs` are the coins that those call for, in order.
+    /// Does all the cryptography for the payments that were `drawn`. `inputs` are the coins that they call for, in order.
     pub fn build(
-        sides: &[[Vec<Exponent>; 2]],
+        drawn: &[Payment],
         inputs: Vec<Coin>,
         locks: Vec<Option<Locked>>,
         mix: Mix,
         secrets: &Secrets,
         random: &mut fastrand::Rng,
     ) -> Self {
-        let payments = sides.len();
+        let payments = drawn.len();
         let mut spends = Vec::with_capacity(payments);
         let mut steps = Vec::with_capacity(payments);
         for payment in 0..payments {
@@ -108,7 +108,7 @@ impl Batch {
             }
         }
         steps.sort_by_key(|(place, step)| (*place, step.kind != Kind::Payment));
-        let input_starts = starts(sides.iter().map(|[inputs, _]| inputs.len()));
+        let input_starts = starts(drawn.iter().map(|payment| payment.inputs.len()));
         let plain: Vec<_> = inputs.iter().map(|coin| secrets.text(coin.secret)).collect();
         let mut texts: Vec<_> = plain.iter().map(|text| &text[..]).collect();
         for (&start, locked) in input_starts.iter().zip(&locks) {
@@ -117,7 +117,7 @@ impl Batch {
             }
         }
         let serials = serials_of(texts.into_iter());
-        let outputs_of_each = || spends.iter().map(|spend| &sides[spend.payment as usize][1]);
+        let outputs_of_each = || spends.iter().map(|spend| &drawn[spend.payment as usize].outputs);
         let exponents: Vec<_> = outputs_of_each().flatten().copied().collect();
         let (first_secret, outputs) = secrets.outputs(exponents.len());
         Self {

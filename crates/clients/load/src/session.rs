@@ -178,7 +178,7 @@ impl<'a> Session<'a> {
             }
             in_parallel("funding", 2 * self.threads, (batches as f64 * share).ceil() as usize, |_| {
                 let mut random = seeded();
-                let inputs = (0..payments).map(|_| shape.draw(&mut random)).flat_map(|[inputs, _]| inputs);
+                let inputs = (0..payments).flat_map(|_| shape.draw(&mut random).inputs);
                 self.source.fund(bank, &inputs.collect::<Vec<_>>()).map(|coins| self.coins.lock().put(coins))
             })?;
         }
@@ -189,11 +189,10 @@ impl<'a> Session<'a> {
     /// Draws so many payments, and pays for them with coins in hand, or else with new ones.
     fn build(&self, payments: usize, supply: &Supply) -> Result<()> {
         let mut random = seeded();
-        let sides: Vec<_> = (0..payments).map(|_| self.load.shape.draw(&mut random)).collect();
-        let (lock, share) = self.load.shape.lock().unzip();
-        let is_locked: Vec<_> = sides.iter().map(|_| share.is_some_and(|share| random.f64() < share)).collect();
+        let payments: Vec<_> = (0..payments).map(|_| self.load.shape.draw(&mut random)).collect();
+        let lock = self.load.shape.lock().map(|(lock, _)| lock);
         let inputs_if =
-            |locked| sides.iter().zip(&is_locked).filter(move |it| *it.1 == locked).map(|([inputs, _], _)| &inputs[..]);
+            |is_locked| payments.iter().filter(move |it| it.is_locked == is_locked).map(|it| &it.inputs[..]);
         let fund_locked = |lock| self.source.fund_locked(&self.bank, lock, &inputs_if(true).collect::<Vec<_>>());
         let (locks, locked_coins) = lock.map(fund_locked).transpose()?.unwrap_or_default();
         let wanted = || inputs_if(false).flatten().copied();
@@ -205,12 +204,11 @@ impl<'a> Session<'a> {
         let plain_coins: Vec<_> = in_hand.into_iter().filter_map(|coin| coin.or_else(|| funded.next())).collect();
         let (mut coins, mut locks) = ([plain_coins, locked_coins].map(Vec::into_iter), locks.into_iter());
         let mut inputs = Vec::with_capacity(coins[0].len() + coins[1].len());
-        for ([side, _], &is_locked) in sides.iter().zip(&is_locked) {
-            inputs.extend(coins[usize::from(is_locked)].by_ref().take(side.len()));
+        for payment in &payments {
+            inputs.extend(coins[usize::from(payment.is_locked)].by_ref().take(payment.inputs.len()));
         }
-        let locks =
-            is_locked.iter().filter(|_| lock.is_some()).map(|is_locked| is_locked.then(|| locks.next())?).collect();
-        let batch = Batch::build(&sides, inputs, locks, self.load.mix, &self.bank.secrets, &mut random);
+        let locks = payments.iter().filter(|_| lock.is_some()).map(|it| it.is_locked.then(|| locks.next())?).collect();
+        let batch = Batch::build(&payments, inputs, locks, self.load.mix, &self.bank.secrets, &mut random);
         supply.fresh.lock().push_back(batch);
         Ok(())
     }

@@ -34,11 +34,11 @@ fn key(byte: u8) -> SigningKey {
 
 pub fn batch(payments: usize, shape: Shape, mix: Mix, secrets: &Secrets) -> Batch {
     let mut random = fastrand::Rng::with_seed(1);
-    let sides = vec![shape.draw(&mut random); payments];
+    let drawn = vec![shape.draw(&mut random); payments];
     let coin = |&exponent| Coin { secret: u64::MAX, keyset: 0, exponent, c: Hex([2; 33]) };
     Batch::build(
-        &sides,
-        sides.iter().flat_map(|[inputs, _]| inputs).map(coin).collect(),
+        &drawn,
+        drawn.iter().flat_map(|payment| &payment.inputs).map(coin).collect(),
         Vec::new(),
         mix,
         secrets,

@@ -1,5 +1,7 @@
 //! The sizes of payments, and the coins on each side of one.
 
+mod uneven;
+
 use crate::locks::Lock;
 use serde::{Deserialize, Serialize};
 use std::fmt;
@@ -24,6 +26,19 @@ pub(crate) enum Shape {
     Locked,
     /// Half wallet and half invoice, with five status polls for each unless --polls says otherwise.
     Peak,
+    /// The sends and receipts of three stock wallets, for amounts from 1 to 1,000. Half of the receipts are locked to the
+    /// keys of a few very busy payees and many others. They come in bursts unless --arrivals says otherwise.
+    Uneven,
+}
+
+/// What one payment spends and asks for.
+#[derive(Clone)]
+pub struct Payment {
+    pub inputs: Vec<Exponent>,
+    /// Worth the same as the inputs.
+    pub outputs: Vec<Exponent>,
+    /// Whether the inputs have the shape's [lock](Shape::lock).
+    pub is_locked: bool,
 }
 
 /// A coin's value, as a power of two.
@@ -37,6 +52,7 @@ impl Shape {
             Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => 5,
             Self::SevenSix => 11,
             Self::Mixed => 20,
+            Self::Uneven => uneven::DENOMINATIONS,
         }
     }
 
@@ -45,7 +61,7 @@ impl Shape {
         match self {
             Self::OneCoin => 1,
             Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => 5,
-            Self::SevenSix => 7,
+            Self::SevenSix | Self::Uneven => 7,
             Self::Mixed => 11,
         }
     }
@@ -57,13 +73,14 @@ impl Shape {
             Self::Invoice => Some((Lock::Invoice, 1.0)),
             Self::Locked => Some((Lock::Stock, 1.0)),
             Self::Peak => Some((Lock::Invoice, 0.5)),
+            Self::Uneven => Some((Lock::Stock, uneven::LOCKED_SHARE)),
         }
     }
 
-    /// The inputs and the outputs of one payment, which are worth the same.
-    pub fn draw(self, random: &mut fastrand::Rng) -> [Vec<Exponent>; 2] {
+    pub fn draw(self, random: &mut fastrand::Rng) -> Payment {
         let top = self.denominations() as Exponent;
-        match self {
+        let [inputs, outputs] = match self {
+            Self::Uneven => return uneven::draw(random),
             Self::OneCoin | Self::Wallet | Self::Invoice | Self::Locked | Self::Peak => {
                 [(0..top).collect(), (0..top).collect()]
             }
@@ -78,7 +95,8 @@ impl Shape {
                 let more = split(fewer.clone(), inputs.max(outputs), random);
                 if inputs > outputs { [more, fewer] } else { [fewer, more] }
             }
-        }
+        };
+        Payment { inputs, outputs, is_locked: self.lock().is_some_and(|(_, share)| random.f64() < share) }
     }
 }
 
@@ -104,6 +122,7 @@ impl fmt::Display for Shape {
             Self::Peak => "5 in and 5 out, half of them invoices",
             Self::SevenSix => "7 in and 6 out",
             Self::Mixed => "1 to 40 in and out",
+            Self::Uneven => "as stock wallets send and receive",
         })
     }
 }
@@ -118,7 +137,8 @@ mod tests {
         let sizes =
             [(Shape::Wallet, [5..=5, 5..=5]), (Shape::SevenSix, [7..=7, 6..=6]), (Shape::Mixed, [1..=40, 1..=40])];
         for (shape, sizes) in sizes {
-            let payments: Vec<_> = (0..10_000).map(|_| shape.draw(&mut random)).collect();
+            let payments: Vec<_> =
+                (0..10_000).map(|_| shape.draw(&mut random)).map(|it| [it.inputs, it.outputs]).collect();
             let worth = |coins: &[Exponent]| coins.iter().map(|exponent| 1u64 << exponent).sum::<u64>();
             assert!(payments.iter().all(|[inputs, outputs]| worth(inputs) == worth(outputs)));
             assert_eq!(usize::from(*payments.iter().flatten().flatten().max().unwrap()) + 1, shape.denominations());
