@@ -36,6 +36,12 @@ impl Gateways {
         gateway
     }
 
+    /// Forgets that a request waits for this task, and says whether it did.
+    pub fn release(&mut self, peer: Peer, id: RequestId, task: TaskId) -> bool {
+        let gateway = self.0.get_mut(&peer).filter(|gateway| gateway.tasks.get(&id) == Some(&task));
+        gateway.and_then(|gateway| gateway.tasks.remove(&id)).is_some()
+    }
+
     /// Queues the trace of a request whose outcome is queued next.
     pub fn add_trace(&mut self, peer: Peer, id: RequestId, trace: Trace) {
         self.0.get_mut(&peer).into_iter().for_each(|gateway| gateway.replies.traces.push((id, trace)));

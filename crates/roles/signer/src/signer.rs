@@ -1,15 +1,18 @@
 //! The machine: it passes each task's needs to whatever can meet them, and the results back.
 
+mod batches;
+
 use crate::compact::ById;
 use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
 use crate::link::{Claims, Coverage, Follower, Outside, Payouts, Query, ReadIndexes, Reads};
-use crate::task::{self, Known, Need, Progress, Task};
+use crate::task::{self, Known, Need, Progress, Request, Task};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
 use crate::work::{Raw, Tools};
 use crate::{Context, Secrets, TaskId};
+use batches::Batches;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::lock::LOCKTIME_MARGIN;
@@ -80,6 +83,7 @@ pub struct Signer {
     generation_since: (Generation, Duration),
     next_task: TaskId,
     items: usize,
+    batches: Batches,
     /// Results that have come in during this turn.
     ready: Vec<(TaskId, Progress)>,
     gateways: Gateways,
@@ -140,6 +144,7 @@ impl Signer {
             generation_since: Default::default(),
             next_task: 0,
             items: 0,
+            batches: Batches::default(),
             ready: Vec::new(),
             gateways: Gateways::default(),
             intake: Intake::default(),
@@ -182,11 +187,11 @@ impl Signer {
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
         match message {
             Message::Requests(Requests { start, cancel, sent_after }) => {
-                for request in start {
-                    self.start(from, request, sent_after, cx);
-                }
+                self.start_all(from, start, sent_after, cx);
                 for request in cancel {
-                    if let Some(id) = self.gateways.hear(from, cx.now).tasks.remove(&request) {
+                    if let Some(id) = self.gateways.hear(from, cx.now).tasks.remove(&request)
+                        && self.tasks.get_mut(&id).is_some_and(|running| running.task.batch().is_none())
+                    {
                         self.remove(id, false);
                     }
                 }
@@ -304,38 +309,50 @@ impl Signer {
         self.follower.is_in_generation() && !self.seen.is_stuck(self.now)
     }
 
-    fn start(
-        &mut self,
-        gateway: Peer,
-        start: (RequestId, Charge, Arc<Operation>),
-        sent_after: Moment,
-        cx: &mut Context,
-    ) {
-        let (request, charge, operation) = start;
-        let may_start = self.may_answer() || task::is_evidence(&operation);
+    /// Why it cannot take on so many items, if it cannot. Evidence needs no current view.
+    fn objection(&self, items: usize, is_evidence: bool, sent_after: Moment, now: Duration) -> Option<Doubt> {
+        if self.items + items > ITEMS_MAX {
+            return Some(Doubt::Busy);
+        }
+        let may_start = self.may_answer() || is_evidence;
+        (!may_start || sent_after.boot != self.boot || is_too_old(sent_after, now)).then_some(Doubt::Unavailable)
+    }
+
+    fn start(&mut self, gateway: Peer, (request, charge, operation): Request, sent_after: Moment, cx: &mut Context) {
+        let items = task::size(&operation).max(1);
+        let objection = self.objection(items, task::is_evidence(&operation), sent_after, cx.now);
         let tasks = &mut self.gateways.hear(gateway, cx.now).tasks;
         if tasks.contains_key(&request) {
             return;
         }
-        let items = task::size(&operation).max(1);
-        if self.items + items > ITEMS_MAX {
-            return self.reply(gateway, request, 0, Outcome::Unknown(Doubt::Busy), cx);
-        }
-        if !may_start || sent_after.boot != self.boot || is_too_old(sent_after, cx.now) {
-            return self.reply(gateway, request, 0, Outcome::Unknown(Doubt::Unavailable), cx);
+        if let Some(doubt) = objection {
+            return self.reply(gateway, request, 0, Outcome::Unknown(doubt), cx);
         }
         let id = self.next_task;
-        self.next_task += 1;
-        self.items += items;
         tasks.insert(request, id);
-        self.intake.admit(gateway, charge, cx.now);
-        self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
-        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now)
-        {
+        let started = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now) {
             Task::start_after_refresh(operation, [self.boot, id])
         } else {
             Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx))
         };
+        self.run(started, gateway, (request, charge), items, sent_after, cx);
+    }
+
+    /// Takes on a task under the next id, and meets its first need.
+    fn run(
+        &mut self,
+        (task, need): (Task, Need),
+        gateway: Peer,
+        (request, charge): (RequestId, Charge),
+        items: usize,
+        sent_after: Moment,
+        cx: &mut Context,
+    ) {
+        let id = self.next_task;
+        self.next_task += 1;
+        self.items += items;
+        self.intake.admit(gateway, charge, cx.now);
+        self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
         self.tasks.insert(
             id,
             Running {
@@ -428,6 +445,9 @@ impl Signer {
             Need::Read(lookups, position_min) => {
                 let input_count = running.task.input_count();
                 running.reads += 1;
+                if running.task.batch().is_some() {
+                    self.batches.note_read(id, running.reads, cx.now);
+                }
                 // A query reads a second time as a matter of course, once the leader has confirmed a position.
                 self.repeated_reads += u64::from(running.reads > if input_count > 0 { 1 } else { 2 });
                 let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
@@ -450,6 +470,7 @@ impl Signer {
                 }
             }
             Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
+            Need::Leave(leavers, need) => self.leave_batch(id, leavers, need.map(|need| *need), cx),
             Need::Reply(outcome) => {
                 if let Some(outcome) = self.outside.hold(id, running.task.operation(), outcome, cx.now) {
                     self.finish(id, outcome, cx);
@@ -459,20 +480,23 @@ impl Signer {
     }
 
     fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
+        if matches!(outcome, Outcome::Unknown(doubt) if self.break_batch(id, Some(doubt), cx)) {
+            return;
+        }
         let trace = self.tracer.take(id).filter(|_| matches!(outcome, Outcome::Swapped(_)));
         if let Some(running) = self.remove(id, !matches!(outcome, Outcome::Unknown(_))) {
             trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, running.request, trace));
             if matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
                 running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
             }
-            if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
-                self.read_indexes.note_unspent(cx.now);
-            }
             self.reply(running.gateway, running.request, running.items, outcome, cx);
         }
     }
 
     fn reply(&mut self, gateway: Peer, request: RequestId, items: usize, outcome: Outcome, cx: &mut Context) {
+        if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
+            self.read_indexes.note_unspent(cx.now);
+        }
         let name = match outcome {
             Outcome::Swapped(_) => "swapped",
             Outcome::Status(_) | Outcome::Sales(_) => "status",
@@ -595,6 +619,8 @@ impl Machine for Signer {
         self.outside.flush(&self.follower, cx);
         std::mem::take(&mut self.outside.released).into_iter().for_each(|(id, outcome)| self.finish(id, outcome, cx));
 
+        let split_due = self.split_late_batches(cx);
+
         let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
@@ -620,6 +646,7 @@ impl Machine for Signer {
             .min(coverage_due)
             .min(seen_due)
             .min(compute_due)
+            .min(split_due)
     }
 
     fn is_ready(&self) -> bool {
@@ -639,6 +666,7 @@ impl Machine for Signer {
             metrics.counter("signer_operations", "Operations answered.", *count).label("outcome", outcome);
         }
         metrics.counter("signer_repeated_reads", "Times that an operation had to read again.", self.repeated_reads);
+        metrics.counter("signer_batched_queries", "Status queries that shared a task.", self.batches.queries);
         self.reads.report(self.now, metrics);
         let is_relayed = self.follower.leader().is_some_and(|leader| leader.via.is_some());
         metrics.gauge("signer_relayed", "Whether it reaches the leader only through a follower.", is_relayed.into());

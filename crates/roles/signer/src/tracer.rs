@@ -37,7 +37,7 @@ impl Tracer {
             | Need::Statements(..)
             | Need::Show(_)
             | Need::Mark => Hop::ToLeader,
-            Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) | Need::Reply(_) => Hop::Sign,
+            Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) | Need::Leave(..) | Need::Reply(_) => Hop::Sign,
         };
         let open = self.0.entry(id).or_insert(Open { trace: Trace::default(), hop, since: now });
         open.trace.add(open.hop, now - open.since);

@@ -10,6 +10,7 @@ mod spend;
 mod tests;
 mod treasury;
 
+pub(crate) use queries::batch::{BATCH_COINS_MAX, Batch, Leaver, Request, batched_coins};
 pub(crate) use spend::deal::Deal;
 pub(crate) use treasury::v2_feed::V2Feed;
 
@@ -72,6 +73,8 @@ pub(crate) enum Need {
     Show(LastSeen),
     /// Follows [`Progress::Refreshed`]. Answered at once by [`Progress::Mark`].
     Mark,
+    /// These queries leave their batch. The batch is over unless the others have a need.
+    Leave(Vec<Leaver>, Option<Box<Need>>),
     /// The task is over.
     Reply(Outcome),
 }
@@ -153,6 +156,8 @@ enum State {
     Refreshing,
     Spend(spend::Spend),
     Status(status::Status),
+    /// The task's operation is only the first of these queries.
+    Batch(Box<Batch>),
     Restore(restore::Restore),
     Sales(sales::Sales),
     Deposit(deposit::Deposit),
@@ -210,6 +215,19 @@ impl Task {
         (Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing }, Need::TryRefresh)
     }
 
+    /// Starts status queries that [can share a batch](batched_coins). They may first wait briefly for the leader.
+    pub fn start_batch(requests: Vec<Request>, awaits_leader: bool, known: &Known) -> (Self, Need) {
+        let (task, _) = Self::start_after_refresh(requests[0].2.clone(), [0; 2]);
+        let mut batch = Box::new(Batch::new(requests));
+        let need = if awaits_leader { Need::TryRefresh } else { batch.begin(known, None) };
+        (Self { state: State::Batch(batch), ..task }, need)
+    }
+
+    /// Its queries, if it is a batch.
+    pub fn batch(&mut self) -> Option<&mut Batch> {
+        if let State::Batch(batch) = &mut self.state { Some(batch) } else { None }
+    }
+
     /// How many of the look-ups that it asks for are a spend's inputs, a record of any of which is all that it needs.
     pub fn input_count(&self) -> usize {
         match &self.state {
@@ -264,6 +282,7 @@ impl Task {
             (State::Status(status), Operation::Status(request), progress) => {
                 status.advance(progress, request, &setting)
             }
+            (State::Batch(batch), _, progress) => Ok(batch.advance(progress, known)),
             (State::Restore(restore), Operation::Restore(request), progress) => {
                 restore.advance(progress, request, &setting)
             }

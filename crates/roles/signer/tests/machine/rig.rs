@@ -1,5 +1,6 @@
 //! A signer, and a model of the bank around it, a millisecond at a time.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_cashu::treasury::{Call, MarkQuery, SignedMark};
 use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, StatusRequest, SwapRequest, note_digest};
@@ -12,7 +13,7 @@ use tallow_protocol::message::read::{Answer, ReadReply};
 use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
-use tallow_protocol::{Position, Term, View, fixture};
+use tallow_protocol::{Key, Metrics, Position, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
 pub const LEADER: u32 = 1;
@@ -39,6 +40,9 @@ pub struct Rig {
     /// What they say of every key, and how many they have been asked about.
     pub stores_answer: Answer,
     pub lookups: usize,
+    /// What they say of particular keys instead, and each key that they have been asked about.
+    pub answers: BTreeMap<Key, Answer>,
+    pub keys: Vec<Key>,
     pub answers_polls: bool,
     pub answers_read_indexes: bool,
     /// What the signer has sent, and the model has not answered.
@@ -110,6 +114,8 @@ impl Rig {
             log,
             stores_answer: Answer::Absent,
             lookups: 0,
+            answers: BTreeMap::new(),
+            keys: Vec::new(),
             answers_polls: true,
             answers_read_indexes: true,
             sent: Vec::new(),
@@ -118,6 +124,12 @@ impl Rig {
         };
         rig.run(300);
         rig
+    }
+
+    pub fn metrics(&self) -> Metrics {
+        let mut metrics = Metrics::default();
+        self.signer.report(&mut metrics);
+        metrics
     }
 
     pub fn restart(&mut self) {
@@ -153,6 +165,7 @@ impl Rig {
             for (to, message) in std::mem::take(&mut self.cx.messages) {
                 if let Message::Read(read) = &message {
                     self.lookups += read.lookups.len();
+                    self.keys.extend(read.lookups.iter().map(|lookup| lookup.key));
                 }
                 match self.answer(to.node.0, &message) {
                     Some(answer) => self.tell(to.node.0, answer),
@@ -180,7 +193,9 @@ impl Rig {
                 position_after: self.stores_at.position,
                 queue_delay_micros: 0,
                 held: Default::default(),
-                answers: vec![self.stores_answer.clone(); read.lookups.len()],
+                answers: Vec::from_iter(
+                    read.lookups.iter().map(|it| self.answers.get(&it.key).unwrap_or(&self.stores_answer).clone()),
+                ),
             }
             .into(),
             _ => return None,
