@@ -24,6 +24,7 @@ use tallow_cashu::{Backing, BlindSignature, Hex, Proof, Reason, StatusRequest, U
 use tallow_curve::schnorr::SecretKey;
 use tallow_curve::wallet;
 use tallow_gateway::Response;
+use tallow_protocol::NodeId;
 use tallow_protocol::message::operation::Doubt;
 
 /// Every run commits at least this many spends.
@@ -120,6 +121,16 @@ impl Crowd {
         let id = send(world, call);
         tracing::debug!("call {} asks {question:?}", id.0);
         self.open.insert(id, Open { question, sent_at: world.now(), insist });
+    }
+
+    /// Asks questions that reach one gateway at the same moment, so that a signer may answer them as a batch.
+    fn ask_together(&mut self, world: &mut World, mut questions: Vec<Question>) {
+        let calls = questions.iter_mut().map(|question| wire::call(question, &self.spends, world)).collect();
+        let (gateway, patience) = route(world);
+        for (id, question) in world.call_together(gateway, calls, patience).into_iter().zip(questions) {
+            tracing::debug!("call {} asks {question:?}", id.0);
+            self.open.insert(id, Open { question, sent_at: world.now(), insist: false });
+        }
     }
 
     fn send_spend(&mut self, world: &mut World, spend: usize, insist: bool) {
@@ -318,7 +329,12 @@ impl Scenario for Crowd {
 }
 
 fn send(world: &mut World, call: Call) -> CallId {
-    let gateway = world.gateways();
-    let (gateway, patience) = (world.random.pick(&gateway), world.random.millis(150, 3000));
+    let (gateway, patience) = route(world);
     world.call(gateway, call, patience)
+}
+
+/// A gateway, and how long a client waits for it.
+fn route(world: &mut World) -> (NodeId, Duration) {
+    let gateways = world.gateways();
+    (world.random.pick(&gateways), world.random.millis(150, 3000))
 }

@@ -301,7 +301,10 @@ impl Crowd {
         }
         let (keyset, ys) = (world.random.bool().then_some(inputs[0].0), inputs.iter().map(|(_, y)| *y).collect());
         let request = StatusRequest { ys, keyset, receipts: world.random.percent(15) };
-        self.ask(world, Question::Status(request), false);
+        // Others may ask about parts of the same coins at the same moment.
+        let parts = request.ys.chunks(2).take(4).filter(|_| request.ys.len() > 1);
+        let parts = Vec::from_iter(parts.map(|ys| StatusRequest { ys: ys.to_vec(), keyset: None, receipts: false }));
+        self.ask_together(world, [request].into_iter().chain(parts).map(Question::Status).collect());
     }
 
     fn query_restore(&mut self, world: &mut World, spend: usize) {

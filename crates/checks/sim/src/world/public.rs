@@ -79,14 +79,23 @@ impl World {
 
     /// Sends a request over the [outside](Self::outside) link, which may lose, repeat or delay it and its response.
     pub fn call(&mut self, gateway: NodeId, call: Call, patience: Duration) -> CallId {
-        self.calls_made += 1;
-        let id = CallId(self.calls_made);
-        self.calls.insert(id, gateway);
+        self.call_together(gateway, vec![call], patience)[0]
+    }
+
+    /// Makes calls that travel in one packet, as a proxy's do.
+    pub fn call_together(&mut self, gateway: NodeId, calls: Vec<Call>, patience: Duration) -> Vec<CallId> {
+        let ids = Vec::from_iter((self.calls_made + 1..).take(calls.len()).map(CallId));
+        self.calls_made += ids.len() as u64;
         for (delay, _) in self.outside.fate(&mut self.random) {
-            self.schedule(self.now + delay, Action::Give(gateway, Input::Call(id, call.clone())));
+            for (id, call) in ids.iter().zip(&calls) {
+                self.schedule(self.now + delay, Action::Give(gateway, Input::Call(*id, call.clone())));
+            }
         }
-        self.schedule(self.now + patience, Action::Client(ClientEvent::Reply(id, None)));
-        id
+        for id in &ids {
+            self.calls.insert(*id, gateway);
+            self.schedule(self.now + patience, Action::Client(ClientEvent::Reply(*id, None)));
+        }
+        ids
     }
 
     /// Sets a timer.
