@@ -21,8 +21,13 @@ impl Epoch {
         if claim.provisos.is_retry {
             return self.state == EpochState::Archived;
         }
-        let latest = if write.kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired };
-        self.state > latest || self.bars(write, claim)
+        self.is_closed_to(write.kind) || self.bars(write, claim)
+    }
+
+    /// Whether its stage refuses new records of this kind. Signers, the ledger and recovery all go by this.
+    #[inline]
+    pub fn is_closed_to(&self, kind: Kind) -> bool {
+        self.state > if kind == Kind::Output { EpochState::Issuing } else { EpochState::Retired }
     }
 
     /// Whether a revocation bars this write of a claim.

@@ -94,10 +94,6 @@ impl ChangeRecord {
         need
     }
 
-    pub fn is_looking_up(&self) -> bool {
-        self.retry.is_some()
-    }
-
     /// Follows [`ChangeRecord::look_up`]. Once it returns `None`, `paid` and `holder` are as the records have them.
     pub fn advance(
         &mut self,

@@ -10,7 +10,7 @@
 //! An amount in the books is one record for each of its powers of two, so it is counted and audited like coins.
 
 use crate::task::treasury::refund::{self, CoinsHash, Holder};
-use crate::task::{Known, Stop};
+use crate::task::{Known, Stop, blind_signature};
 use crate::work::Check;
 use tallow_cashu::treasury::{
     Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState, QuoteVersion,
@@ -18,6 +18,7 @@ use tallow_cashu::treasury::{
 };
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
+use tallow_curve::Signed;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::read::{Lookup, Scope};
 use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, TABS, Write, is_sales};
@@ -71,6 +72,11 @@ pub(in crate::task) fn telling(writes: impl Iterator<Item = Write>, known: &Know
 
 pub(in crate::task) fn lookup(write: &Write) -> Lookup {
     Lookup { key: write.key, scope: Scope::EpochTable(write.epoch_table()) }
+}
+
+/// Pairs each output with its signature.
+pub(in crate::task) fn signatures(outputs: &[BlindedMessage], signed: &[Signed]) -> Vec<BlindSignature> {
+    outputs.iter().zip(signed).map(|(output, signed)| blind_signature(output.id, output.amount, signed)).collect()
 }
 
 /// Whether no other rising list of as many powers of two has the same sum.

@@ -5,12 +5,13 @@
 //! claim does not depend on the signer's view.
 
 use crate::keyring::KeyName;
+use crate::task::Known;
 use crate::task::spend::deal::Deal;
-use crate::task::{Known, Setting};
 use crate::work::{Decoded, Raw};
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::{Backing, SpendId};
+use tallow_protocol::message::operation::Operation;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{EpochNumber, EpochTable, Table, Write, voucher};
 
@@ -37,8 +38,8 @@ impl Recoup {
     }
 
     /// What to decode, after all else.
-    pub fn to_decode(&self, setting: &Setting) -> impl Iterator<Item = Raw> {
-        self.coins.iter().map(|(index, _)| Raw::Origin(Arc::clone(setting.operation), *index))
+    pub fn to_decode(&self, operation: &Arc<Operation>) -> impl Iterator<Item = Raw> {
+        self.coins.iter().map(|(index, _)| Raw::Origin(Arc::clone(operation), *index))
     }
 
     /// Takes its own from the end of the points, and returns how many others there are.
