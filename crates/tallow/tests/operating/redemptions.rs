@@ -59,9 +59,8 @@ fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
     assert_eq!([&books["redeemed"], &books["outstanding"]], [3, 3]);
 }
 
+/// ember-5
 #[test]
-#[ignore = "known bug: ember-5"]
-#[should_panic(expected = "the books do not show")]
 fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
     let (mut rig, tokens) = with_short_coins("45s", [1, 2]);
     let backup = rig.back_up("a b");
@@ -82,4 +81,9 @@ fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
     recover(&rig, &[]);
     rig.await_health();
     assert_eq!(money(&rig)["deficit"], 1, "the books do not show that a coin was honoured twice");
+    rig.run(&["resume-mints"]);
+    rig.run(&["treasury", "redeem", &tokens[1].to_string()]);
+    let books = money(&rig);
+    assert_eq!(["honoured_twice", "expired", "redeemed", "overdrawn"].map(|it| &books[it]), [1, 2, 2, 0]);
+    rig.run(&["audit", "--recount"]);
 }

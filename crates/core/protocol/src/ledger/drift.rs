@@ -70,9 +70,10 @@ impl Ledger {
         self.imbalance().min(0).unsigned_abs()
     }
 
-    /// The value of the coins that two pooled histories gave to different spends.
+    /// The value of the coins that pooled histories gave to different spends, once for each spend after the first.
     pub fn honoured_twice(&self) -> u128 {
-        self.books(DISPLACED).issued
+        let stand_ins = self.books(DISPLACED);
+        stand_ins.issued.saturating_sub(stand_ins.spent) + self.redemptions().map(|it| it.issued).sum::<u128>()
     }
 
     /// Whether the counted outputs and the fees add up to the counted inputs.

@@ -1,10 +1,11 @@
 //! The books of expired coins that the treasury has redeemed.
 //!
 //! An expired keyset takes no new spend, and archiving deletes the records. So a redeemed coin is
-//! filed in the keyset's [epoch of redemptions](crate::redemptions_of), which is kept for ever. That epoch issues nothing.
-//! It may spend what its keyset had outstanding at its expiry.
+//! filed in the keyset's [epoch of redemptions](crate::redemptions_of), which is kept for ever. That epoch may spend
+//! what its keyset had outstanding at its expiry. Its only outputs [stand for](crate::displaced::redeemed_and_spent) coins that
+//! another history had spent.
 
-use crate::{Claim, Epoch, EpochState, Kind, Ledger, Objection, View, Write, redeemed_keyset};
+use crate::{Claim, Epoch, EpochState, Kind, Ledger, Objection, Totals, View, Write, redeemed_keyset};
 
 impl Epoch {
     /// Whether its coins may be redeemed, unless there is a freeze. Anyone who has a revoked keyset's keys could forge them.
@@ -36,9 +37,14 @@ impl Ledger {
         if self.mint_hold.is_some() && !is_retry { Err(Objection::MintsHeld) } else { Ok(()) }
     }
 
-    /// The value of all coins that were redeemed.
+    /// The value of all coins that expired unspent and were redeemed.
     pub fn redeemed(&self) -> u128 {
-        self.all_books().filter(|(epoch, _)| redeemed_keyset(*epoch).is_some()).map(|(_, totals)| totals.spent).sum()
+        self.redemptions().map(|totals| totals.spent.saturating_sub(totals.issued)).sum()
+    }
+
+    /// The books of each keyset's epoch of redemptions.
+    pub(super) fn redemptions(&self) -> impl Iterator<Item = Totals> {
+        self.all_books().filter(|(epoch, _)| redeemed_keyset(*epoch).is_some()).map(|(_, totals)| totals)
     }
 }
 

@@ -1,39 +1,72 @@
-//! What [pooling](crate::Pooled) keeps of a record that it cannot take. Only pooling writes to the epoch [`DISPLACED`].
+//! What [pooling](crate::Pooled) writes when two histories have records that one history could never have.
 //!
-//! | The input copy's record | Why it cannot be taken | What stands in for it | Serves to |
-//! |---|---|---|---|
-//! | A serial | Another spend holds it | An output of its value, under a hash of it and both spends | Count what was honoured twice |
-//! | The same | | A note under a hash of it and its own spend | Recognise that spend's retry, whichever holds the serial by then |
-//! | A payment's id | Its [listing](crate::deposits) has another history's number | The same note | Let the payment fund no other request |
+//! | The input copy's record | What is wrong with it | What pooling writes |
+//! |---|---|---|
+//! | A serial | Another spend holds it, so it cannot be taken | Its [`stand_ins`], in the epoch [`DISPLACED`] |
+//! | A spent coin or a redeemed one | The same coin is on record as the other | The record, and [`redeemed_and_spent`] |
+//! | A payment's id | Its [listing](crate::deposits) has another history's number | A note in [`DISPLACED`], so that the [`payment`] funds no other request |
 //!
-//! Each is in the slot of the record that it stands in for, so the same store writes it.
+//! Each new record is in the slot of the one that it is about, so the same store writes it. None says which history was pooled
+//! into which. So later poolings copy them like any record, and their sums do not depend on the order of recoveries.
 
 use crate::message::read::{Lookup, Scope};
-use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, EpochTable, Key, Kind, Record, Table, deposits, is_money};
+use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, EpochTable, Key, Kind, Record, Table};
+use crate::{deposits, is_money, redeemed_keyset, redemptions_of};
 use sha2::{Digest as _, Sha256};
-use tallow_cashu::SpendId;
+use tallow_cashu::{Hex, SpendId};
 
-/// The records which say that `spend` took this serial too, if that is another spend of the same money.
+/// Takes the place of a spend's id in a stand-in that is about a coin alone.
+const NO_SPEND: SpendId = SpendId(Hex([0; _]));
+
+/// The records of which either shows that `spend` took the serial that another spend now holds. Its retry looks for them.
 ///
-/// The first is the same whichever of the two holds the serial, so a recovery that changes its source counts the coin once.
-/// A later recovery can give the serial to a third spend, so the second does not name the holder. Release 0.6.0 wrote only the first.
+/// The first names both spends, and is all that release 0.6.0 wrote. The second names only `spend`, since a later recovery
+/// can give the serial to a third.
 pub fn rival(held: &Record, spend: SpendId) -> impl Iterator<Item = Record> + use<> {
+    let both = |holder| [pair(holder, spend), [spend; 2]].map(|spends| stand_in(held, Kind::Output, spends));
+    other_holder(held, spend).map(both).into_iter().flatten()
+}
+
+/// All that pooling writes if `spend` took a serial that another spend holds.
+///
+/// There is an output for each spend and one input for the coin, all of the coin's value. However many spends took the coin,
+/// the outputs less the inputs are then what was honoured beyond the first. The output that names both spends would count
+/// the coin again, so an input cancels it. That also cancels the same output from release 0.6.0.
+pub fn stand_ins(held: &Record, spend: SpendId) -> impl Iterator<Item = Record> + use<> {
+    let rest = |holder| {
+        [(Kind::Output, [holder; 2]), (Kind::Coin, [NO_SPEND; 2]), (Kind::Coin, pair(holder, spend))]
+            .map(|(kind, spends)| stand_in(held, kind, spends))
+    };
+    rival(held, spend).chain(other_holder(held, spend).map(rest).into_iter().flatten())
+}
+
+/// The output that pays for the second record of a coin that is on record both as spent and as redeemed. `coin` is either.
+///
+/// Both records stay, since each answers its own retry. This output is filed with the keyset's redemptions, so the coin
+/// uses up nothing that other holders may redeem, and its value shows as a deficit.
+pub fn redeemed_and_spent(coin: &Record) -> Record {
+    let epoch = redemptions_of(redeemed_keyset(coin.epoch).unwrap_or(coin.epoch));
+    Record { epoch, ..stand_in(&Record { epoch, ..coin.clone() }, Kind::Output, [NO_SPEND; 2]) }
+}
+
+/// The spend that holds this serial, if it and `spend` were both paid for the same money.
+fn other_holder(held: &Record, spend: SpendId) -> Option<SpendId> {
     // Two reports of one request write the same notes and the same outputs, so nothing is honoured twice.
     let is_honoured = is_money(held.epoch) && (held.epoch, held.kind) != (BOOKS, Kind::Note);
-    let stand_in = |kind, spends: [SpendId; 2], spend| {
-        let label = borsh::to_vec(&(held.epoch, held.key, spends));
-        let hash = Sha256::new_with_prefix("Tallow_Displaced_v1").chain_update(label.expect("memory takes any write"));
-        let mut key = held.key;
-        key.0[2..].copy_from_slice(&hash.finalize()[2..Key::BYTES]);
-        Record { epoch: DISPLACED, key, kind, spend, witness: None, ..*held }
-    };
-    let both = |holder: SpendId| {
-        [
-            stand_in(Kind::Output, [holder.min(spend), holder.max(spend)], None),
-            stand_in(Kind::Note, [spend; 2], Some(spend)),
-        ]
-    };
-    held.spend.filter(|holder| is_honoured && *holder != spend).map(both).into_iter().flatten()
+    held.spend.filter(|holder| is_honoured && *holder != spend)
+}
+
+fn pair(one: SpendId, other: SpendId) -> [SpendId; 2] {
+    [one.min(other), one.max(other)]
+}
+
+fn stand_in(held: &Record, kind: Kind, spends: [SpendId; 2]) -> Record {
+    let label = borsh::to_vec(&(held.epoch, held.key, spends)).expect("memory takes any write");
+    let hash = Sha256::new_with_prefix("Tallow_Displaced_v1").chain_update(label).finalize();
+    let mut key = held.key;
+    key.0[2..].copy_from_slice(&hash[2..Key::BYTES]);
+    let spend = (kind != Kind::Output).then_some(NO_SPEND);
+    Record { epoch: DISPLACED, key, kind, spend, witness: None, ..*held }
 }
 
 /// What stands in for this record of another history's listing, if anything does.

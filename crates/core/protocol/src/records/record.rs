@@ -1,6 +1,6 @@
 //! The facts that stores keep. Each is written once and is true for ever.
 
-use crate::{DISPLACED, EpochNumber};
+use crate::{DISPLACED, EpochNumber, redeemed_keyset};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_cashu::{Denomination, SpendId};
 use twox_hash::XxHash64;
@@ -102,7 +102,8 @@ pub(crate) const NO_TAG: Tag = [0; _];
 #[inline(always)]
 pub(crate) fn tag(kind: Kind, epoch: EpochNumber, spend: &[u8; size_of::<SpendId>()]) -> Option<&Tag> {
     // A stand-in is the same record whichever of two spends it comes from.
-    spend.first_chunk().filter(|tag| kind == Kind::Output && epoch != DISPLACED && **tag != NO_TAG)
+    let is_stand_in = epoch == DISPLACED || redeemed_keyset(epoch).is_some();
+    spend.first_chunk().filter(|tag| kind == Kind::Output && !is_stand_in && **tag != NO_TAG)
 }
 
 impl Record {

@@ -21,7 +21,7 @@ pub const CANCELLED: EpochNumber = EpochNumber::MAX - 1;
 /// Where vouchers and refunds' stubs are filed. It has no keys and never expires, and its totals count records.
 pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 
-/// Where pooling notes the records that it [cannot take](crate::displaced). Its outputs add up to what was honoured twice.
+/// Where pooling notes the records that it [cannot take](crate::displaced). Its outputs less its coins were honoured twice.
 pub const DISPLACED: EpochNumber = EpochNumber::MAX - 6;
 
 /// Where each melt notes its quote, beside each copy of its payout. It is like [`PAYOUT_FEED`].
@@ -48,6 +48,11 @@ pub fn redemptions_of(keyset: EpochNumber) -> EpochNumber {
 #[inline]
 pub fn redeemed_keyset(epoch: EpochNumber) -> Option<EpochNumber> {
     REDEMPTIONS.contains(&epoch).then(|| epoch - REDEMPTIONS.start)
+}
+
+/// The other epoch in which a coin of this one could be on record: a keyset's redemptions, or the keyset of those.
+pub fn counterpart_of(epoch: EpochNumber) -> Option<EpochNumber> {
+    redeemed_keyset(epoch).or_else(|| (!is_keyless(epoch)).then(|| redemptions_of(epoch)))
 }
 
 /// Whether the epoch holds the names of sales.

@@ -170,6 +170,7 @@ impl Import {
     fn wanted(&mut self, Batch { rows, rows_left }: &Batch) -> Batch {
         let (mut own, within) = (Rows::new(rows.place), self.slots.first..=self.slots.last);
         rows.iter().filter(|row| within.contains(&slot_of(row.prefix()))).for_each(|row| own.push(row));
+        self.sound.note_redeemed_and_spent(&own);
         let own = Batch { rows: own, rows_left: *rows_left };
         let mut lacking = self.sound.lacking(&own).unwrap_or(own);
         if let Some(epoch_table) =

@@ -11,10 +11,12 @@ use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use tallow_protocol::{Record, Slots, displaced};
+use tallow_protocol::{EpochTable, Record, Slots, Table, counterpart_of, displaced};
 
 /// About how many rows can be scanned in the time that it takes to find one in one run.
 const ROWS_PER_SEEK: u64 = 200;
+
+type Parts = [(Arc<Run>, Slots)];
 
 /// Parts of runs in which no damage is known, and which nothing is about to delete.
 #[derive(Debug, Default)]
@@ -24,7 +26,7 @@ pub(crate) struct Sound {
     is_by_key: bool,
     /// What it has found in them after all.
     pub damage_met: Vec<Damage>,
-    /// What stands in for the rows that it has left out since another spend holds their keys.
+    /// The records of [`displaced`] that the import has yet to write.
     pub displaced: Vec<Record>,
 }
 
@@ -39,57 +41,83 @@ impl Sound {
 
     /// The rows that the parts lack. It is `None` if they have none of that place.
     pub(super) fn lacking(&mut self, Batch { rows, rows_left }: &Batch) -> Option<Batch> {
-        let parts = self.parts.get_mut(&rows.place).filter(|_| !rows.is_empty())?;
-        let lacking = loop {
-            let damage = match subtract(rows, parts, self.is_by_key) {
-                Ok((lacking, displaced)) => {
-                    self.displaced.extend(displaced);
-                    break lacking;
-                }
+        let is_by_key = self.is_by_key;
+        let (lacking, displaced) = self.read(rows.place, rows, |parts| subtract(rows, parts, is_by_key))?;
+        self.displaced.extend(displaced);
+        let rows_left = (rows_left / rows.len() as u64).saturating_mul(lacking.len() as u64);
+        Some(Batch { rows: lacking, rows_left })
+    }
+
+    /// Notes each of these coins that is spent in one history and redeemed in the other. The two records have one key, but
+    /// are in different epochs, so [`Self::lacking`] never sees them meet.
+    pub(super) fn note_redeemed_and_spent(&mut self, rows: &Rows) {
+        let Some(theirs) = rows.place.epoch_table().filter(|it| it.table == Table::Serials) else { return };
+        let Some(epoch) = counterpart_of(theirs.epoch) else { return };
+        let place = Place::EpochTable(EpochTable { epoch, ..theirs });
+        let stand_ins = self.read(place, rows, |parts| {
+            let mut stand_ins = Vec::new();
+            join(rows, place, parts, |row, held| {
+                stand_ins.extend(held.map(|_| displaced::redeemed_and_spent(&row.to_record(theirs))));
+            })?;
+            Ok(stand_ins)
+        });
+        self.displaced.extend(stand_ins.into_iter().flatten());
+    }
+
+    /// Runs `work` on the parts of a place, again and again until it meets no damage. It is `None` if there are no parts or rows.
+    fn read<T>(&mut self, place: Place, rows: &Rows, work: impl Fn(&Parts) -> Result<T, Damage>) -> Option<T> {
+        let parts = self.parts.get_mut(&place).filter(|_| !rows.is_empty())?;
+        loop {
+            let damage = match work(parts) {
+                Ok(result) => return Some(result),
                 Err(damage) => damage,
             };
             self.damage_met.push(damage);
             // Damage seldom comes alone. Once its slots are cut out, nothing reads that block.
             let hit: Vec<_> = parts.extract_if(.., |(run, _)| run.id() == damage.run).collect();
             parts.extend(hit.iter().flat_map(|(run, slots)| slots.minus(damage.slots).map(|rest| (run.clone(), rest))));
-        };
-        let rows_left = (rows_left / rows.len() as u64).saturating_mul(lacking.len() as u64);
-        Some(Batch { rows: lacking, rows_left })
+        }
     }
 }
 
+/// The rows that the parts lack, and the stand-ins for those whose keys other spends hold.
+fn subtract(rows: &Rows, parts: &Parts, is_by_key: bool) -> Result<(Rows, Vec<Record>), Damage> {
+    let (mut lacking, mut stand_ins) = (Rows::new(rows.place), Vec::new());
+    join(rows, rows.place, parts, |row, held| {
+        let Some(held) = held.filter(|held| is_by_key || (row.bytes, row.witness) == (held.bytes, held.witness)) else {
+            return lacking.push(row);
+        };
+        if let Some(epoch_table) = rows.place.epoch_table().filter(|_| row.bytes != held.bytes)
+            && let Some(spend) = row.to_record(epoch_table).spend
+        {
+            stand_ins.extend(displaced::stand_ins(&held.to_record(epoch_table), spend));
+        }
+    })?;
+    Ok((lacking, stand_ins))
+}
+
+/// Shows `each` every row in order, with the row of the same key that the parts of `place` hold, if there is one.
+///
 /// A few rows that lie far apart, such as a log's, are sought one by one. Otherwise one scan passes them all.
-fn subtract(rows: &Rows, parts: &[(Arc<Run>, Slots)], is_by_key: bool) -> Result<(Rows, Vec<Record>), Damage> {
-    let (theirs, mut lacking, mut rivals) = (Vec::from_iter(rows.iter()), Rows::new(rows.place), Vec::new());
+fn join(rows: &Rows, place: Place, parts: &Parts, mut each: impl FnMut(Row, Option<Row>)) -> Result<(), Damage> {
+    let (theirs, key_bytes) = (Vec::from_iter(rows.iter()), place.key_bytes());
     let own: u64 = overlaps(parts, &theirs).map(|(run, prefixes)| run.rows_in(prefixes)).sum();
     let seeks = theirs.len() as u64 * overlaps(parts, &theirs[..1]).count().max(1) as u64;
     for group in theirs.chunks(if seeks * ROWS_PER_SEEK < own { 1 } else { theirs.len() }) {
         let sources = overlaps(parts, group).map(|(run, prefixes)| Source::of_run(run, prefixes));
-        let (mut own, mut theirs) = (Scan::new(rows.place, sources)?, group.iter().copied().peekable());
-        let key_bytes = rows.place.key_bytes();
+        let (mut own, mut theirs) = (Scan::new(place, sources)?, group.iter().copied().peekable());
         while let Some(held) = own.next()? {
             while let Some(row) = theirs.next_if(|row| row.bytes[..key_bytes] <= held.bytes[..key_bytes]) {
-                let is_held = match is_by_key {
-                    true => row.bytes[..key_bytes] == held.bytes[..key_bytes],
-                    false => (row.bytes, row.witness) == (held.bytes, held.witness),
-                };
-                if !is_held {
-                    lacking.push(row);
-                } else if let Some(epoch_table) = rows.place.epoch_table().filter(|_| row.bytes != held.bytes) {
-                    let spend = row.to_record(epoch_table).spend;
-                    rivals.extend(
-                        spend.into_iter().flat_map(|spend| displaced::rival(&held.to_record(epoch_table), spend)),
-                    );
-                }
+                each(row, (row.bytes[..key_bytes] == held.bytes[..key_bytes]).then_some(held));
             }
         }
-        theirs.for_each(|row| lacking.push(row));
+        theirs.for_each(|row| each(row, None));
     }
-    Ok((lacking, rivals))
+    Ok(())
 }
 
 /// The runs that may have any of these rows, each with the prefixes to read of it.
-fn overlaps<'a>(parts: &'a [(Arc<Run>, Slots)], rows: &[Row]) -> impl Iterator<Item = (&'a Run, (u64, u64))> + use<'a> {
+fn overlaps<'a>(parts: &'a Parts, rows: &[Row]) -> impl Iterator<Item = (&'a Run, (u64, u64))> + use<'a> {
     let (low, high) = (rows[0].prefix(), rows[rows.len() - 1].prefix());
     parts.iter().filter_map(move |(run, slots)| {
         let (first, last) = slots.prefixes();

@@ -4,7 +4,7 @@ use crate::copying::busy;
 use crate::model;
 use crate::rig::Rig;
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{EpochState, Record, Slots, Table};
+use tallow_protocol::{EpochState, Ledger, Record, Slots, Table, displaced, redemptions_of};
 use tallow_runs::{Config, Cursor, Snapshot, Tally};
 
 const LOW: Slots = Slots { first: 0, last: 0x7fff };
@@ -36,7 +36,7 @@ fn rival(n: u64, history: u8) -> Record {
 
 fn expect_unless_taken(rig: &mut Rig, record: &Record) {
     let held = rig.model.records.entry((record.key, record.epoch_table())).or_insert(record.clone());
-    let displaced = tallow_protocol::displaced::rival(held, record.spend.unwrap());
+    let displaced = tallow_protocol::displaced::stand_ins(held, record.spend.unwrap());
     rig.model.records.extend(displaced.map(|it| ((it.key, it.epoch_table()), it)));
 }
 
@@ -99,6 +99,90 @@ fn a_displaced_spend_is_known_whichever_spend_holds_its_coin() {
     let is_known =
         |history| tallow_protocol::displaced::rival(&rival(7, 2), rival(7, history).spend.unwrap()).any(is_found);
     assert_eq!([0, 1, 3].map(is_known), [true, true, false]);
+}
+
+/// What the books show as honoured twice, once they have recounted this engine.
+fn honoured_twice(rig: &Rig) -> u128 {
+    let mut ledger = Ledger::new(tallow_protocol::fixture::view(1));
+    for record in rig.engine.snapshot().export(Slots::ALL, Cursor::START, usize::MAX).unwrap().records() {
+        ledger.totals.entry(record.epoch).or_default().add(record.kind, record.denomination);
+    }
+    ledger.honoured_twice()
+}
+
+/// One engine for each list of records.
+fn histories<const N: usize>(records: [Vec<Record>; N]) -> [Rig; N] {
+    records.map(|records| {
+        let mut rig = Rig::new(1, Config::tiny());
+        records.into_iter().for_each(|record| rig.insert(record));
+        rig.save();
+        rig
+    })
+}
+
+fn pool_history(rigs: &mut [Rig], into: usize, from: usize) {
+    let input_copy = rigs[from].engine.snapshot();
+    pool(&mut rigs[into], Slots::ALL, &input_copy, &[]);
+    rigs[into].save();
+}
+
+/// The same coin, as a history redeemed it.
+fn redeemed(n: u64, history: u8) -> Record {
+    Record { epoch: redemptions_of(1), ..rival(n, history) }
+}
+
+/// Each of four histories spends or redeems the coin, and they pool one another in any order (quake-2, ember-5).
+#[test]
+fn a_coin_counts_once_for_each_spend_after_its_first_in_any_order_of_recoveries() {
+    let value = u128::from(rival(7, 0).denomination.amount());
+    for (spent, order) in (0..=4).flat_map(|spent| (0..24u32).map(move |order| (spent, order))) {
+        let mut rigs = histories([0, 1, 2, 3].map(|it| vec![if it < spent { rival(7, it) } else { redeemed(7, it) }]));
+        let mut pooled = [1u8, 2, 4, 8];
+        for step in 0..8 {
+            let draw = (order * 8 + step).pow(2).wrapping_mul(0x9e37_79b9) >> 28;
+            let (into, from) = (draw as usize / 4, draw as usize % 4);
+            pool_history(&mut rigs, into, from);
+            pooled[into] |= pooled[from];
+            assert_eq!(honoured_twice(&rigs[into]), value * u128::from(pooled[into].count_ones() - 1));
+        }
+    }
+}
+
+/// What release 0.6.0 left in a store that pooled history 0 into history 1.
+fn pooled_by_0_6() -> Vec<Record> {
+    displaced::rival(&rival(7, 1), rival(7, 0).spend.unwrap()).take(1).chain([rival(7, 1)]).collect()
+}
+
+#[test]
+fn a_coin_that_release_0_6_counted_is_not_counted_again_when_its_rival_is_pooled_again() {
+    let mut rigs = histories([vec![rival(7, 0)], pooled_by_0_6()]);
+    let before = honoured_twice(&rigs[1]);
+    pool_history(&mut rigs, 1, 0);
+    assert_eq!([before, honoured_twice(&rigs[1])], [rival(7, 0).denomination.amount().into(); 2]);
+}
+
+#[test]
+#[ignore = "known bug: quake-2"]
+#[should_panic(expected = "its retry is refused")]
+fn a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin() {
+    let mut rigs = histories([pooled_by_0_6(), vec![rival(7, 2)]]);
+    pool_history(&mut rigs, 1, 0);
+    let pooled = rigs[1].engine.snapshot();
+    let is_found = |it: Record| {
+        !pooled.find(&Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) }).unwrap().is_empty()
+    };
+    assert!(displaced::rival(&rival(7, 2), rival(7, 0).spend.unwrap()).any(is_found), "its retry is refused");
+}
+
+#[test]
+#[ignore = "known bug: ember-5"]
+#[should_panic(expected = "a tombstone hides")]
+fn a_redeemed_coin_counts_twice_if_its_spend_is_archived() {
+    let mut rigs = histories([vec![rival(7, 0)], vec![redeemed(7, 1)]]);
+    rigs[0].advance(1, EpochState::Archived);
+    rigs[0].save();
+    pool_history(&mut rigs, 0, 1);
+    assert!(honoured_twice(&rigs[0]) > 0, "a tombstone hides that the coin was honoured twice");
 }
 
 /// weft-2

@@ -3,11 +3,11 @@
 //! A claim is adopted whole, with the records that a source has already. The old log's tail is about to be erased, so that
 //! source could otherwise be left with the only copy of a confirmed spend.
 
-use super::tails::Verdict;
+use super::tails::{Verdict, counterpart};
 use crate::recover::survey::{Holder, Inventory};
 use std::collections::BTreeSet;
 use tallow_protocol::message::recover::LogHoldings;
-use tallow_protocol::{Adoption, Claim, History, Mark, NUMBERED, Position, Provisos, Write, displaced};
+use tallow_protocol::{Adoption, Claim, History, Mark, NUMBERED, Position, Provisos, Record, Write, displaced};
 
 /// A claim that a verdict keeps.
 #[derive(Debug)]
@@ -39,6 +39,17 @@ impl Verdict {
                         adoption.rewritten.entry(write.epoch).or_default().add(write.kind, write.denomination);
                     }
                     repair.writes.push(write);
+                }
+            }
+            // Pooling sees only records that are in a store, so it could not note these.
+            for (coin, other) in claim.writes.iter().filter_map(|it| Some((it, (it.key, counterpart(it)?)))) {
+                if self.stored.contains_key(&other) || taken.contains(&other) {
+                    let stand_in = displaced::redeemed_and_spent(&coin.clone().into_record(claim.spend));
+                    let Record { epoch, key, kind, denomination, .. } = stand_in;
+                    let place = (key, stand_in.epoch_table());
+                    if !self.stored.contains_key(&place) && taken.insert(place) {
+                        repair.writes.push(Write { epoch, key, kind, denomination, witness: None });
+                    }
                 }
             }
             match entries.last_mut() {

@@ -15,7 +15,7 @@ use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{
-    CHANGE, Claim, Key, Kind, PayoutStep, Position, Provisos, TABS, Write, redeemed_keyset, redemptions_of,
+    CHANGE, Claim, Key, Kind, PayoutStep, Position, Provisos, TABS, Write, counterpart_of, redeemed_keyset,
 };
 
 /// Holds the answer to a retry back until all of its spend is on record.
@@ -24,8 +24,8 @@ pub(in crate::task) struct Mending {
     whole: Whole,
     /// The spend had committed by this position, and no refusal may rest on an earlier one.
     position_min: Position,
-    /// For a melt, where each input would be if it had expired and been redeemed since.
-    redemptions: Vec<Lookup>,
+    /// Where each coin would be if it had been redeemed since, or for a redemption, if another history had spent it in time.
+    counterparts: Vec<Lookup>,
     /// Looks up the writes of `whole`, and then those.
     survey: Survey,
 }
@@ -42,16 +42,15 @@ pub(in crate::task) struct Whole {
 
 impl Mending {
     pub fn start(whole: Whole, deal: Deal, outcome: Outcome, position_min: Position) -> (Self, Need) {
-        let coins = whole.writes[..whole.input_count].iter().filter(|_| matches!(deal, Deal::Melt(_)));
-        let redemptions =
-            coins.map(|it| deal::lookup(&Write { epoch: redemptions_of(it.epoch), ..it.clone() })).collect();
-        let mut mending = Self { outcome, whole, position_min, redemptions, survey: Survey::default() };
+        let counterpart = |it: &Write| Some(deal::lookup(&Write { epoch: counterpart_of(it.epoch)?, ..it.clone() }));
+        let counterparts = whole.writes[..deal.inputs().len()].iter().map_while(counterpart).collect();
+        let mut mending = Self { outcome, whole, position_min, counterparts, survey: Survey::default() };
         let need = mending.look_up(position_min);
         (mending, need)
     }
 
     fn look_up(&mut self, position: Position) -> Need {
-        let lookups = self.whole.writes.iter().map(deal::lookup).chain(self.redemptions.iter().copied()).collect();
+        let lookups = self.whole.writes.iter().map(deal::lookup).chain(self.counterparts.iter().copied()).collect();
         let need;
         (self.survey, need) = Survey::start(lookups, Some(position.max(self.position_min)));
         need
@@ -66,11 +65,11 @@ impl Mending {
                 if let Some(need) = self.survey.advance(progress) {
                     return Ok(need);
                 }
-                // A redemption holds its coin as any rival does.
-                let (answers, redemptions) = self.survey.answers.split_at_mut(self.whole.writes.len());
-                for (input, redemption) in answers.iter_mut().zip(redemptions) {
-                    if matches!(redemption, Answer::Found(_)) && !matches!(input, Answer::Found(_)) {
-                        std::mem::swap(input, redemption);
+                // A spend and a redemption of one coin are rivals, though they file it in different epochs.
+                let (answers, counterparts) = self.survey.answers.split_at_mut(self.whole.writes.len());
+                for (input, counterpart) in answers.iter_mut().zip(counterparts) {
+                    if matches!(counterpart, Answer::Found(_)) && !matches!(input, Answer::Found(_)) {
+                        std::mem::swap(input, counterpart);
                     }
                 }
                 let claim = match deal {

@@ -330,6 +330,18 @@ fn a_retry_files_no_payout_for_a_freed_coin_that_has_been_redeemed() {
     assert_eq!((code(melt(&mut rig)), count(&rig, is_tab)), (Code::AlreadySpent, 0));
 }
 
+/// A second record of the coin would pass for payment, and hide the deficit (ember-5).
+#[test]
+fn a_swaps_retry_does_not_write_a_freed_coin_that_has_been_redeemed() {
+    let mut rig = Rig::new();
+    let answer = swap(&mut rig);
+    lose(&mut rig, |record| is_input(record) && record.denomination.amount() == 4);
+    rig.expire();
+    assert!(matches!(rig.redeem(&rig.coin("c", 4), "new"), Outcome::Swapped(_)));
+    let before = rig.records.clone();
+    assert_eq!((swap(&mut rig), &rig.records), (answer, &before));
+}
+
 /// Release 0.6.0 kept one change record for all inputs, so a loss could take it and leave a coin (ledger-2).
 #[test]
 fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change() {
