@@ -15,4 +15,10 @@ The bank has the same books and records in both, and gets the same request. Only
 **What could still be done.** That proof ends once a backup with every lost record is pooled, since whatever drift is then negative was counted twice. But no recovery knows today that it has them all, and the
 ledger would have to take back fees and payouts, which nothing else does. Old entries must also replay alike. We left it, and the manual now says to give every backup before payments clear.
 
-**Test.** `a_melt_that_is_lost_whole_and_retried_counts_once_when_its_backup_is_pooled` is expected to fail.
+**What the bank now says.** The first count always leaves inputs that the books count and no store has. Their value is `unrecorded`, in `status`, `audit`, the metrics and each signed statement, and it bounds what can be counted twice.
+While it is above zero, the text says that the figures are not exact, and `audit` does not say that the records simply match the books. Before, a loss of known size left no sign in a statement at all.
+Another history's pooled records can fill that gap, but those come only with a loss of unknown size, which every report states too.
+
+A statement gives the value as of its signing, and not as of its day. Nodes replay the days that 0.6.0 closed from different checkpoints, so a new figure in a day's closing would make their ledgers differ.
+
+**Tests.** `books_that_may_count_a_spend_twice_say_by_how_much`. `a_melt_that_is_lost_whole_and_retried_counts_once_when_its_backup_is_pooled` is expected to fail.

@@ -39,6 +39,8 @@ pub struct Money {
     pub unmatched: u128,
     /// The coins that rival histories gave to different spends, as their pooled records show.
     pub honoured_twice: u128,
+    /// The inputs that the books count and whose records a loss took. Any figure may count retries of those spends twice.
+    pub unrecorded: u128,
     /// How far operators have allowed the keysets to be overdrawn after losses.
     pub loss_accepted: u128,
     /// How much of that has shown, as keysets that took back more than they issued.
@@ -78,6 +80,7 @@ impl Money {
             deficit: ledger.deficit(),
             unmatched: ledger.unmatched(),
             honoured_twice: ledger.honoured_twice(),
+            unrecorded: ledger.unrecorded_inputs(),
             loss_accepted: ledger.losses_accepted(),
             overdrawn: ledger.overdraft(),
             forged: ledger.forged(),
@@ -118,6 +121,11 @@ impl fmt::Display for Money {
             write!(f, "\nThe bank may have had a loss of unknown size, for which {accepted} was accepted. ")?;
             f.write_str(&loss::describe_uncovered(&self.lost_payouts))?;
             f.write_str(&loss::describe_doubtful(self.doubtful_payouts))?;
+        }
+        if self.unrecorded > 0 {
+            let unrecorded = show(self.unrecorded, &self.unit);
+            write!(f, "\nThese figures are not exact. A loss took the records of spends worth up to {unrecorded}, ")?;
+            f.write_str("and any of those that was sent again may be counted twice, with its payout and its fee.")?;
         }
         if self.mints_held {
             write!(f, "\n{}", loss::MINTS_HELD)?;

@@ -80,7 +80,13 @@ fn describe(day: &Statement) -> String {
     let mut text = format!("{}{}, in {}", day.date, if day.closed { "" } else { " so far" }, day.unit);
     text.extend(rows.map(|(name, value)| format!("\n  {name:22}{:>20}", figure(value, &day.unit))));
     if day.unknown_losses > 0 {
-        text += "\n  A loss of unknown size had been accepted by then. These figures lack whatever it took.";
+        text += "\n  A loss of unknown size had been accepted by then. These figures lack whatever it took, or count it twice.";
+    }
+    if day.unrecorded > 0 {
+        let unrecorded = figure(day.unrecorded, &day.unit);
+        text += &format!(
+            "\n  A loss has taken the records of spends worth up to {unrecorded}. Days since then may count those again."
+        );
     }
     text
 }
@@ -169,9 +175,9 @@ mod tests {
     #[test]
     fn a_statement_of_release_0_5_0_verifies() {
         let (day, key) = (signed(1, 0, 5, 5), schnorr::SecretKey::new(&[7; 32]).unwrap());
-        let line = day.to_csv().replace(&format!(",0,{}", day.signature), "");
+        let line = day.to_csv().replace(&format!(",0,0,{}", day.signature), "");
         let digest = <sha2::Sha256 as sha2::Digest>::digest(format!("Tallow_Statement_v1{line}"));
-        let header = Statement::CSV_HEADER.replace("successors,redemptions,", "");
+        let header = Statement::CSV_HEADER.replace("successors,redemptions,unrecorded,", "");
         let days = read(format!("{header}\n{line}{}", Hex(key.sign(&digest.into()))).as_bytes()).unwrap();
         check(&days, &[day.bank]).unwrap();
     }

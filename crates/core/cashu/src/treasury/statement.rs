@@ -74,14 +74,19 @@ statement! {
     /// Added as the treasury redeemed expired coins.
     #[serde(default)]
     redemptions: i128,
+    /// The inputs whose records a loss had taken, when the bank gave this. Retries of those spends may be counted twice.
+    #[serde(default)]
+    unrecorded: i128,
 }
 
 impl Statement {
     /// What the bank signs. It lacks the last columns while they say nothing, so what earlier releases signed still verifies.
     pub fn digest(&self) -> Digest {
         let mut text = self.signed_text();
-        if self.redemptions == 0 {
-            text.truncate(text.len() - "0,".len() - usize::from(self.successors.is_empty()));
+        let last_columns =
+            [(self.unrecorded == 0, "0,"), (self.redemptions == 0, "0,"), (self.successors.is_empty(), ",")];
+        for (_, column) in last_columns.into_iter().take_while(|(is_blank, _)| *is_blank) {
+            text.truncate(text.len() - column.len());
         }
         Hex(Sha256::new_with_prefix("Tallow_Statement_v1").chain_update(text).finalize().into())
     }

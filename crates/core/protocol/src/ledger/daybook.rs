@@ -170,6 +170,8 @@ impl Ledger {
         let book = self.daybook_or_new();
         let closings = [book.closings(), vec![(book.open, self.figures())]].concat();
         let before = |day| closings[..closings.partition_point(|(closed, _)| *closed < day)].last().map(|(_, it)| *it);
+        // The closings cannot keep this: days that release 0.6.0 closed must replay to the closings that it stored.
+        let unrecorded = self.unrecorded_inputs().cast_signed();
         let statement = |day: Day| {
             let [opening, closing] = [day, day + 1].map(|day| before(day).unwrap_or_default());
             let moved = |figure| closing[figure] - opening[figure];
@@ -193,6 +195,7 @@ impl Ledger {
                 deposits_owed: closing[Figure::DepositsOwed],
                 payouts_owed: closing[Figure::PayoutsOwed],
                 unknown_losses: closing[Figure::UnknownLosses],
+                unrecorded,
                 successors: String::new(),
                 signature: Hex([0; 64]),
             }

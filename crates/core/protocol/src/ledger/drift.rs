@@ -44,6 +44,14 @@ impl Ledger {
         self.lost_at_most(epoch).since(&self.drift_of(epoch).gained)
     }
 
+    /// The most by which the inputs on record can fall short of those that the books count.
+    ///
+    /// The retry of a spend that has no record left looks like a new spend, and is counted again. So the books are exact
+    /// only while this is zero, and otherwise may count spends of up to this value twice.
+    pub fn unrecorded_inputs(&self) -> u128 {
+        self.totals.keys().filter(|epoch| is_money(**epoch)).map(|epoch| self.unrecorded(*epoch).inputs()).sum()
+    }
+
     /// The least and the most that an epoch's records can add up to, unless the ledger [awaits a recount](Self::awaits_recount).
     pub fn recorded(&self, epoch: EpochNumber) -> [Totals; 2] {
         [self.lost_at_most(epoch), self.drift_of(epoch).lost].map(|lost| self.written(epoch).since(&lost))

@@ -58,9 +58,11 @@ impl Ledger {
     /// Adds the figures, the limit on the liabilities and the pauses to a node's metrics.
     pub fn report(&self, metrics: &mut Metrics) {
         let figures = self.figures();
-        for (figure, name) in Figure::ALL.into_iter().filter(|(figure, _)| *figure != Figure::UnknownLosses) {
+        let amounts = Figure::ALL.into_iter().filter(|(figure, _)| *figure != Figure::UnknownLosses);
+        let unrecorded = (self.unrecorded_inputs().cast_signed(), "unrecorded");
+        for (amount, name) in amounts.map(|(figure, name)| (figures[figure], name)).chain([unrecorded]) {
             let help = "A balance, or a movement since the bank began, in the minor unit.";
-            metrics.gauge("money", help, figures[figure] as f64).label("figure", name);
+            metrics.gauge("money", help, amount as f64).label("figure", name);
         }
         if let Some(limit) = self.view.terms.limits.outstanding {
             metrics.gauge("money_outstanding_limit", "The most that the liabilities may be.", limit as f64);

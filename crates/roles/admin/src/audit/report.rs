@@ -240,6 +240,9 @@ impl fmt::Display for AuditReport {
         self.failures.iter().try_for_each(|failure| writeln!(f, "wrong: {failure}"))?;
         self.doubts.iter().try_for_each(|doubt| writeln!(f, "unchecked: {doubt}"))?;
         f.write_str(match self.verdict {
+            Verdict::Pass if self.money.as_ref().is_some_and(|money| money.unrecorded > 0) => {
+                "PASS: the records match the books but for the accepted loss, and the replicas match each other."
+            }
             Verdict::Pass => "PASS: the records match the books, and the replicas match each other.",
             Verdict::Fail => "FAIL",
             Verdict::Unknown => "UNKNOWN: the audit could not be finished.",

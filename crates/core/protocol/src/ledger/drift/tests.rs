@@ -155,6 +155,24 @@ fn a_melt_that_is_lost_whole_and_retried_counts_once_when_its_backup_is_pooled()
     assert_eq!(shown(&ledger), before, "the books count one melt twice");
 }
 
+/// However the backup is pooled, no report passes the doubled figures off as exact (quake-1).
+#[test]
+fn books_that_may_count_a_spend_twice_say_by_how_much() {
+    let ((mut ledger, funding), (melt, ..)) = (funded(), spend(1));
+    let stated = |ledger: &Ledger| ledger.statements(ledger.statement_days())[0].unrecorded;
+    let all = [funding.clone(), melt.writes.to_vec()].concat();
+    ledger.apply_claim(&melt);
+    assert_eq!(stated(&ledger), 0);
+    pool(&mut ledger, &funding);
+    assert_eq!(stated(&ledger), 16);
+    let mut backup_first = ledger.clone();
+    pool(&mut backup_first, &all);
+    assert_eq!((backup_first.payouts.total_value(), stated(&backup_first)), (10, 0));
+    ledger.apply_claim(&melt);
+    pool(&mut ledger, &all);
+    assert_eq!((ledger.payouts.total_value(), stated(&ledger)), (20, 16));
+}
+
 /// For a fee of 1 each, a fork swapped 63 coins of 2, and one of 64 that is spent here too (trail-9).
 #[test]
 fn fees_hide_no_coin_that_was_honoured_twice() {
