@@ -24,5 +24,5 @@ def test_each_wallet_gets_its_money_back_after_its_keyset_is_archived(bank: Bank
     for holder in holders:
         # Nutshell and cdk-cli cling to the keysets that they knew, so the token goes to a new wallet.
         fresh = wallets.empty(type(holder))
-        fresh.receive(bank.treasury("redeem", holder.export()).strip())
+        fresh.receive(bank.treasury("redeem", "--order=new", holder.export()).strip())
         assert fresh.balance() == 100

@@ -12,8 +12,18 @@ The command printed an earlier result for any token that had all of its coins' s
 | Also compare signatures and witnesses. | The payer of a plain token has those too, so two honest holders still get one token. |
 | **Print a result again only for the same whole token.** | Chosen. Any other hears that those coins were redeemed with another token. The command no longer finishes other holders' attempts either. |
 
-A payer who sends the very token that it gave, with the witness that status has published, looks like the payee who retries. The same bytes need both answers, so the command
-says that it was redeemed before, and the operator must know the holder.
+A payer who sends the very token that it gave, with the witness that status has published, looks like the payee who retries. We first called that a limit, since the same bytes need both answers.
+
+**A second model beat that proof.** It assumed that the token is the command's only input. The operator knows more: whether this is a new request, or one that it is repeating. `send`, `withdraw` and `issue` already
+ask for that as `--order`. A token now needs an order too, and its result is printed again only for the same token and order. Under any other it gets status 3.
+
+| Also tried | Verdict |
+|---|---|
+| Lock the new coins to the old coins' key | It does nothing for a plain token, or for one whose refund key has become valid. |
+| Take only the holder's own outputs | It is safe, and is offered. But no stock wallet can write such a request. |
+| Never print a result twice | A run that is killed as it prints would lose the money. |
+
+An operator who gives a stranger's request an earlier holder's id still shows that holder's token. A holder who has lost the answer must name its earlier request.
 
 **ember-4.** Status 3 says that the coins are worthless, and three cases gave it wrongly.
 
@@ -24,5 +34,3 @@ says that it was redeemed before, and the operator must know the holder.
 We did not search a refused part for its forged coins by halving it. Each try must be saved first, so a token of forgeries would leave 2,000 files.
 
 **Tests.** `a_payer_is_not_shown_the_token_that_its_payee_was_given` and `a_coin_that_is_refused_hides_no_new_token_and_a_twin_holds_up_no_other_coin`.
-
-**No test yet** for a payer who sends the very same token.

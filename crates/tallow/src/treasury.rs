@@ -87,8 +87,9 @@ pub enum Order {
     },
     /// Print a new token for one whose coins expired unspent
     ///
-    /// Each coin is redeemed once, and the same token always gives the same new one. Coins that have not expired come back
-    /// on a line of their own. Exit status 3 means that every coin is spent or revoked, or that one is forged.
+    /// Each coin is redeemed once, and the same token and order always give the same new one. Coins that have not expired
+    /// come back on a line of their own. Exit status 3 means that every coin is spent, revoked or redeemed under another
+    /// order, or that one is forged.
     #[command(disable_help_flag = true)]
     Redeem {
         /// The token. Or the JSON of a swap, with the holder's own outputs, whose signatures are then printed
@@ -97,6 +98,9 @@ pub enum Order {
         /// Take the argument for the name of a file that holds it, or - for standard input
         #[arg(long)]
         file: bool,
+        /// Your id for this holder's request, or `new`. A token needs one, since its payer may bring the same token
+        #[arg(long, value_name = "ID")]
+        order: Option<String>,
     },
     /// Say that you have taken over the payouts up to a number; they stay in the feed
     Acknowledge {
@@ -146,7 +150,9 @@ fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<
         Order::Payouts { after } => payouts.print_feed(after),
         Order::Doubtful { after } => payouts.print_doubtful(after),
         Order::Reject { number, ref quote, again } => payouts.reject(number, quote.as_ref(), again),
-        Order::Redeem { ref token, file } => crate::treasury_redeem::run(treasury, folder, token, file),
+        Order::Redeem { ref token, file, ref order } => {
+            crate::treasury_redeem::run(treasury, folder, token, file, order.as_deref())
+        }
         Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }
 }

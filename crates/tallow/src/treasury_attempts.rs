@@ -30,10 +30,19 @@ pub struct Attempt {
 /// The new coins that the treasury makes for the holder of a token.
 #[derive(Serialize, Deserialize)]
 pub struct Minting {
-    /// The [`digest`] of all the old token's coins. No other token is shown the new ones.
-    pub token: Digest,
+    /// No other request is shown the new coins.
+    pub request: Request,
     pub secrets: Vec<Output>,
     pub keyset: Keyset,
+}
+
+/// What a holder has asked for.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Request {
+    /// The [`digest`] of all the old token's coins.
+    pub token: Digest,
+    /// The operator's id for it.
+    pub order: String,
 }
 
 /// Names a value by the hash of its JSON.

@@ -4,7 +4,7 @@
 //! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none.
 
 use crate::terminal::print;
-use crate::treasury_attempts::{Attempt, Attempts, Minting, digest};
+use crate::treasury_attempts::{Attempt, Attempts, Minting, Request, digest};
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
 use std::cmp::Reverse;
@@ -14,9 +14,10 @@ use tallow_cashu::amount::show;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::Redemption;
-use tallow_cashu::{BlindedMessage, Code, Digest, KeysetId, Proof, Refusal, StatusRequest, lock};
+use tallow_cashu::{BlindedMessage, Code, KeysetId, Proof, Refusal, StatusRequest, lock};
 use tallow_client::{Failure, Output, Swap, random, read_text, serial, unix_now};
 use tallow_setup::BankFolder;
+use tallow_wallet::cli::order_id;
 
 /// What can be spent only once: a secret, and the keyset within which that holds.
 type CoinName = (Option<KeysetId>, String);
@@ -46,7 +47,7 @@ struct Sorted {
 }
 
 /// Redeems what `text` holds, which is a token or the JSON of a swap.
-pub fn run(treasury: &Treasury, folder: &BankFolder, text: &str, is_file: bool) -> Result<()> {
+pub fn run(treasury: &Treasury, folder: &BankFolder, text: &str, is_file: bool, order: Option<&str>) -> Result<()> {
     let text = if is_file { read_text(Path::new(text))? } else { text.into() };
     let desk = Desk { treasury, folder, unit: folder.plan()?.unit };
     if text.trim_start().starts_with('{') {
@@ -55,7 +56,9 @@ pub fn run(treasury: &Treasury, folder: &BankFolder, text: &str, is_file: bool) 
         let Redemption { inputs, outputs, .. } = request;
         return desk.redeem_swap(inputs, outputs);
     }
-    desk.redeem_token(tallow_wallet::find_token(&text)?)
+    let token = tallow_wallet::find_token(&text)?;
+    // A token's payer can bring the very same bytes as its payee who retries, so only the operator's id tells them apart.
+    desk.redeem_token(token, order_id::choose(order.unwrap_or_else(|| order_id::demand("treasury redeem")))?)
 }
 
 struct Desk<'a> {
@@ -82,7 +85,7 @@ impl Desk<'_> {
         print(serde_json::to_string(&attempt.reply)?)
     }
 
-    fn redeem_token(&self, mut token: Token) -> Result<()> {
+    fn redeem_token(&self, mut token: Token, order: String) -> Result<()> {
         // In this order, a keyset that expires between the calls is in one list at least.
         let listed = self.treasury.ask(|core| core.client.keysets())?;
         let expired = self.treasury.ask(|core| core.expired_keysets())?;
@@ -94,10 +97,10 @@ impl Desk<'_> {
         token.coins.retain(|coin| names.insert(name(&coin.to_input())));
         let total = token.coins.iter().try_fold(0u64, |sum, coin| sum.checked_add(coin.amount));
         total.context("the coins add up to more than 64 bits; give fewer at a time")?;
-        let id = digest(&Vec::from_iter(token.coins.iter().map(Coin::to_input)))?;
+        let request = Request { token: digest(&Vec::from_iter(token.coins.iter().map(Coin::to_input)))?, order };
 
         let attempts = Attempts::open(self.treasury, self.folder)?;
-        let (mut own, taken) = self.finish_earlier(&attempts, id, &names)?;
+        let (mut own, taken) = self.finish_earlier(&attempts, &request, &names)?;
         let paid = BTreeSet::from_iter(own.iter().flat_map(|attempt| &attempt.inputs).map(name));
         let mut sorted = Sorted::default();
         for (coin, is_spent) in self.with_states(&token.coins)? {
@@ -113,13 +116,13 @@ impl Desk<'_> {
             };
             part.push(coin);
         }
-        self.tell(&sorted.spent, "is spent, or was redeemed with another token");
+        self.tell(&sorted.spent, "is spent, or was redeemed with another token or another --order");
         self.tell(&sorted.revoked, "is of a revoked keyset, so that it cannot be told from a forgery");
         self.tell(&sorted.locked, "is locked, and the token has no witness that opens it now");
         // The bank takes only so many coins at once. Its refusal of one part must not hide the new coins of another.
         let mut refused = None;
         for coins in sorted.redeemable.chunks(ARRAY_ITEMS_MAX) {
-            match self.begin(&attempts, id, coins) {
+            match self.begin(&attempts, &request, coins) {
                 Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => {
                     self.tell(coins, &format!("is not redeemed, since one of those coins is {error}"));
                     refused = Some(error);
@@ -153,21 +156,22 @@ impl Desk<'_> {
         })
     }
 
-    /// Sends again each saved attempt for this token, and returns those that have cleared. Also returns the coins of all
+    /// Sends again each saved attempt for this request, and returns those that have cleared. Also returns the coins of all
     /// attempts that have cleared and overlap it. The bank may have lost their records, but their holders have been paid.
     ///
-    /// Another token's attempt is never this holder's, even if this token has all its coins, as their payer's does.
+    /// Another request's attempt is never this holder's, even if this token has all its coins, as their payer's does.
     fn finish_earlier(
         &self,
         attempts: &Attempts,
-        token: Digest,
+        request: &Request,
         names: &BTreeSet<CoinName>,
     ) -> Result<(Vec<Attempt>, BTreeSet<CoinName>)> {
         let earlier = attempts.find(|attempt| has_any(attempt, names))?;
         let cleared = earlier.iter().filter(|attempt| attempt.reply.is_some());
         let mut taken = BTreeSet::from_iter(cleared.flat_map(|attempt| &attempt.inputs).map(name));
         let mut own = Vec::new();
-        for mut attempt in earlier.into_iter().filter(|it| it.minting.as_ref().is_some_and(|it| it.token == token)) {
+        for mut attempt in earlier.into_iter().filter(|it| it.minting.as_ref().is_some_and(|it| it.request == *request))
+        {
             let is_repeat = attempt.reply.is_some();
             if !is_repeat && has_any(&attempt, &taken) {
                 continue;
@@ -184,13 +188,13 @@ impl Desk<'_> {
         Ok((own, taken))
     }
 
-    fn begin(&self, attempts: &Attempts, token: Digest, coins: &[Coin]) -> Result<Attempt> {
+    fn begin(&self, attempts: &Attempts, request: &Request, coins: &[Coin]) -> Result<Attempt> {
         let keyset = self.treasury.ask(|core| core.client.active_keyset())?;
         let secrets = Output::split(keyset.info.id, coins.iter().map(|coin| coin.amount).sum(), random);
         let mut attempt = Attempt {
             inputs: coins.iter().map(Coin::to_input).collect(),
             outputs: secrets.iter().map(|output| output.message).collect(),
-            minting: Some(Minting { token, secrets, keyset }),
+            minting: Some(Minting { request: request.clone(), secrets, keyset }),
             reply: None,
         };
         attempts.save(&attempt)?;

@@ -269,7 +269,7 @@ fn a_shop_that_was_off_until_its_coins_were_archived_has_them_redeemed() {
     market.serve();
     until("the shop to learn of that", || till.get("")["balance"]["expired"] == 100);
     let expired = || market.merchant(&["expired", "cafe"]);
-    let new = market.run(&["treasury", "--dir=bank", "redeem", crate::rig::text(&expired()["token"])]);
+    let new = market.run(&["treasury", "--dir=bank", "redeem", "--order=1", crate::rig::text(&expired()["token"])]);
     market.run(&["wallet", "init", "--url", market.url()]);
     assert_eq!(market.run(&["wallet", "receive", &new]), "cleared: 100 sat");
     until("the shop to drop the old coins", || expired()["amount"] == 0);

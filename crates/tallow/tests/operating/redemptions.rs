@@ -41,14 +41,14 @@ fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
     await_expiry(&rig, &tokens);
     let backup = rig.back_up("all");
     let requests = [tokens[0].to_string(), swap_of(&rig, &tokens[1].coins)];
-    let redeem_all = |bank: &Bank| requests.each_ref().map(|it| bank.run(&["treasury", "redeem", it]));
+    let redeem_all = |bank: &Bank| requests.each_ref().map(|it| bank.run(&["treasury", "redeem", "--order=1", it]));
     let first = redeem_all(&rig);
     restore(&mut rig, &backup);
     accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
 
     // The bank has forgotten both, but the treasury has not. So each is refused in its other form.
     for request in [swap_of(&rig, &tokens[0].coins), tokens[1].to_string()] {
-        assert_eq!(tallow(rig.dir(), &["treasury", "redeem", &request]).status.code(), Some(3));
+        assert_eq!(tallow(rig.dir(), &["treasury", "redeem", "--order=1", &request]).status.code(), Some(3));
     }
     rig.run(&["resume-mints"]);
     let ys = tokens.iter().map(|token| serial(&token.coins[0].secret)).collect();
@@ -75,14 +75,14 @@ fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
     rig.run(&["resume-mints"]);
     crate::bank::confirm_time(rig.dir());
     await_expiry(&rig, &tokens);
-    rig.run(&["treasury", "redeem", &tokens[0].to_string()]);
+    rig.run(&["treasury", "redeem", "--order=1", &tokens[0].to_string()]);
     rig.start("c");
     await_alarms(&rig);
     recover(&rig, &[]);
     rig.await_health();
     assert_eq!(money(&rig)["deficit"], 1, "the books do not show that a coin was honoured twice");
     rig.run(&["resume-mints"]);
-    rig.run(&["treasury", "redeem", &tokens[1].to_string()]);
+    rig.run(&["treasury", "redeem", "--order=1", &tokens[1].to_string()]);
     let books = money(&rig);
     assert_eq!(["honoured_twice", "expired", "redeemed", "overdrawn"].map(|it| &books[it]), [1, 2, 2, 0]);
     rig.run(&["audit", "--recount"]);

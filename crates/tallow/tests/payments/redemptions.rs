@@ -46,9 +46,13 @@ impl Ageing {
     }
 
     fn redeem(&self, token: &str) -> Reply {
+        self.redeem_with(&["--order=1"], token)
+    }
+
+    fn redeem_with(&self, options: &[&str], token: &str) -> Reply {
         let (mut command, file) = (Command::new(PROGRAM), tempfile::NamedTempFile::new().unwrap());
         std::fs::write(&file, token).unwrap();
-        command.args(["treasury", "redeem", "--file"]).arg(file.path());
+        command.args(["treasury", "redeem", "--file"]).arg(file.path()).args(options);
         command.current_dir(self.town.path("bank")).output().unwrap().into()
     }
 
@@ -181,6 +185,9 @@ fn a_payer_is_not_shown_the_token_that_its_payee_was_given() {
         assert_eq!(amounts(&redeem(&[coin])), [1]);
     }
     assert_eq!(redeem(std::slice::from_ref(&locked)).status, 3, "a lock was passed without its witness");
+    let same_bytes = Token { coins: vec![paid.clone()], ..token.clone() }.to_string();
+    let [payers, unnamed] = [&["--order=2"][..], &[]].map(|options| bank.redeem_with(options, &same_bytes));
+    assert_eq!([(payers.status, &*payers.out), (unnamed.status, &*unnamed.out)], [(3, ""), (2, "")]);
     assert_eq!(amounts(&redeem(&[paid, kept])), [1]);
 }
 
