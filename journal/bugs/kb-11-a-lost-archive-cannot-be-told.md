@@ -31,3 +31,6 @@ A model that did not write the proof tried to beat it.
 The restore does not pass in silence: it calls the loss unknown, prints when the archive ends, and the core system's mark is past that end.
 
 **Verdict:** it stands, since no design ends the bug. The marked test's own case could be ended, and that was not built.
+
+A third look at that case found no simple rule either. A bucket is often given up because its credentials were stolen or withdrawn, and the plan that gives it up no longer has them.
+Every sequencer would have to keep them for ever, outside the plan, and write to a place that may by then be somebody else's. Whoever sees the bucket come back can delete it, which ends the case.

@@ -1,6 +1,6 @@
 # kb-38, kb-40: the bank waits for an operator
 
-**Found by** a reader of the manual and the journal (a model). A damaged slot now [serves what is left](kb-40-a-damaged-slot-served-nothing.md). kb-38 has no fix, and the last row is **open**.
+**Found by** a reader of the manual and the journal (a model). A damaged slot now [serves what is left](kb-40-a-damaged-slot-served-nothing.md). The waits below have no fix.
 
 | Id | The bank waits | Why | Test that is expected to fail |
 |---|---|---|---|
@@ -23,4 +23,13 @@ A model that did not write the proof tried to beat it.
 - **Start by itself if the archive ends where the logs do.** The second run's spend was in the archive's lag, so it ends there too. Bounding that lag is `at_risk`.
 - **Write a note at a clean shutdown.** A power cut writes none, and a backup can have one.
 
-**Verdict:** kb-38 stands. The last row has no proof, and only stops a command.
+**Verdict:** kb-38 stands.
+
+## The last row
+
+Nobody has tried to beat these two arguments. Each wait stops only a command, and the operator can end it.
+
+- **A log file that cannot be read.** In one run the error is a wrong permission, and the file has the only copy of some spends. In the other it never ends. `recover` sees the same error for as long as it cares to wait.
+  Going on would lose those spends in the first run, so the operator chooses: mend the file, or stop that sequencer and accept the loss. The alarm `history` names the file.
+- **A store that kept `access`.** It remembers that its peer was removed. In one run a recovery has brought that peer back. In the other the peer was removed because it was stolen, and the thief shows an old plan that lists it.
+  The store must refuse the second, so it refuses both until an operator empties its folder.
