@@ -28,9 +28,19 @@ That left three cases, which a second reader (a model) closed.
 Asking about every coin would also close these, but would let the bank tie together all the swaps that later spend them. A name on each swap that overtakes another would too, but a swap has room for only six.
 Tests: `no_payment_escapes_a_snapshot_by_overtaking_one_that_never_reached_the_bank`, and the two after it.
 
-A token that is received still overtakes, since a sale must not wait. So a snapshot can lack coins that a lost copy received behind a swap which never reached the bank. It finds them when its own swap meets their counters, when
-their keyset retires, or by `rescan`. That is **open**: asking about the next 299 counters would find them at once, and would tie together the swaps that later use those.
-Marked test: `a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank`.
+A token that is received still overtakes, since a sale must not wait for a swap that is frozen or gets no answer. It used to take later counters, so a snapshot that asked about its next counter missed the sale's coins.
+Each swap of a wallet now has the lowest unsigned counter, even if a saved swap holds it. The bank lets only one of them clear, and whichever does, the snapshot's one question finds it. The other order makes a new swap.
+So that this is rare, a swap first waits until the earlier one has had one try. A wallet thus has one swap on its way at a time. A server is unchanged.
+
+| Option | Verdict |
+|---|---|
+| Ask about the next 299 counters | The bank could tie together all the swaps that later use them. |
+| Wait for the earlier swap's end | A freeze or a pause would stop every sale. |
+| Keep some counters for swaps that overtake, and ask about those too | Each would have to be left unused once asked about, which slows every restore. It also bounds how many swaps can be held up. |
+| Give a swap that overtakes a name | A sale can need all six. |
+| **Share the counter** | Chosen. If both swaps reach the bank, it can tie those two together. |
+
+Tests: `a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank` and `a_payment_that_a_sale_overtook_is_made_once_and_is_not_taken_for_a_copys`.
 
 **The unpaid invoice has no fix.** A wallet with no coins writes invoice 1 for 21 in one run, and nothing in the other. The bank stores nothing but spends, and this wallet can make none, so both runs leave it the same. The words
 are then asked for invoice 1 at 22, and must refuse in the first run alone. The order is still paid only once, and an amount that has been paid wins. Test: `the_words_know_the_terms_of_an_unpaid_invoice`.

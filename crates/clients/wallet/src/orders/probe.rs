@@ -1,6 +1,7 @@
 //! Noticing a copy of the wallet that has left no other sign, as after a snapshot, or a swap that cleared after a scan.
 //!
 //! A copy's next swap takes the same counter as this shop's would, so the shop asks whether that one output is signed.
+//! A wallet's swap takes that counter even if an unanswered swap holds it. Only one of the two can then clear, and either shows.
 //! A payment of the exact amount takes no counter, so it also asks about coins. A server asks about all, since its batches
 //! tie its swaps together anyway. A wallet asks only about its smallest of each keyset, since a payment takes its smallest coins first.
 
@@ -38,6 +39,12 @@ impl Shop<'_> {
         if must_wait { Err(Pause::Wait) } else { Ok(()) }
     }
 
+    /// The counter that a wallet's next swap must share with a saved one, since it is the one that snapshots ask about.
+    pub(super) fn contested_counter(&self, id: KeysetId) -> Option<u64> {
+        let entry = &self.keysets()[id];
+        entry.counters.lowest_if_held(entry.floor).filter(|_| self.memory.stored.reach == REACH && !entry.awaits_walk())
+    }
+
     pub(super) fn probe_if_due(&mut self) {
         if self.memory.stored.reach == REACH {
             return;
@@ -57,7 +64,8 @@ impl Shop<'_> {
             return Ok(());
         }
         let active = self.keysets().active()?;
-        let (id, next) = (active.info.id, active.counters.choose(1, u64::MAX).expect("it is within any reach")[0]);
+        let unheld = active.counters.choose(1, u64::MAX).expect("it is within any reach")[0];
+        let (id, next) = (active.info.id, self.contested_counter(active.info.id).unwrap_or(unheld));
         if self.memory.probe.asked.is_none() {
             // A copy may have finished a swap that was saved here, and spent its outputs.
             let is_swapping = self.working().any(|(key, order)| order.swap.is_some() && !self.is_blocked(key));

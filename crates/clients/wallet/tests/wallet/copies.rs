@@ -459,3 +459,47 @@ fn a_snapshot_from_during_a_swap_notices_an_exact_payment_of_its_change() {
     snapshot.work(&mut bank).unwrap();
     assert_eq!(snapshot.available(), 992, "a snapshot counts a spent coin");
 }
+
+/// Has a sale overtake a payment whose swap got no answer. Returns the wallet, and its disk from before both.
+fn overtaken(reaches_bank: bool) -> (Bank, User, User, Key) {
+    let (mut bank, mut lost, _) = world(0);
+    let (disk, token) = (lost.copy_of_disk(), bank.issue(21));
+    let payment = lost.wallet.send(1).unwrap();
+    let first_try = lost.next_swap(&mut bank);
+    let sale = lost.wallet.shop(|shop| shop.receive(&token, For::Anything)).unwrap();
+    lost.work_but_for(&mut bank, &first_try);
+    if reaches_bank {
+        bank.answer(&first_try.call).into_result().unwrap();
+    }
+    lost.wallet.handle(first_try.ticket, Outcome::Unknown("no answer".into())).unwrap();
+    let is_payments = |it: &Request| it.ticket.subject == first_try.ticket.subject;
+    while let Some(request) = lost.wallet.requests().unwrap().into_iter().find(|it| !is_payments(it)) {
+        assert_eq!(lost.wallet.handle(request.ticket, bank.answer(&request.call)).unwrap(), None);
+    }
+    let standing = lost.wallet.shop(|shop| shop.standing(sale)).unwrap();
+    assert!(matches!(standing, Some(Standing::Ended(Ending::Cleared { .. }))), "the sale waits: {standing:?}");
+    let snapshot = User { wallet: Driver::open(&disk), disk };
+    (bank, lost, snapshot, payment)
+}
+
+/// kc-12
+#[test]
+fn a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank() {
+    let (mut bank, _, mut snapshot, _) = overtaken(false);
+    snapshot.catch_up(&mut bank);
+    snapshot.wallet.read(|shop| shop.probe());
+    snapshot.work(&mut bank).unwrap();
+    assert_eq!(snapshot.available(), 1021, "a snapshot lacks a sale's coins");
+}
+
+/// The two swaps share a counter, so one of them has to be made again (kc-12).
+#[test]
+fn a_payment_that_a_sale_overtook_is_made_once_and_is_not_taken_for_a_copys() {
+    for reaches_bank in [false, true] {
+        let (mut bank, mut user, _, payment) = overtaken(reaches_bank);
+        assert!(matches!(user.finish(&mut bank, payment), Ok(Standing::Handed(_))));
+        assert_eq!((user.available(), user.wallet.read(|shop| shop.was_surprised())), (1020, false));
+        // The words also find the token, which nobody has collected.
+        assert_eq!(User::restore(&mut bank, 1, Origin::Current, 300).available(), 1021);
+    }
+}

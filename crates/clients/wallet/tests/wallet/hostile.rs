@@ -22,6 +22,8 @@ fn archived_coins_cannot_claim_the_signatures_of_an_invoice_that_another_token_p
 
     // One is still unanswered when its keyset is archived, and the other comes later.
     let [early, late] = [1, 2].map(|label| forgery(Token { memo: token.memo.clone(), ..old.clone() }, label));
+    // Only a server keeps a swap that a later one has overtaken.
+    payee.wallet.read(|shop| shop.widen_reach());
     payee.wallet.receive(&early).unwrap();
     let unanswered = payee.next_swap(&mut bank);
     let sale = payee.wallet.receive(&token).unwrap();

@@ -32,6 +32,7 @@ fn answer_some(bank: &mut Bank, shop: &mut User, count: usize) -> bool {
 fn overtaken_sale() -> (Bank, User, Token, Request) {
     let (mut bank, _, mut lost) = world(0);
     let backup = lost.copy_of_disk();
+    lost.wallet.read(|shop| shop.widen_reach());
     let (token, late) = unsent_swap(&mut bank, &mut lost, 21);
     lost.wallet.receive(&bank.issue(8)).unwrap();
     lost.work_but_for(&mut bank, &late);

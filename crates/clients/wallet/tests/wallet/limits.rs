@@ -99,19 +99,3 @@ fn a_wallet_that_keeps_dying_has_few_payments_under_way() {
     let open = user.wallet.read(|shop| shop.working().count());
     assert!(open <= 32, "its unfinished payments pile up: {open}");
 }
-
-#[test]
-#[ignore = "known bug: kc-12"]
-#[should_panic(expected = "a snapshot lacks a sale's coins")]
-fn a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank() {
-    let (mut bank, mut lost, _) = world(0);
-    let (disk, token) = (lost.copy_of_disk(), bank.issue(21));
-    lost.wallet.send(1).unwrap();
-    let never_sent = lost.next_swap(&mut bank);
-    lost.wallet.shop(|shop| shop.receive(&token, tallow_wallet::orders::For::Anything)).unwrap();
-    lost.work_but_for(&mut bank, &never_sent);
-    let mut snapshot = User::open(&mut bank, disk);
-    snapshot.wallet.read(|shop| shop.probe());
-    snapshot.work(&mut bank).unwrap();
-    assert_eq!(snapshot.available(), 1021, "a snapshot lacks a sale's coins");
-}

@@ -65,7 +65,8 @@ fn copies_that_know_a_sale_by_different_names_do_not_both_take_a_token_at_once()
     let mut snapshot = shop.copy(&mut bank);
     let invoice = shop.wallet.shop(|shop| shop.invoice(Some(&name("a")), 21, None, None)).unwrap();
     let [first, second] = [(); 2].map(|()| Token { memo: Some(format!("invoice {}", invoice.id())), ..bank.issue(21) });
-    // The two then use different counters, and so do not collide.
+    // A server's swaps share no counter, so the two copies then use different ones, and do not collide.
+    shop.wallet.read(|shop| shop.widen_reach());
     shop.wallet.receive(&hostile::forgery(bank.issue(1023), 0)).unwrap();
     let held_up = shop.next_swap(&mut bank);
     let key = snapshot.wallet.receive(&second).unwrap();
@@ -112,7 +113,8 @@ fn of_two_copies_that_take_a_token_at_once_one_is_paid_whatever_each_knows() {
     for ways in (0..9).map(|ways| [ways / 3, ways % 3]) {
         let (mut bank, _, first) = world(0);
         let mut shops = [first.copy(&mut bank), first];
-        // The two then use different counters, and so do not collide.
+        // A server's swaps share no counter, so the two copies then use different ones, and do not collide.
+        shops[0].wallet.read(|shop| shop.widen_reach());
         shops[0].wallet.receive(&hostile::forgery(bank.issue(1023), 0)).unwrap();
         let held_up = shops[0].next_swap(&mut bank);
         let keys = [0, 1].map(|index| {
@@ -247,10 +249,13 @@ fn a_cursor_is_refused_after_a_rollback() {
 #[test]
 fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
     const SALES: usize = 400;
-    let (mut bank, disk, shops) = (Bank::new(0), SimDisk::new(0), ["narrow", "wide"]);
+    // A wallet sends one swap at a time, and holds up no server beside it.
+    let shops = [("narrow", 1, 8, REACH + 1), ("wide", 2, SALES, GAP), ("also wide", 3, SALES, GAP)];
+    let (mut bank, disk) = (Bank::new(0), SimDisk::new(0));
     let mut wallet = Wallet::create(&*disk.mount(), random(), |turn| {
         turn.add_shop("narrow", user::settings(&bank, 1))?;
-        turn.add_shop("wide", user::settings(&bank, 2)).map(|mut shop| shop.widen_reach())
+        turn.add_shop("wide", user::settings(&bank, 2))?.widen_reach();
+        turn.add_shop("also wide", user::settings(&bank, 3)).map(|mut shop| shop.widen_reach())
     })
     .unwrap();
     // Returns the most swaps that were in flight, and how many turns it took.
@@ -269,15 +274,16 @@ fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
         (most, turns)
     };
     work(&mut wallet, &mut bank);
-    for (shop, number) in shops.into_iter().flat_map(|shop| (0..SALES).map(move |number| (shop, number))) {
+    for (shop, number) in shops.into_iter().flat_map(|(shop, _, sales, _)| (0..sales).map(move |number| (shop, number)))
+    {
         let token = bank.issue(31);
         wallet.with_shop(shop, |shop| shop.receive(&token, For::Order(&name(&number.to_string())))).unwrap();
     }
     let (most, turns) = work(&mut wallet, &mut bank);
-    assert!(most >= SALES + REACH as usize / 5 && turns < 20, "{most} in flight, {turns} turns");
-    for (shop, seed, gap) in [("narrow", 1, REACH + 1), ("wide", 2, GAP)] {
+    assert!(most >= 2 * SALES && turns < 20, "{most} in flight, {turns} turns");
+    for (shop, seed, sales, gap) in shops {
         let held = wallet.with_shop(shop, |shop| Ok(shop.balance().available)).unwrap();
-        assert_eq!([held, User::restore(&mut bank, seed, Origin::Current, gap).available()], [31 * SALES as u128; 2]);
+        assert_eq!([held, User::restore(&mut bank, seed, Origin::Current, gap).available()], [31 * sales as u128; 2]);
     }
 }
 
