@@ -62,7 +62,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} lacks the seed of a keyset."}
 
       - alert: TallowNodeDown
-        expr: up{job="tallow"} == 0
+        expr: up{job="tallow", may_stop!="true"} == 0
         for: 1m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} does not answer."}
@@ -113,6 +113,14 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} is more than a minute behind the log."}
+
+      - alert: TallowNoSpareStore
+        expr: >-
+          max by (in_zone) (tallow_sequencer_store_reserve) == 0
+          and max by (in_zone) (max_over_time(tallow_sequencer_store_reserve[1d])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Zone {{ $labels.in_zone }} could not restore the copies of another store."}
 
       - alert: TallowDiskDamaged
         expr: increase(tallow_runs_damage_total[1h]) > 0

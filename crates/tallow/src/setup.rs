@@ -43,7 +43,8 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let width = plan.nodes.iter().map(|node| node.name.len()).max().unwrap_or(0);
     for node in &plan.nodes {
         let (name, role, zone, address) = (&node.name, node.role.name(), &node.zone, &node.address);
-        print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {}", node.metrics_address))?;
+        let (metrics, spare) = (&node.metrics_address, if node.is_spare { "  spare" } else { "" });
+        print(format_args!("  {name:width$}  {role:9}  zone {zone}  {address}  metrics {metrics}{spare}"))?;
     }
     traffic.print_needs(&plan)?;
     let operator = Operator { is_dry_run: true, ..Operator::with_plan(folder, plan) };
@@ -53,7 +54,10 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
 
 pub fn targets(folder: &BankFolder) -> Result<()> {
     let target = |node: &PlannedNode| {
-        let labels = json!({ "node": node.name, "role": node.role.name(), "zone": node.zone });
+        let mut labels = json!({ "node": node.name, "role": node.role.name(), "zone": node.zone });
+        if node.may_stop() {
+            labels["may_stop"] = "true".into();
+        }
         json!({ "targets": [node.metrics_address], "labels": labels })
     };
     print(serde_json::to_string_pretty(&folder.plan()?.nodes.iter().map(target).collect::<Vec<_>>())?)

@@ -157,7 +157,7 @@ impl Traffic {
             size(needs.yearly_memory),
         ))?;
         let mut budgets = BTreeMap::<&str, Vec<u64>>::new();
-        for store in plan.nodes.iter().filter(|node| node.role == Role::Store) {
+        for store in plan.nodes.iter().filter(|node| node.role == Role::Store && !node.is_spare) {
             budgets.entry(&store.zone).or_default().push(store.memory_bytes);
         }
         for (zone, budgets) in budgets {

@@ -1,6 +1,7 @@
 //! Changes that take one log entry.
 
 use crate::{Error, Procedure, Step, Survey};
+use std::collections::BTreeSet;
 use tallow_cashu::{Hex, Point};
 use tallow_curve::schnorr::SecretKey;
 use tallow_protocol::message::sequencer_admin::Action;
@@ -121,12 +122,39 @@ impl Procedure for Change {
     type Output = ();
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        self.step_without(&BTreeSet::new(), bank, cx)
+    }
+}
+
+/// A change that does not wait for the spare signers of these names while they are stopped.
+///
+/// A signer that starts without the bank's seed signs nothing until its bundle has it.
+#[derive(Debug)]
+pub struct WithoutSpares(pub Change, pub BTreeSet<String>);
+
+impl Procedure for WithoutSpares {
+    type Output = ();
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        self.0.step_without(&self.1, bank, cx)
+    }
+}
+
+impl Change {
+    fn step_without(
+        &self,
+        spares: &BTreeSet<String>,
+        bank: &mut Survey,
+        cx: &mut Context<NoJob>,
+    ) -> Result<Step<()>, Error> {
         let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
         let Some(command) = self.command(view)? else { return Ok(Step::Done(())) };
         if let Command::Reseed(seed) = &command {
             let lacking: Vec<&str> = view
                 .members_with(Role::Signer)
-                .filter(|signer| bank.signer(signer.id).is_none_or(|pong| !pong.seeds.contains(seed)))
+                .filter(|signer| {
+                    bank.signer(signer.id).map_or(!spares.contains(&signer.name), |pong| !pong.seeds.contains(seed))
+                })
                 .map(|signer| signer.name.as_str())
                 .collect();
             if !lacking.is_empty() {

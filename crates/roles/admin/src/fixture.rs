@@ -22,6 +22,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         stores: Vec::new(),
         ledger: Ledger::new(view),
         last_audit: 0,
+        healing: Default::default(),
         has_refused_overdraft: false,
         archive: None,
         alarms: Vec::new(),

@@ -23,7 +23,6 @@ mod members;
 mod money;
 mod outage;
 mod permit;
-mod plan;
 mod procedure;
 mod read_view;
 mod recover;
@@ -41,7 +40,7 @@ pub use archive::{
     ArchiveFacts, AwaitArchive, CheckBundles, LeaveArchive, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk,
 };
 pub use audit::{Audit, AuditReport, CheckSources, EpochAudit, RaiseBooks, SourceCheck, Verdict};
-pub use change::{Change, WithConsent};
+pub use change::{Change, WithConsent, WithoutSpares};
 pub use confirm_time::ConfirmTime;
 pub use correct_deposits::CorrectDeposits;
 pub use enrol::{Applicant, Enrol};
@@ -57,7 +56,7 @@ pub use recover::{Ending, Exposure, LostKeyset, Recover, RecoverOptions, Recover
 pub use replace_sequencer::ReplaceSequencer;
 pub use resume_mints::{ReadHold, ResumeMints};
 pub use statements::ReadStatements;
-pub use status::{ArchiveReport, Health, NodeStatus, Status, StatusReport, ZoneStatus};
+pub use status::{ArchiveReport, Health, Margin, NodeStatus, RoleMargin, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;
 pub use survey::Survey;
 pub use vault::{Evidence, Holdings, Source, Stale};

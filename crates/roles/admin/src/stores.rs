@@ -1,10 +1,9 @@
 //! Adding, removing and replacing stores.
 
-use crate::plan::Zone;
 use crate::{Error, Procedure, Progress, Step, Survey, members};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::message::store_admin::StoreStatus;
-use tallow_protocol::{Command, Context, Edition, Member, NoJob, NodeId, Position, Role, SlotSet, Slots, View};
+use tallow_protocol::{Command, Context, Edition, Member, NoJob, NodeId, Position, Role, SlotSet, Slots, View, Zone};
 
 /// Changes the set of stores, and evens out the keys in each zone that it touches.
 ///
@@ -15,6 +14,8 @@ use tallow_protocol::{Command, Context, Edition, Member, NoJob, NodeId, Position
 pub struct ChangeStores {
     add: Vec<Member>,
     remove: Vec<NodeId>,
+    /// The stores that stay listed, and get no share.
+    spares: Vec<NodeId>,
     /// The most slots that were waiting to move at one time.
     slots_total: u64,
     /// The leader's commit position at the previous step. A store that has reached it has caught up.
@@ -26,22 +27,29 @@ pub struct ChangeStores {
 impl ChangeStores {
     /// The new stores must be running. The old ones may be dead. To replace a store, give one of each.
     pub fn new(add: Vec<Member>, remove: Vec<NodeId>) -> Self {
-        Self { add, remove, slots_total: 0, committed: Position::MAX, planned_in: BTreeMap::new() }
+        Self { add, remove, spares: Vec::new(), slots_total: 0, committed: Position::MAX, planned_in: BTreeMap::new() }
     }
 
-    /// The zones to even out, as they are once the new stores are listed.
-    fn zones(&self, view: &View) -> Result<Vec<Zone>, Error> {
+    /// Leaves these stores without ranges, in each zone that it touches.
+    pub fn with_spares(self, spares: Vec<NodeId>) -> Self {
+        Self { spares, ..self }
+    }
+
+    /// The zones to even out, as they are once the new stores are listed, each with the stores that will share its keys.
+    fn zones(&self, view: &View) -> Result<Vec<(Zone, Vec<NodeId>)>, Error> {
         let listed = View { members: members::edited(view, &self.add, &[]), ..view.clone() };
         let touched = self.add.iter().chain(self.remove.iter().filter_map(|id| view.member(*id)));
         let names: BTreeSet<&str> = touched.map(|member| member.zone.as_str()).collect();
         let zone = |name: &str| {
-            let zone = Zone::new(&listed, name, &self.remove);
+            let zone = Zone::new(&listed, name);
+            let mut staying = zone.stores().to_vec();
+            staying.retain(|id| !self.remove.contains(id) && !self.spares.contains(id));
             if view.members_with(Role::Store).all(|store| store.zone != name) {
                 Err(Error::Refused(format!("the bank keeps no records in a zone named {name}")))
-            } else if zone.staying.is_empty() {
+            } else if staying.is_empty() {
                 Err(Error::Refused(format!("that would leave {name} without a store; replace it instead")))
             } else {
-                Ok(zone)
+                Ok((zone, staying))
             }
         };
         names.into_iter().map(zone).collect()
@@ -52,14 +60,14 @@ impl ChangeStores {
         &mut self,
         bank: &Survey,
         view: &View,
-        zones: &[Zone],
+        zones: &[(Zone, Vec<NodeId>)],
         committed: Position,
         cx: &mut Context<NoJob>,
     ) -> Option<Progress> {
         let mut placement = view.placement.clone();
         let (mut moving, mut missing, mut copiers) = (0, 0, BTreeSet::new());
         for range in &mut placement.ranges {
-            for zone in zones {
+            for (zone, _) in zones {
                 let Some(new) = zone.incoming(range) else { continue };
                 let status = bank.store(new);
                 let held = status.map(|status| status.complete.clone()).unwrap_or_default();
@@ -107,17 +115,17 @@ impl Procedure for ChangeStores {
         }
 
         let (mut planned, mut awaited, mut is_undone) = (view.placement.clone(), None, false);
-        zones.retain(|zone| {
+        zones.retain(|(zone, staying)| {
             let mut balanced = planned.clone();
-            zone.balance(&mut balanced);
+            zone.balance(&mut balanced, staying);
             if balanced == planned {
-                self.planned_in.insert(zone.staying.clone(), view.edition());
-            } else if let Some(then) = self.planned_in.get(&zone.staying) {
+                self.planned_in.insert(staying.clone(), view.edition());
+            } else if let Some(then) = self.planned_in.get(staying) {
                 is_undone |= then.generation == view.generation && then.version < view.version;
             }
             // The log is kept for an incoming store, so one that never starts must not be given a range. It holds up only its zone.
             let gains = |store: NodeId| !balanced.followed_by(store).without(&planned.followed_by(store)).is_empty();
-            let silent = zone.staying.iter().copied().find(|store| gains(*store) && bank.store(*store).is_none());
+            let silent = staying.iter().copied().find(|store| gains(*store) && bank.store(*store).is_none());
             if silent.is_none() {
                 planned = balanced;
             }
@@ -126,7 +134,8 @@ impl Procedure for ChangeStores {
         });
         // Planning again would undo the other's moves in turn, and neither copy would ever end.
         if is_undone {
-            let why = "another operator is changing the same zone's stores; run this again once that has ended";
+            let why = "another operator is changing the same zone's stores, or the bank is healing the loss of one; run this \
+                       again once that has ended";
             return Err(Error::Refused(why.into()));
         }
         if planned != view.placement {

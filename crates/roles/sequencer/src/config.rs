@@ -29,6 +29,8 @@ pub struct Config {
     pub uncommitted_bytes_max: usize,
     /// How long a voter is silent before the leader takes its vote away.
     pub demote_after: Duration,
+    /// How long a store is silent before the leader gives its ranges to others, if it ever does.
+    pub heal_after: Option<Duration>,
     /// When the marker's file was created, by the wall clock. It tells an earlier release's marker from a copy.
     pub marker_created_at: Timestamp,
 }
@@ -36,6 +38,8 @@ pub struct Config {
 impl Config {
     /// The usual [budget](Self::budget_bytes).
     pub const BUDGET_BYTES: u64 = 16 << 30;
+    /// The usual [wait](Self::heal_after). It outlasts a reboot, after which a store needs only to replay the log.
+    pub const HEAL_AFTER: Duration = Duration::from_mins(10);
 
     /// The sizes for a real bank. The table then covers ten seconds at 50,000 one-coin payments a second.
     pub fn new(id: NodeId, genesis: View) -> Self {
@@ -51,6 +55,7 @@ impl Config {
             recent_bytes: 32 << 20,
             uncommitted_bytes_max: 16 << 20,
             demote_after: Duration::from_secs(60),
+            heal_after: Some(Self::HEAL_AFTER),
             marker_created_at: 0,
         }
     }

@@ -99,6 +99,7 @@ impl Sequencer {
             log_bytes: group.log().bytes(),
             replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
+            healing: self.healer.report(state.view()),
             ledger: state.ledger.clone(),
             last_audit: state.audits.back().map_or(0, |(position, _)| *position),
             has_refused_overdraft: matches!(self.vitals.books.objection(&state.ledger), Some(Objection::Overdraft(_))),
@@ -240,6 +241,9 @@ impl Sequencer {
         }
         if group.is_serving() {
             state.ledger.report(metrics);
+        }
+        if group.leads() {
+            self.healer.add_metrics(state.view(), metrics);
         }
         self.shipper.report(group, metrics);
         for (name, text) in self.alarms() {

@@ -13,6 +13,7 @@
 //! | `shipper` | The committed log, written to the archive and compared with it |
 //! | `local_follower` | What a follower answers for a distant leader |
 //! | `trim` | How much of the log the stores still need |
+//! | `healer` | Giving the ranges of a dead store to others |
 //! | `holdings` | What the log has to give to a recovery |
 //! | `orders` | What operators can ask |
 
@@ -23,6 +24,7 @@ mod config;
 mod error;
 mod feed;
 mod group;
+mod healer;
 mod health;
 mod holdings;
 mod introductions;

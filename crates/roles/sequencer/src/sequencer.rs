@@ -3,6 +3,7 @@
 use crate::archive_clock::ArchiveClock;
 use crate::feed::Feed;
 use crate::group::Group;
+use crate::healer::Healer;
 use crate::introductions::Introductions;
 use crate::job::{Done, Finished, Job, Work};
 use crate::leader::{Leader, Outbox, Table, time};
@@ -42,6 +43,7 @@ pub struct Sequencer {
     pub(crate) local_follower: LocalFollower,
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
+    pub(crate) healer: Healer,
     pub(crate) shipper: Shipper,
     archive_clock: ArchiveClock,
     pub(crate) relays: Relays,
@@ -86,6 +88,7 @@ impl Sequencer {
             backfillers: Vec::new(),
             introductions: config.genesis.member(config.id).is_none().then(Introductions::default),
             shipper: Shipper::new(config.archive.clone(), &config.genesis, cx.now),
+            healer: Healer::new(config.heal_after),
             config,
             leader: None,
             table: None,
@@ -159,6 +162,7 @@ impl Sequencer {
                 self.shipper.handle_query(from, query.id, &self.group);
             }
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
+            Message::Heartbeat(heartbeat) => self.healer.hear(from.node, heartbeat, cx.now),
             Message::ViewQuery(query) => self.handle_view_query(from, query, cx),
             Message::Relay(relay) => self.relays.pass_on(from, relay, &self.group, cx),
             Message::Relayed(relayed) => {
@@ -246,6 +250,7 @@ impl Sequencer {
             }
         }
         self.lead(cx);
+        self.heal(cx);
         self.announce_members(cx);
         self.group.flush(cx)?;
         self.leader.iter_mut().for_each(|leader| leader.depute(&mut self.group, cx));
@@ -332,6 +337,18 @@ impl Sequencer {
                 }
                 claims.for_each(|(from, claims)| self.outbox.turn_away(from, &claims));
                 self.local_follower.start_read_indexes(read_indexes, &mut self.group, cx);
+            }
+        }
+    }
+
+    fn heal(&mut self, cx: &Context) {
+        let state = self.group.state();
+        if self.healer.look(state.view(), state.position(), cx.now)
+            && let Some(leader) = self.leader.as_mut().filter(|_| self.group.may_append())
+            && !self.group.awaits_pooling()
+        {
+            for command in self.healer.next_step(leader.view()).into_iter().flatten() {
+                leader.command(command, None, &mut self.group);
             }
         }
     }

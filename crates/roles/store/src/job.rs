@@ -87,6 +87,7 @@ pub(crate) enum Work {
     Abandon(Box<Import>),
     /// Deletes the files that were set aside after their manifest was damaged.
     DiscardAside(Arc<dyn Disk>),
+    FreeSpace(Arc<dyn Disk>),
 }
 
 pub(crate) enum Outcome {
@@ -102,6 +103,7 @@ pub(crate) enum Outcome {
     Seen(Result<(), Error>),
     Archive(crate::exporter::Done),
     Deleted(Result<(), Error>),
+    FreeSpace(u64),
 }
 
 impl From<Work> for Job {
@@ -124,7 +126,7 @@ impl tallow_protocol::Job for Job {
             Work::Engine(task) => task.pool(),
             Work::Search(_) => Pool::Compute,
             Work::Archive(task) => task.pool(),
-            Work::Cold(_) | Work::Seen(_) => Pool::Disk,
+            Work::Cold(_) | Work::Seen(_) | Work::FreeSpace(_) => Pool::Disk,
             Work::Export { .. } | Work::Import { .. } | Work::Pool { .. } | Work::Sift { .. } => Pool::Transfer,
             Work::Download { .. } => Pool::Remote,
             _ => Pool::Background,
@@ -193,6 +195,7 @@ impl tallow_protocol::Job for Job {
                 drop(import);
                 Outcome::Deleted(Ok(()))
             }
+            Work::FreeSpace(disk) => Outcome::FreeSpace(disk.free_bytes().unwrap_or(0)),
             Work::DiscardAside(disk) => Outcome::Deleted(tallow_runs::discard_aside(&*disk).map_err(Error::from)),
         })
     }

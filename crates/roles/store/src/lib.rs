@@ -18,6 +18,7 @@ mod copy;
 mod directory;
 mod exporter;
 mod feed;
+mod heartbeat;
 mod job;
 mod note;
 mod pace;

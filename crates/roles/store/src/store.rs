@@ -5,6 +5,7 @@ use crate::directory::Directory;
 use crate::exporter::Exporter;
 use crate::feed::Feed;
 use crate::feed::reread::{self, Reread};
+use crate::heartbeat::Pulse;
 use crate::job::Scan;
 use crate::job::{Outcome, Work};
 use crate::reads::Reads;
@@ -18,6 +19,7 @@ use tallow_archive::Archive;
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::copy::{DescentReply, Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
+use tallow_protocol::message::healing::HEARTBEAT_PERIOD;
 use tallow_protocol::message::recover::{Backfill, Count, Holdings, Inspect, Inspected, RecordHoldings, Unpooled};
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::ViewQuery;
@@ -25,9 +27,6 @@ use tallow_protocol::{
     ChainHash, Command, Event, Generation, Halt, Machine, Mark, Message, Metrics, Peer, Position, SlotSet, Slots,
 };
 use tallow_runs::Cursor;
-
-/// How often sequencers are told what is durable.
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// One store.
 pub struct Store {
@@ -45,6 +44,7 @@ pub struct Store {
     server: Server,
     exporter: Exporter,
     recounts: Recounts,
+    pulse: Pulse,
     /// The disk, until any files that were set aside on it have been deleted.
     unswept: Option<Arc<dyn Disk>>,
     /// What the sequencers were last told, and when to tell them again.
@@ -86,6 +86,7 @@ impl Store {
             backfiller: Backfiller::default(),
             server: Server::default(),
             recounts: Recounts::default(),
+            pulse: Pulse::new(disk.clone()),
             unswept: Some(disk),
             reported: (0, Duration::ZERO),
             ready: false,
@@ -198,7 +199,10 @@ impl Store {
             Message::Fetch(fetch) => self.serve(from, &fetch, cx),
             Message::FetchReply(reply) if self.backfiller.awaits(reply.id) => self.backfiller.handle_chunk(reply, cx),
             Message::FetchReply(reply) => self.fetcher.handle(from.node, reply, &self.config, &mut self.peers, cx),
-            Message::Bookmark(bookmark) => replica.keep_bookmark(from.node, bookmark),
+            Message::Bookmark(bookmark) => {
+                self.pulse.hear(from.node, cx.now);
+                replica.keep_bookmark(from.node, bookmark);
+            }
             Message::Descent(descent) => {
                 let reply = replica.vouches_for(&descent).map(|is_confirmed| DescentReply { descent, is_confirmed });
                 reply.into_iter().for_each(|reply| cx.reply(from, reply));
@@ -314,6 +318,7 @@ impl Store {
             Outcome::Archive(done) => self.exporter.finish(done, replica, cx.now),
             Outcome::Seen(result) => result.map(|()| self.seen.finish())?,
             Outcome::Deleted(result) => result?,
+            Outcome::FreeSpace(bytes) => self.pulse.note_free_space(bytes),
         }
         self.replica.notice_damage();
         Ok(())
@@ -457,13 +462,16 @@ impl Store {
         self.replica.save(cx.now, self.config.checkpoint_interval);
         if cx.now >= self.reported.1 || self.replica.durable() != self.reported.0 {
             let progress = self.replica.progress();
-            self.reported = (progress.durable, cx.now + PROGRESS_INTERVAL);
+            self.reported = (progress.durable, cx.now + HEARTBEAT_PERIOD);
             self.directory.sequencers().for_each(|sequencer| cx.send(sequencer, progress.clone()));
             self.replica.partners().into_iter().for_each(|store| cx.send(store, self.replica.bookmark()));
             let rebuilt = self.ready && progress.durable > 0 && progress.complete == *self.replica.followed();
             // An accepted loss makes slots complete without replacing their records.
             let rebuilt = rebuilt && !self.replica.has_lost_slots();
             self.unswept.take_if(|_| rebuilt).into_iter().for_each(|disk| cx.spawn(Work::DiscardAside(disk).into()));
+        }
+        if let Some(heartbeat) = self.pulse.beat(&self.replica, self.seen.is_hung, cx) {
+            self.directory.sequencers().for_each(|sequencer| cx.send(sequencer, heartbeat.clone()));
         }
         if cx.now >= self.scrub_at {
             // Turns come late, and that must not add up.

@@ -48,6 +48,9 @@ pub struct NodeSettings {
     /// How much log a sequencer keeps for a store or an archive that is away, if the plan says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub log_budget_bytes: Option<u64>,
+    /// How long a sequencer waits for a silent store, if the plan says.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub heal_after: Option<crate::HealAfter>,
     /// What a gateway shows to the public, unless a proxy is in front.
     pub public_tls: Option<PublicTls>,
     /// The peers that a gateway believes about whose request they forward.

@@ -90,8 +90,15 @@ impl BankFolder {
         let secrets = keys.secrets();
         let charter = Charter { bank: secrets.bank(), unit: plan.unit.clone(), receipt_key: secrets.receipt_key() };
         let (members, now) = (roster.members().to_vec(), permit.issued_at);
-        let genesis =
-            View::genesis(charter, plan.terms.clone(), keys.seeds()[0], treasury_key, members, placement(&roster), now);
+        let genesis = View::genesis(
+            charter,
+            plan.terms.clone(),
+            keys.seeds()[0],
+            treasury_key,
+            members,
+            placement(plan, &roster),
+            now,
+        );
         self.write_bundles(plan, &Vault::create(self.path.join(VAULT), genesis, &keys, &roster)?)?;
         let mut sequencers = plan.nodes.iter().filter(|node| node.role == Role::Sequencer);
         sequencers.try_for_each(|node| permit::write(&self.bundle_path(node), secrets.bank(), permit))
@@ -168,6 +175,7 @@ impl BankFolder {
                 machine_nodes: plan.nodes.iter().filter(|other| other.machine == node.machine).count(),
                 memory_bytes: node.memory_bytes,
                 log_budget_bytes: node.log_budget_bytes,
+                heal_after: plan.heal_after.filter(|_| member.role == Role::Sequencer),
                 trusted_proxies: if member.role == Role::Gateway { plan.trusted_proxies.clone() } else { Vec::new() },
                 public_tls: plan.public_tls.clone().filter(|_| member.role == Role::Gateway),
                 is_demo: plan.dev && member.role == Role::Gateway,
@@ -310,9 +318,10 @@ fn routes(plan: &Plan, roster: &Roster) -> BTreeMap<String, String> {
     plan.nodes.iter().filter(has_moved).map(|node| (node.name.clone(), node.address.clone())).collect()
 }
 
-fn placement(roster: &Roster) -> Placement {
+fn placement(plan: &Plan, roster: &Roster) -> Placement {
     let mut zones = BTreeMap::<&str, Vec<NodeId>>::new();
-    for store in roster.members().iter().filter(|member| member.role == Role::Store) {
+    let is_spare = |member: &Member| plan.node(&member.name).is_some_and(|node| node.is_spare);
+    for store in roster.members().iter().filter(|member| member.role == Role::Store && !is_spare(member)) {
         zones.entry(&store.zone).or_default().push(store.id);
     }
     let zones: Vec<_> = zones.into_values().collect();

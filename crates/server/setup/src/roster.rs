@@ -4,7 +4,7 @@ use crate::error::Error;
 use crate::{Plan, PlannedNode, files};
 use serde::{Deserialize, Serialize};
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use tallow_protocol::{Fingerprint, Member, NodeId, Position, Role, View};
 
@@ -25,6 +25,9 @@ pub struct Roster {
     /// Settings of `bank.toml`, by key, as they were when this folder's plan and the bank last agreed.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub agreed: BTreeMap<String, String>,
+    /// The stores to which an unfinished `apply` from this folder is giving their first ranges.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub arriving: BTreeSet<String>,
     /// That of the archive's secret, by which a vault that has lost it is told from one that never had it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub(crate) archive_secret_fingerprint: Option<Fingerprint>,

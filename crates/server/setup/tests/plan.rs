@@ -43,6 +43,27 @@ fn a_bank_must_be_whole() {
 }
 
 #[test]
+fn a_zone_needs_a_store_that_is_no_spare() {
+    refuses("# spare = false", "spare = true", "role = \"store\"\n", "zone a needs a store that is not a spare");
+    refuses("# log_budget", "spare = true #", "spare = true #", "a sequencer takes no `spare`");
+}
+
+#[test]
+fn tokens_name_no_spare_gateway() {
+    let plan = Plan::parse(&EXAMPLE.replace("role = \"gateway\"\n", "role = \"gateway\"\nspare = true\n")).unwrap();
+    assert_eq!(plan.urls, ["https://192.0.2.2:3338", "https://192.0.2.3:3338"]);
+}
+
+#[test]
+fn healing_waits_at_least_a_minute() {
+    refuses("# heal_after = \"10min\"", "heal_after = \"59s\"", "59s", "at least a minute");
+    for (given, seconds) in [("1min", Some(60)), ("never", None)] {
+        let plan = Plan::parse(&EXAMPLE.replace("# heal_after = \"10min", &format!("heal_after = \"{given}"))).unwrap();
+        assert_eq!(plan.heal_after.unwrap().duration().map(|wait| wait.as_secs()), seconds);
+    }
+}
+
+#[test]
 fn nodes_cannot_share_a_name_a_port_or_an_address() {
     refuses("# threads = 8", "port = 7101 #", "role = \"signer\"\n", "port 7101 of a1 is taken by the node on line");
     refuses("# threads = 8", "name = \"a1-store\" #", "role = \"signer\"\n", "the name a1-store is taken");

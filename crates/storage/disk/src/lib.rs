@@ -51,6 +51,11 @@ pub trait Disk: Debug + Send + Sync {
     /// Makes all changes to names so far durable.
     fn sync_names(&self) -> io::Result<()>;
 
+    /// How many more bytes its files could take. A disk that cannot tell has none to offer.
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(0)
+    }
+
     /// Durably replaces a small file, by way of `NAME.new`. A crash leaves the old contents or the new.
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = format!("{name}.new");

@@ -143,6 +143,11 @@ impl Disk for OsDisk {
     fn sync_names(&self) -> io::Result<()> {
         self.folder.locked.sync_all()
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let space = rustix::fs::fstatvfs(&self.folder.locked)?;
+        Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
 }
 
 #[derive(Debug)]

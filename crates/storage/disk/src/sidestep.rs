@@ -88,4 +88,8 @@ impl Disk for Sidestep {
     fn sync_names(&self) -> io::Result<()> {
         self.disk.sync_names()
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        self.disk.free_bytes()
+    }
 }

@@ -363,6 +363,11 @@ impl Disk for Mount {
         device.unsynced_names.clear();
         Ok(())
     }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        let device = self.for_reading()?;
+        Ok(device.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(device.used())))
+    }
 }
 
 #[derive(Debug)]

@@ -8,10 +8,12 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 use tallow_protocol::Role;
 use tallow_runtime::listen;
-use tallow_setup::{BankFolder, Plan, write_atomically};
+use tallow_setup::{BankFolder, HealAfter, Plan, write_atomically};
 use toml::{Table, Value};
 
 const FIRST_PORT: u16 = 3338;
+/// Comes before the number in the name of a spare.
+const SPARE: &str = "-spare-";
 const PORTS_MAX: u16 = 100;
 /// Below those that systems pick for outgoing connections.
 const FREE_PORTS: Range<u16> = 15_000..24_000;
@@ -32,6 +34,12 @@ pub struct NewBank {
     /// Stores in each zone [default: 1]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=12))]
     stores: Option<u16>,
+    /// Spare stores in each zone, which take the ranges of one that dies [default: 0]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(..=11))]
+    spare_stores: Option<u16>,
+    /// How long a store is dead before others take its ranges [default: 10min]
+    #[arg(long, value_parser = tallow_time::parse_duration)]
+    heal_after: Option<Duration>,
     /// The fee for each coin spent, in thousandths of a sat [default: 0]
     #[arg(long)]
     fee_ppk: Option<u32>,
@@ -42,6 +50,9 @@ impl NewBank {
     pub fn plan(&self) -> Result<String> {
         let fee = self.fee_ppk.unwrap_or(0);
         let mut text = format!("version = 1\n\n[bank]\nname = \"Tallow dev bank\"\nfee_ppk = {fee}\ndev = true\n");
+        self.heal_after
+            .map(|time| writeln!(text, "heal_after = \"{}\"", tallow_time::format_duration(time)))
+            .transpose()?;
         text += "\n[public]\nproxy = true\n\n[epochs]\n";
         for (key, time) in [("active", self.epoch), ("spendable", self.spendable), ("retry_window", self.retry_window)]
         {
@@ -53,26 +64,34 @@ impl NewBank {
             writeln!(text, "data = \"../../data\"\nnode = [")?;
             let roles = [Role::Gateway, Role::Signer, Role::Sequencer, Role::Store].map(|role| (role, String::new()));
             let more_stores = (2..=self.stores.unwrap_or(1)).map(|number| (Role::Store, format!("-{number}")));
-            for (role, suffix) in roles.into_iter().chain(more_stores) {
+            let spares = (1..=self.spare_stores.unwrap_or(0)).map(|number| (Role::Store, format!("{SPARE}{number}")));
+            for (role, suffix) in roles.into_iter().chain(more_stores).chain(spares) {
                 let mut next = || ports.next().expect("there are more ports than nodes");
                 let (port, metrics) = (if role == Role::Gateway { public_port } else { next() }, next());
                 let (role, ports) = (role.name(), format!("port = {port}, metrics_port = {metrics}"));
-                writeln!(text, "  {{ name = \"{zone}-{role}{suffix}\", role = \"{role}\", {ports} }},")?;
+                let spare = if suffix.starts_with(SPARE) { ", spare = true" } else { "" };
+                writeln!(text, "  {{ name = \"{zone}-{role}{suffix}\", role = \"{role}\", {ports}{spare} }},")?;
             }
             text += "]\n";
         }
+        ensure!(ports.start - FIRST_PORT < PORTS_MAX, "so many nodes would need over {PORTS_MAX} ports");
         Plan::parse(&text).map_err(|mistakes| anyhow!(mistakes[0].cause.clone()))?;
         Ok(text)
     }
 
     pub fn warn_unless_like(&self, plan: &Plan) {
         let seconds = |time: Option<Duration>| time.map(|time| time.as_secs());
-        let stores = plan.nodes.iter().filter(|node| node.role == Role::Store).count() as u64 / 3;
+        let stores = |is_spare| {
+            plan.nodes.iter().filter(|it| it.role == Role::Store && it.is_spare == is_spare).count() as u64 / 3
+        };
+        let heal_after = plan.heal_after.map_or(Some(tallow_sequencer::Config::HEAL_AFTER), HealAfter::duration);
         let settings = [
             ("epoch", seconds(self.epoch), plan.terms.schedule.active),
             ("spendable", seconds(self.spendable), plan.terms.schedule.spendable),
             ("retry-window", seconds(self.retry_window), plan.terms.schedule.retry_window),
-            ("stores", self.stores.map(u64::from), stores),
+            ("stores", self.stores.map(u64::from), stores(false)),
+            ("spare-stores", self.spare_stores.map(u64::from), stores(true)),
+            ("heal-after", seconds(self.heal_after), seconds(heal_after).unwrap_or(u64::MAX)),
             ("fee-ppk", self.fee_ppk.map(u64::from), plan.terms.fee_ppk),
         ];
         for (flag, ..) in settings.iter().filter(|(_, asked, is)| asked.is_some_and(|asked| asked != *is)) {

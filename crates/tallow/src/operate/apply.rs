@@ -6,6 +6,7 @@
 
 use super::archive_change::{Change, Without, follow_archive};
 use super::members::Changes;
+use super::shares::Shares;
 use super::vault::{self, Checked, GLANCE};
 use super::{Operator, archive_change, drift, terms};
 use crate::terminal::{Folder, print};
@@ -65,6 +66,8 @@ pub fn run(options: Options) -> Result<()> {
     };
     terms::describe(plan, &view)?;
     Changes::allowed(&operator, &view)?.describe()?;
+    let listed = Vec::from_iter(view.members.iter().filter(|member| plan.node(&member.name).is_some()).cloned());
+    Shares::work_out(&operator, &view, &listed, &checked.vault.roster.arriving)?.describe()?;
     archive.describe()?;
     if options.dry_run {
         return Ok(());
@@ -92,9 +95,12 @@ pub fn run(options: Options) -> Result<()> {
         operator.acting_as(Role::Vault)?.run(tallow_admin::Change::RetireArchiveKeys(planned.key_number))?;
     }
     note_agreement(plan, &mut vault)?;
+    let shares = Shares::work_out(&operator, &view, &wanted, &vault.roster.arriving)?;
+    vault.roster.arriving = shares.awaited().collect();
     vault.save()?;
     Changes::new(&view, &wanted, plan.dev)?
-        .carry_out(&Operator { patience: options.patience, ..operator.clone() }, &view)?;
+        .carry_out(&Operator { patience: options.patience, ..operator.clone() }, shares)?;
+    vault.roster.arriving.clear();
 
     let view = operator.run(ReadView)?;
     vault.roster.follow(&view, true);

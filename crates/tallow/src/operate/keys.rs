@@ -7,7 +7,7 @@ use super::vault::{self, Inquiry};
 use crate::terminal::{Folder, print};
 use anyhow::{Result, bail, ensure};
 use std::time::{Duration, Instant, SystemTime};
-use tallow_admin::{Change, ReadView, WithConsent};
+use tallow_admin::{Change, ReadView, WithConsent, WithoutSpares};
 use tallow_protocol::{Authorities, Role};
 use tallow_setup::{BankFolder, Bundle, Error, KeyRotation, PlannedNode, Vault};
 
@@ -75,7 +75,7 @@ fn seed(operator: Operator) -> Result<()> {
     vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
     let operator = Operator { patience: COPY_PATIENCE, ..operator };
-    operator.acting_as(Role::Vault)?.run(Change::Reseed(seed))?;
+    operator.acting_as(Role::Vault)?.run(WithoutSpares(Change::Reseed(seed), operator.plan.spares()))?;
     operator.folder.keep_last_seen_in_vault()?;
     operator.await_archive()?;
     print("Back up vault/ again, since it now has the new seed's keysets too.")?;

@@ -1,10 +1,9 @@
 //! The changes of members that a plan asks for: which are refused, and in what order the rest are made.
 
+use super::shares::Shares;
 use super::{Operator, print, status};
 use anyhow::{Result, anyhow, ensure};
-use tallow_admin::{
-    ChangeMembers, ChangeStores, Enrol, Error, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport,
-};
+use tallow_admin::{ChangeMembers, Enrol, Error, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport};
 use tallow_protocol::{Member, NodeId, Role, View};
 use tallow_setup::{Plan, PlannedNode, Vault, admin_settings};
 
@@ -148,7 +147,7 @@ impl Changes {
     }
 
     /// Sequencers come first, since a bank that has lost one has no more to spare.
-    pub fn carry_out(self, operator: &Operator, view: &View) -> Result<()> {
+    pub fn carry_out(self, operator: &Operator, shares: Shares) -> Result<()> {
         let ids = |roles| with(&self.remove, roles).iter().map(|member| member.id).collect();
         let stateless = &[Role::Signer, Role::Gateway];
         operator.run(MoveSequencers(self.moved.clone()))?;
@@ -162,7 +161,7 @@ impl Changes {
         }
         later.into_iter().try_for_each(|(old, new)| operator.run(ReplaceSequencer::new(old, new)))?;
         operator.run(ChangeMembers { add: with(&self.add, stateless), remove: Vec::new() })?;
-        operator.run(ChangeStores::new(self.stores_to_even_out(view), ids(&[Role::Store])))?;
+        operator.run(shares.into_procedure(ids(&[Role::Store])))?;
         let old = with(&self.remove, stateless);
         if !old.is_empty() {
             let obstacle = |report: &StatusReport| old.iter().find_map(|old| self.obstacle_to_removing(old, report));
@@ -173,19 +172,13 @@ impl Changes {
         Ok(())
     }
 
-    /// The stores that are to be listed, or whose move has not begun or not ended. Other zones are left as they are.
-    fn stores_to_even_out(&self, view: &View) -> Vec<Member> {
-        let mut stores = with(&self.wanted, &[Role::Store]);
-        let is_incoming = |id| view.placement.ranges.iter().any(|range| range.incoming.contains(&id));
-        stores.retain(|it| self.add.contains(it) || view.placement.owned_by(it.id).is_empty() || is_incoming(it.id));
-        stores
-    }
-
     /// Why a signer or gateway must stay for now. Its removal revokes it for good.
     ///
-    /// The log does not say which nodes are new, so one that runs waits for all that the plan has in its zone.
+    /// The log does not say which nodes are new, so one that runs waits for all that the plan has in its zone, but
+    /// for stopped spares.
     fn obstacle_to_removing(&self, old: &Member, report: &StatusReport) -> Option<String> {
-        let all = with(&self.wanted, &[old.role]);
+        let mut all = with(&self.wanted, &[old.role]);
+        all.retain(|member| health(report, member) != Health::Stopped);
         let near: Vec<_> = all.iter().filter(|member| member.zone == old.zone).cloned().collect();
         let needs_each = !near.is_empty() && health(report, old) != Health::Down;
         let heirs = if near.is_empty() { all } else { near };

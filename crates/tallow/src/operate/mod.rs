@@ -12,6 +12,7 @@ mod page;
 mod presence;
 pub mod recover;
 pub mod revoke;
+mod shares;
 pub mod statement;
 pub mod status;
 pub mod terms;

@@ -28,6 +28,7 @@ function verdict(report) {
   if (report.nodes.some((node) => ["down", "degraded"].includes(node.health))) {
     return ["degraded", "Some nodes need attention. The bank would still survive losing any one zone."];
   }
+  if (report.warnings.length) return ["degraded", "Spares are running out. The bank would survive losing any one zone."];
   if (report.paused?.length || report.mints_held || report.frozen) {
     return ["degraded", "Some money cannot move, as listed below. Other payments clear."];
   }
@@ -88,11 +89,14 @@ function drawPlot({ field, name, unit = "", isBad }, points) {
   return element("figure", field, element("figcaption", "", name), value, svg, element("small", "", ...scale));
 }
 
+const failures = ({ in_turn, at_once }) => (at_once < in_turn ? `${in_turn} in turn, ${at_once} at once` : `${in_turn}`);
+
 function draw(report) {
   const figures = {
     Outstanding: report.unit ? `${money(report.outstanding, report)} ${report.unit}` : "not known yet",
     ...(report.payouts_owed ? { "To be paid out": `${money(report.payouts_owed, report)} ${report.unit}` } : {}),
     Leader: report.leader ?? "none",
+    ...(report.margin ? { "Failures it can take": failures(report.margin) } : {}),
     "Log position": number(report.position),
     Ranges: report.ranges + (report.ranges_moving ? `, ${report.ranges_moving} moving` : ""),
     "Log time": date(report.time),
@@ -102,6 +106,7 @@ function draw(report) {
   const warnings = [report.restart_risk, ...report.alarms].filter(Boolean);
   byId("alarms").replaceChildren(...warnings.map((warning) => element("li", "", warning)));
   const [totals, ...notices] = report.books;
+  notices.push(...report.warnings.map((it) => `Warning: ${it}.`), ...report.healing.map((it) => `Healing: ${it}.`));
   byId("notices").replaceChildren(...notices.map((notice) => element("li", "", notice)));
   byId("totals").textContent = `The books: ${totals}.`;
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));

@@ -10,9 +10,9 @@ use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::time::{Duration, Instant};
 use tallow_admin::StatusReport;
-use tallow_protocol::Role;
+use tallow_protocol::{Metrics, Role};
 use tallow_runtime::web::{self, Page, StatusCode};
-use tallow_runtime::{block_on, listen};
+use tallow_runtime::{Exposition, block_on, listen};
 use tokio::sync::watch;
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
@@ -45,8 +45,9 @@ pub fn serve(operator: Operator, address: SocketAddr) -> Result<()> {
         let page = async move |path: &str| match path {
             "/" => found("text/html; charset=utf-8", include_str!("page.html")),
             "/page.js" => found("text/javascript; charset=utf-8", include_str!("page.js")),
-            "/status.json" => match &*latest.borrow() {
-                Some(Ok(json)) => found("application/json", json),
+            "/status.json" | "/metrics" => match &*latest.borrow() {
+                Some(Ok((_, metrics))) if path == "/metrics" => found("text/plain; version=0.0.4", metrics),
+                Some(Ok((json, _))) => found("application/json", json),
                 Some(Err(reason)) => Page::text(StatusCode::SERVICE_UNAVAILABLE, reason),
                 None => Page::text(StatusCode::GATEWAY_TIMEOUT, "it stalled while it asked the bank"),
             },
@@ -74,8 +75,8 @@ fn unless_stalled<T: Send>(look: impl FnOnce() -> T + Send) -> Option<T> {
     })
 }
 
-/// Reads the plan afresh, so that the page follows `tallow apply`.
-fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<String, String> {
+/// The report as JSON, and as metrics. It reads the plan afresh, so that the page follows `tallow apply`.
+fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<(String, String), String> {
     let plan = operator.folder.plan().unwrap_or_else(|_| operator.plan.clone());
     let report = status::look(&Operator { plan: plan.clone(), ..operator.clone() });
     let gateways = || plan.nodes.iter().filter(|node| node.role == Role::Gateway);
@@ -87,7 +88,24 @@ fn look(operator: &Operator, traffic: &mut Traffic, began: Instant) -> Result<St
     traffic.add(seconds, pages, report.as_ref().ok().and_then(|report| report.archive.as_ref()?.seconds_behind));
     let json = report.and_then(|report| {
         let books = report.describe_money().lines().map(String::from).collect();
-        Ok(serde_json::to_string(&Shown { report, books, traffic: &traffic.points })?)
+        let metrics = margin_metrics(&report);
+        Ok((serde_json::to_string(&Shown { report, books, traffic: &traffic.points })?, metrics))
     });
     json.map_err(|error| format!("{error:#}"))
+}
+
+/// No node can count these, since none hears every other.
+fn margin_metrics(report: &StatusReport) -> String {
+    let mut metrics = Metrics::default();
+    let help = "How many more nodes may fail, one after another, while payments go on.";
+    metrics.gauge("bank_failures_left", help, report.margin.as_ref().map_or(0, |margin| margin.in_turn).into());
+    for role in report.margin.iter().flat_map(|margin| &margin.roles) {
+        for (zone, count) in &role.spares {
+            let help =
+                "Sequencers and stores that a zone could lose and replace, and its stopped signers and gateways.";
+            metrics.gauge("bank_spares", help, (*count).into()).label("of_role", role.role).label("in_zone", zone);
+        }
+    }
+    metrics.gauge("bank_warnings", "Places where spares are running out.", report.warnings.len() as f64);
+    Exposition(metrics.samples).to_string()
 }

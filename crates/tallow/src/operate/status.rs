@@ -106,6 +106,7 @@ fn look_inside(operator: &Operator) -> Result<StatusReport> {
         Status::new().with_gateways(nodes().map(|(name, (ready, _))| (name.clone(), health(*ready))).collect());
     let status =
         status.with_routes(operator.plan.nodes.iter().map(|it| (it.name.clone(), it.address.clone())).collect());
+    let status = status.with_spares(operator.plan.spares());
     let concerns = nodes().flat_map(|(name, (_, concerns))| concerns.iter().map(move |it| format!("{name}: {it}")));
     let with_concerns = |mut report: StatusReport| {
         report.alarms.extend(concerns);

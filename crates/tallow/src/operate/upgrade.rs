@@ -231,10 +231,11 @@ impl<'a> Upgrade<'a> {
     fn can_spare(&self, silent: &[&str]) -> Result<bool> {
         let (Ok(report), names) = (status::look(self.operator), silent.join(", ")) else { return Ok(false) };
         let absent = || report.nodes.iter().filter(|node| silent.contains(&node.name.as_str()));
-        if absent().any(|node| node.health != Health::Down) {
+        if absent().any(|node| !matches!(node.health, Health::Down | Health::Stopped)) {
             return Ok(false);
         }
-        let Some(zone) = report.zones.iter().find(|zone| absent().all(|node| node.zone == zone.name)) else {
+        let down = || absent().filter(|node| node.health == Health::Down);
+        let Some(zone) = report.zones.iter().find(|zone| down().all(|node| node.zone == zone.name)) else {
             bail!("no node was switched, since that takes two whole zones, and these are down: {names}")
         };
         if !zone.survives_loss {
@@ -267,7 +268,7 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Returns how many nodes run the program. A run that `is_resumed` does not know which were down at the switch, and so
-    /// does without the silent nodes of one zone.
+    /// does without the silent nodes of one zone, and without stopped spares.
     fn await_return(&self, is_resumed: bool) -> Result<usize> {
         let (mut wait, mut silence) = (Wait::new("the program to run on", self.patience), Silence::new());
         loop {
@@ -278,8 +279,10 @@ impl<'a> Upgrade<'a> {
                     let is_up = matches!(readiness, Readiness::Ready | Readiness::Stopped);
                     (!is_up || sight.programs.and_then(|it| it.running) != Some(self.program)).then_some(sight.node.1)
                 });
-            let (behind, zones): (Vec<_>, BTreeSet<_>) = behind.map(|node| (node.name.as_str(), &node.zone)).unzip();
-            if is_resumed && is_long && behind == silent && zones.len() == 1 {
+            let behind = Vec::from_iter(behind);
+            let zones = BTreeSet::from_iter(behind.iter().filter(|node| !node.may_stop()).map(|node| &node.zone));
+            let behind = Vec::from_iter(behind.iter().map(|node| node.name.as_str()));
+            if is_resumed && is_long && !behind.is_empty() && behind == silent && zones.len() <= 1 {
                 warn_of_absence(&silent);
             } else if !behind.is_empty() {
                 wait.pause(&behind)?;

@@ -16,6 +16,7 @@ mod data_folders;
 mod dev;
 mod front;
 mod gateway_memory;
+mod healing;
 mod health;
 mod interrupted_changes;
 mod issue_orders;

@@ -8,3 +8,4 @@ pub(crate) mod placement;
 pub(crate) mod registry;
 pub(crate) mod stoppage;
 pub(crate) mod view;
+pub(crate) mod zone;

@@ -195,3 +195,8 @@ pub struct Attribution {
     /// The change in words. They are in the log, since releases that worded it differently would have different ledgers.
     pub change: String,
 }
+
+impl Attribution {
+    /// Stands for the operator where the leader has acted by itself. No operator's name has a space.
+    pub const BANK: &str = "the bank";
+}

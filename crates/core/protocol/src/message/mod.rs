@@ -4,6 +4,7 @@ pub mod archive;
 pub mod claim;
 pub mod copy;
 pub mod feed;
+pub mod healing;
 pub mod local_follower;
 pub mod operation;
 pub mod payouts;
@@ -107,6 +108,7 @@ messages! {
     26 Relay(relay::Relay): Signer | Sequencer => Sequencer;
     27 Relayed(relay::Relayed): Sequencer => Sequencer | Signer;
     29 Unfollow(feed::Unfollow): Store => Sequencer;
+    45 Heartbeat(healing::Heartbeat): Store => Sequencer;
 
     70 PayoutsQuery(payouts::PayoutsQuery): Signer => Sequencer;
     71 PayoutsReply(payouts::PayoutsReply): Sequencer => Signer;

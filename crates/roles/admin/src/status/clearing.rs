@@ -2,7 +2,7 @@
 
 use super::{Health, Look, Pace, STALL, ZoneStatus};
 use crate::EpochStatus;
-use tallow_protocol::{Ledger, Member, NodeId, Role, Stoppage};
+use tallow_protocol::{Ledger, Member, NodeId, Range, Role, Stoppage};
 
 impl Look<'_> {
     /// Every reason why no payment could clear now.
@@ -71,17 +71,9 @@ impl Look<'_> {
     /// The stores, signers and gateways that a payment needs and would not find outside the lost zone.
     fn lacking(&self, lost: Option<&str>) -> Vec<String> {
         let (mut lacking, ranges) = (Vec::new(), &self.view.placement.ranges);
-        let stores = self.outside(Role::Store, lost).filter_map(|it| Some((it.id, self.bank.store(it.id)?)));
-        let current: Vec<_> = stores
-            .filter(|(id, status)| {
-                status.generation == self.view.generation
-                    && status.position >= self.position_min
-                    && self.lead_of(*id).is_none()
-            })
-            .collect();
-        let unserved = ranges.iter().filter(|range| {
-            !current.iter().any(|(id, status)| range.replicas.contains(id) && status.complete.covers(range.slots))
-        });
+        let is_left = |store: NodeId| self.view.member(store).is_some_and(|it| Some(it.zone.as_str()) != lost);
+        let unserved =
+            ranges.iter().filter(|range| !range.replicas.iter().any(|&it| is_left(it) && self.serves(it, range)));
         if let count @ 1.. = unserved.count() {
             let do_all_answer = self.view.members_with(Role::Store).all(|store| self.bank.store(store.id).is_some());
             let is_stranded = lost.is_none() && do_all_answer && self.bank.leader().is_some();
@@ -101,11 +93,21 @@ impl Look<'_> {
         lacking
     }
 
+    /// Whether the store is current, and holds all of the range.
+    pub(super) fn serves(&self, store: NodeId, range: &Range) -> bool {
+        self.bank.store(store).is_some_and(|status| {
+            status.generation == self.view.generation
+                && status.position >= self.position_min
+                && self.lead_of(store).is_none()
+                && status.complete.covers(range.slots)
+        })
+    }
+
     fn outside(&self, role: Role, lost: Option<&str>) -> impl Iterator<Item = &Member> {
         self.view.members_with(role).filter(move |member| Some(member.zone.as_str()) != lost)
     }
 
-    fn is_up(&self, member: &Member) -> bool {
+    pub(super) fn is_up(&self, member: &Member) -> bool {
         self.examine(member).is_some_and(|(health, ..)| health == Health::Up)
     }
 }

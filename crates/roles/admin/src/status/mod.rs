@@ -2,12 +2,13 @@
 
 mod alarms;
 mod clearing;
+mod margin;
 mod report;
 mod restarts;
 #[cfg(test)]
 mod tests;
 
-pub use report::{ArchiveReport, Health, NodeStatus, StatusReport, ZoneStatus};
+pub use report::{ArchiveReport, Health, Margin, NodeStatus, RoleMargin, StatusReport, ZoneStatus};
 
 use crate::survey::FRESH;
 use crate::{EpochStatus, Error, Money, Procedure, Progress, Step, Survey};
@@ -30,6 +31,7 @@ pub struct Status {
     first_positions: BTreeMap<NodeId, Position>,
     gateways: BTreeMap<String, Health>,
     routes: BTreeMap<String, String>,
+    spares: BTreeSet<String>,
 }
 
 impl Status {
@@ -46,6 +48,11 @@ impl Status {
     /// Takes into account that the nodes of these names are asked at these addresses, whatever the log lists.
     pub fn with_routes(self, routes: BTreeMap<String, String>) -> Self {
         Self { routes, ..self }
+    }
+
+    /// Takes into account that the plan has the nodes of these names as spares.
+    pub fn with_spares(self, spares: BTreeSet<String>) -> Self {
+        Self { spares, ..self }
     }
 
     fn pace(&mut self, bank: &Survey, now: Duration) -> Option<Pace> {
@@ -92,11 +99,16 @@ impl Procedure for Status {
             let text = "waiting for the leader to commit".into();
             return Ok(Step::Working(Progress { text, done: waited.as_secs(), total: STALL.as_secs() }));
         }
-        let Self { gateways, routes, first_positions, .. } = self;
+        let Self { gateways, routes, spares, first_positions, .. } = self;
         let report =
-            Look { bank, gateways, routes, first_positions, view, position, position_min, pace }.report(ledger);
-        let settled = report.leader.is_some()
-            && report.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked));
+            Look { bank, gateways, routes, spares, first_positions, view, position, position_min, pace }.report(ledger);
+        // A spare signer that has not answered yet may be running. The caller has already waited for the gateways.
+        let is_known = |node: &NodeStatus| match node.health {
+            Health::Up | Health::Unasked => true,
+            Health::Stopped => node.role == Role::Gateway.name(),
+            Health::Degraded | Health::Down => false,
+        };
+        let settled = report.leader.is_some() && report.nodes.iter().all(is_known);
         Ok(if settled || cx.now >= began + FRESH { Step::Done(report) } else { Step::waiting("asking every node") })
     }
 }
@@ -105,6 +117,7 @@ struct Look<'a> {
     bank: &'a Survey,
     gateways: &'a BTreeMap<String, Health>,
     routes: &'a BTreeMap<String, String>,
+    spares: &'a BTreeSet<String>,
     first_positions: &'a BTreeMap<NodeId, Position>,
     view: &'a View,
     position: Position,
@@ -121,6 +134,8 @@ impl Look<'_> {
         let members = view.members.iter().filter(|member| self.unlisted_address(member).is_none()).cloned().collect();
         let reachable = Look { view: &View { members, ..view.clone() }, ..*self };
         let has_totals = !bank.are_books_provisional;
+        let stoppages = self.stoppages(ledger);
+        let margin = reachable.margin().filter(|_| stoppages.is_empty());
         StatusReport {
             name: view.terms.name.clone(),
             leader: bank.elected().map(|(id, _)| bank.name(id)),
@@ -133,8 +148,11 @@ impl Look<'_> {
             nodes: view.members.iter().map(|member| self.node(member)).collect(),
             zones: zones.into_iter().map(|zone| reachable.zone(zone)).collect(),
             epochs: EpochStatus::all(ledger).filter(|epoch| has_totals && (epoch.frozen || !epoch.archived)).collect(),
-            stoppages: self.stoppages(ledger),
+            stoppages,
             restart_risk: self.restart_risk(),
+            healing: self.healing(),
+            warnings: margin.iter().flat_map(|margin| self.warnings(margin)).collect(),
+            margin,
             alarms: self.alarms(),
         }
     }
@@ -156,14 +174,18 @@ impl Look<'_> {
     }
 
     fn node(&self, member: &Member) -> NodeStatus {
-        let (health, position, detail) = self.examine(member).unwrap_or((Health::Down, None, String::new()));
+        let (health, position, detail) = self.examine(member).unwrap_or_else(|| {
+            let is_idle = member.role == Role::Store && self.view.placement.followed_by(member.id).is_empty();
+            (Health::Down, None, if is_idle { "has no range" } else { "" }.into())
+        });
         NodeStatus {
             id: member.id.0,
             name: member.name.clone(),
             role: member.role.name(),
             zone: member.zone.clone(),
             address: member.address.clone(),
-            health,
+            health: if health == Health::Down && self.may_stop(member) { Health::Stopped } else { health },
+            spare: self.spares.contains(&member.name),
             lag: position.map(|position| match self.lead_of(member.id) {
                 Some(lead) => 0i64.saturating_sub_unsigned(lead),
                 None => 0i64.saturating_add_unsigned(self.position.saturating_sub(position)),
@@ -172,6 +194,10 @@ impl Look<'_> {
             version: None,
             program: None,
         }
+    }
+
+    fn may_stop(&self, member: &Member) -> bool {
+        matches!(member.role, Role::Signer | Role::Gateway) && self.spares.contains(&member.name)
     }
 
     /// A node's health, position and detail, unless it is silent.
@@ -217,6 +243,9 @@ impl Look<'_> {
                     format!("{:.1}% of keys, {} MB", percent(owned.count()), status.disk_bytes / 1_000_000);
                 if let missing @ 1.. = followed.without(held).count() {
                     detail += &format!(", {:.1}% of keys still to copy", percent(missing));
+                }
+                if followed.is_empty() {
+                    detail += ", a spare";
                 }
                 let lead = self.lead_of(member.id);
                 if let Some(lead) = lead {

@@ -36,8 +36,56 @@ pub struct StatusReport {
     pub stoppages: Vec<String>,
     /// Which restart of a sequencer would stop payments, while some node is down.
     pub restart_risk: Option<String>,
+    /// How many more failures the bank can take. It is absent while no payment could clear.
+    pub margin: Option<Margin>,
+    /// What becomes of each store that is down, and how far each copy has got.
+    pub healing: Vec<String>,
+    /// Where spares are running out. These alone do not make the bank unhealthy.
+    pub warnings: Vec<String>,
     /// What an operator should look into.
     pub alarms: Vec<String>,
+}
+
+/// How many more nodes may fail while payments go on, if the worst ones do.
+#[derive(Clone, Debug, Serialize)]
+pub struct Margin {
+    /// At the same moment.
+    pub at_once: u32,
+    /// One after another, each once the last has been healed.
+    pub in_turn: u32,
+    /// The same for each role: sequencers, stores, signers and, if they were asked, gateways.
+    pub roles: Vec<RoleMargin>,
+}
+
+/// The [`Margin`] of one role.
+#[derive(Clone, Debug, Serialize)]
+pub struct RoleMargin {
+    /// The role.
+    pub role: &'static str,
+    /// See [`Margin::at_once`].
+    pub at_once: u32,
+    /// See [`Margin::in_turn`].
+    pub in_turn: u32,
+    /// By zone, how many sequencers or stores it could lose and replace, or how many spare signers or gateways are stopped.
+    pub spares: BTreeMap<String, u32>,
+}
+
+impl fmt::Display for Margin {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { at_once, in_turn, roles } = self;
+        write!(f, "The bank can take {in_turn} more failure{}", if *in_turn == 1 { "" } else { "s" })?;
+        if at_once < in_turn {
+            write!(f, " one after another, or {at_once} at once")?;
+        }
+        let each = Vec::from_iter(roles.iter().map(|it| format!("{}s {}", it.role, it.in_turn)));
+        write!(f, " ({}).", each.join(", "))?;
+        for RoleMargin { role, spares, .. } in roles.iter().filter(|it| it.spares.values().any(|count| *count > 0)) {
+            let each = Vec::from_iter(spares.iter().map(|(zone, count)| format!("{count} in {zone}")));
+            let state = if ["signer", "gateway"].contains(role) { "that could be started" } else { "to spare" };
+            write!(f, "\nIt has {role}s {state}: {}.", each.join(", "))?;
+        }
+        Ok(())
+    }
 }
 
 /// How much the archive lacks.
@@ -84,6 +132,8 @@ pub struct NodeStatus {
     pub address: String,
     /// Whether it does its job.
     pub health: Health,
+    /// Whether the plan has it as a spare.
+    pub spare: bool,
     /// How many entries it is behind, if it follows the log. It is negative for a store that is ahead of the log.
     pub lag: Option<i64>,
     /// More about it, for people.
@@ -104,6 +154,8 @@ pub enum Health {
     Degraded,
     /// It does not answer.
     Down,
+    /// It does not answer, and need not, since it is a spare signer or gateway.
+    Stopped,
     /// It is a gateway, which takes no calls from operators.
     Unasked,
 }
@@ -125,10 +177,10 @@ impl StatusReport {
         self.money.as_ref().map_or("no totals until the recovery has finished".into(), Money::to_string)
     }
 
-    /// Whether a payment could clear, every node that was asked is up, any one zone could be lost, and nothing is amiss.
+    /// Whether a payment could clear, every node that was asked is up or may stop, any one zone could be lost, and nothing is amiss.
     pub fn is_healthy(&self) -> bool {
         self.stoppages.is_empty()
-            && self.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Unasked))
+            && self.nodes.iter().all(|node| matches!(node.health, Health::Up | Health::Stopped | Health::Unasked))
             && self.zones.iter().all(|zone| zone.survives_loss)
             && self.alarms.is_empty()
     }
@@ -159,6 +211,7 @@ impl fmt::Display for StatusReport {
                 Health::Up => "up",
                 Health::Degraded => "DEGRADED",
                 Health::Down => "DOWN",
+                Health::Stopped => "stopped",
                 Health::Unasked => "-",
             };
             let lag = node.lag.map(|lag| lag.to_string()).unwrap_or_default();
@@ -180,6 +233,9 @@ impl fmt::Display for StatusReport {
                 false => write!(f, "\nThe bank would STOP without {}: {}.", zone.name, zone.lacking.join("; "))?,
             }
         }
+        self.margin.iter().try_for_each(|margin| write!(f, "\n{margin}"))?;
+        self.healing.iter().try_for_each(|step| write!(f, "\nHealing: {step}."))?;
+        self.warnings.iter().try_for_each(|warning| write!(f, "\nWARNING: {warning}."))?;
         self.restart_risk.iter().try_for_each(|risk| write!(f, "\n{risk}."))?;
         self.alarms.iter().try_for_each(|alarm| write!(f, "\nALARM: {alarm}"))
     }

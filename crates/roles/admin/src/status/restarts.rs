@@ -22,7 +22,8 @@ impl Look<'_> {
         let is_short = |range: &Range| range.replicas.iter().filter_map(|&store| self.bank.store(store)).count() < 2;
         let lacks_stores = self.view.placement.ranges.iter().any(is_short);
         let stores = self.view.members_with(Role::Store).filter(|it| self.bank.store(it.id).is_none());
-        let signers = self.view.members_with(Role::Signer).filter(|it| self.bank.signer(it.id).is_none());
+        let signers =
+            self.view.members_with(Role::Signer).filter(|it| self.bank.signer(it.id).is_none() && !self.may_stop(it));
         let silent: Vec<_> = stores.chain(signers).map(|member| member.id).collect();
 
         let (either, absent_name) = (names(&working, " or "), names(&absent, " and "));

@@ -186,6 +186,7 @@ impl Log {
                 stores: Vec::new(),
                 ledger: self.ledgers[committed as usize].clone(),
                 last_audit: 0,
+                healing: Default::default(),
                 has_refused_overdraft: false,
                 archive: None,
                 alarms: Vec::new(),

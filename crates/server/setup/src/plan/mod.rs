@@ -32,7 +32,7 @@ pub struct Plan {
     pub public_tls: Option<PublicTls>,
     /// The peers that gateways believe about whose request they forward.
     pub trusted_proxies: Vec<IpNet>,
-    /// Where clients reach the bank. Tokens name the first.
+    /// Where clients reach the bank, which is never only at a spare gateway. Tokens name the first.
     pub urls: Vec<String>,
     /// A private authority behind the public certificate.
     pub public_authority: Option<PathBuf>,
@@ -40,10 +40,32 @@ pub struct Plan {
     pub archive: Option<PlannedArchive>,
     /// Whether the file says that there is to be no archive, as opposed to saying nothing.
     pub declines_archive: bool,
+    /// How long a store is silent before others take its ranges, if the file says.
+    pub heal_after: Option<HealAfter>,
     /// In the order of the file.
     pub nodes: Vec<PlannedNode>,
     /// Mistakes that earlier releases accepted, so that a running bank may have them.
     pub hazards: BTreeSet<Mistake>,
+}
+
+/// How long a store is silent before others take its ranges.
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum HealAfter {
+    /// So long.
+    Seconds(u64),
+    /// Only an operator moves ranges.
+    Never,
+}
+
+impl HealAfter {
+    /// A shorter wait would move a store's ranges at every restart.
+    const SECONDS_MIN: u64 = 60;
+
+    /// The wait, unless it is endless.
+    pub fn duration(self) -> Option<std::time::Duration> {
+        if let Self::Seconds(seconds) = self { Some(std::time::Duration::from_secs(seconds)) } else { None }
+    }
 }
 
 /// One node of a plan.
@@ -77,10 +99,17 @@ pub struct PlannedNode {
     pub memory_bytes: u64,
     /// How much log a sequencer keeps for a store or an archive that is away, if the plan says.
     pub log_budget_bytes: Option<u64>,
+    /// Whether it is a store that gets no range until another is lost, or a signer or gateway that need not run.
+    pub is_spare: bool,
     span: Range<usize>,
 }
 
 impl PlannedNode {
+    /// Whether it is a spare signer or gateway, so that nothing is amiss while it is stopped.
+    pub fn may_stop(&self) -> bool {
+        self.is_spare && matches!(self.role, Role::Signer | Role::Gateway)
+    }
+
     /// The node as the log is asked to list it.
     pub fn applicant(&self) -> Applicant {
         Applicant { name: self.name.clone(), role: self.role, zone: self.zone.clone(), address: self.address.clone() }
@@ -125,6 +154,11 @@ impl Plan {
     /// Whether [`Self::refuse_hazards`] would refuse it.
     pub(crate) fn has_hazards(&self) -> bool {
         !self.hazards.is_empty()
+    }
+
+    /// The names of the spares.
+    pub fn spares(&self) -> BTreeSet<String> {
+        self.nodes.iter().filter(|node| node.is_spare).map(|node| node.name.clone()).collect()
     }
 
     /// The node of this name.
@@ -182,19 +216,33 @@ impl Checker<'_> {
             self.topology(&nodes);
         }
         let front = public.url.as_ref().map(|url| self.url(url));
+        let regular = nodes.iter().filter(|node| !node.is_spare);
         Plan {
             unit: unit.as_ref().map_or("sat", |unit| unit.get_ref()).into(),
             terms: self.terms(file),
             dev: *dev,
             public_tls,
             trusted_proxies: public.trusted_proxies.iter().filter_map(|proxy| self.trusted_proxy(proxy)).collect(),
-            urls: front.map_or_else(|| nodes.iter().filter_map(|node| node.url.clone()).collect(), |url| vec![url]),
+            urls: front.map_or_else(|| regular.filter_map(|node| node.url.clone()).collect(), |url| vec![url]),
             public_authority: public.authority.clone(),
             archive: self.archive(file),
             declines_archive: file.no_archive().is_some() || file.bank.archive.is_some(),
+            heal_after: self.heal_after(&file.bank),
             nodes,
             hazards: std::mem::take(&mut self.hazards),
         }
+    }
+
+    fn heal_after(&mut self, bank: &syntax::Bank) -> Option<HealAfter> {
+        let given = bank.heal_after.as_ref()?;
+        if given.get_ref() == "never" {
+            return Some(HealAfter::Never);
+        }
+        let seconds = self.seconds(&bank.heal_after)?;
+        if seconds < HealAfter::SECONDS_MIN && !bank.dev {
+            self.refuse(given.span(), "`heal_after` must be at least a minute, so that a restart moves no ranges");
+        }
+        Some(HealAfter::Seconds(seconds))
     }
 
     fn public_tls(&mut self, public: &Spanned<syntax::Public>) -> Option<PublicTls> {

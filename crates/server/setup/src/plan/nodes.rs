@@ -57,6 +57,10 @@ impl Checker<'_> {
         if let Some(threads) = node.threads.as_ref().filter(|threads| !(1..=THREADS_MAX).contains(threads.get_ref())) {
             self.refuse(threads.span(), format!("`threads` must be from 1 to {THREADS_MAX}"));
         }
+        let spare = node.spare.as_ref().filter(|spare| *spare.get_ref());
+        if let Some(spare) = spare.filter(|_| role == Role::Sequencer) {
+            self.refuse(spare.span(), "a sequencer takes no `spare`, since the bank chooses which of them vote");
+        }
         let port = node.port.map_or(usual_port(role), NonZeroU16::get);
         let Some(metrics_port) = node.metrics_port.map(NonZeroU16::get).or(port.checked_add(1)) else {
             self.refuse(node.role.span(), "there is no port after this node's; give a `metrics_port`");
@@ -84,6 +88,7 @@ impl Checker<'_> {
             threads: node.threads.as_ref().map(|threads| *threads.get_ref()),
             memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.size(memory, MEMORY_BYTES_MIN)),
             log_budget_bytes: node.log_budget.as_ref().map(|budget| self.size(budget, BUDGET_BYTES_MIN)),
+            is_spare: spare.is_some(),
             span: node.role.span(),
             name,
             address,

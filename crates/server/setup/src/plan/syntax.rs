@@ -124,6 +124,7 @@ pub struct Bank {
     #[serde(default)]
     pub dev: bool,
     pub archive: Option<Spanned<String>>,
+    pub heal_after: Option<Spanned<String>>,
 }
 
 #[derive(Default, Deserialize)]
@@ -187,4 +188,5 @@ pub struct Node {
     pub threads: Option<Spanned<usize>>,
     pub memory: Option<Spanned<String>>,
     pub log_budget: Option<Spanned<String>>,
+    pub spare: Option<Spanned<bool>>,
 }

@@ -19,6 +19,7 @@ impl Checker<'_> {
         for role in [Role::Signer, Role::Gateway].into_iter().filter(|role| with(*role).count() == 0) {
             self.refuse(end.clone(), format!("the bank needs at least one {}", role.name()));
         }
+        self.lone_spares(nodes);
 
         let voters: Vec<_> = with(Role::Sequencer).collect();
         if voters.len() != VOTERS {
@@ -43,6 +44,18 @@ impl Checker<'_> {
         for store in with(Role::Store).filter(|store| voters.iter().all(|voter| voter.zone != store.zone)) {
             let cause = format!("{} is in zone {}, but stores belong in the sequencers' zones", store.name, store.zone);
             self.refuse(store.span.clone(), cause);
+        }
+    }
+
+    /// Spares alone would leave a zone's ranges without a store, or the bank without a signer or gateway that must run.
+    fn lone_spares(&mut self, nodes: &[PlannedNode]) {
+        for spare in nodes.iter().filter(|node| node.is_spare && node.role != Role::Sequencer) {
+            let is_store = spare.role == Role::Store;
+            let is_like = |node: &&PlannedNode| node.role == spare.role && (!is_store || node.zone == spare.zone);
+            if nodes.iter().filter(is_like).all(|node| node.is_spare) {
+                let place = if is_store { format!("zone {}", spare.zone) } else { "the bank".into() };
+                self.refuse(spare.span.clone(), format!("{place} needs a {} that is not a spare", spare.role.name()));
+            }
         }
     }
 

@@ -1,0 +1,108 @@
+//! How many more failures the bank can take, what it is healing, and which spares are running out.
+
+use super::{Health, Look, Margin, RoleMargin};
+use std::collections::BTreeMap;
+use tallow_protocol::message::healing::{Healing, Outlook};
+use tallow_protocol::{Member, NodeId, Range, Role, Slots};
+
+impl Look<'_> {
+    /// Absent without a leader, since then no payment clears and nothing heals.
+    pub(super) fn margin(&self) -> Option<Margin> {
+        let (_, leader) = self.bank.elected()?;
+        let voters = Vec::from_iter(leader.replicas.iter().filter(|it| it.voter).map(|it| it.node));
+        let mut roles = vec![self.sequencer_margin(&voters), self.store_margin(&leader.healing)];
+        roles.push(self.front_margin(Role::Signer));
+        roles.extend((!self.gateways.is_empty()).then(|| self.front_margin(Role::Gateway)));
+        let least = |count: fn(&RoleMargin) -> u32| roles.iter().map(count).min().unwrap_or(0);
+        Some(Margin { at_once: least(|it| it.at_once), in_turn: least(|it| it.in_turn), roles })
+    }
+
+    /// A spare takes the vote of one that dies, so the log goes on for as long as two zones have a sequencer.
+    fn sequencer_margin(&self, voters: &[NodeId]) -> RoleMargin {
+        let working = self.view.members_with(Role::Sequencer).filter(|it| voters.contains(&it.id) && self.is_up(it));
+        let at_once = working.count().saturating_sub(voters.len() / 2 + 1) as u32;
+        let up = self.count_by_zone(Role::Sequencer, |member| self.is_up(member));
+        let outside_fullest = up.values().sum::<u32>() - up.values().max().unwrap_or(&0);
+        RoleMargin {
+            role: Role::Sequencer.name(),
+            at_once,
+            in_turn: if at_once == 0 { 0 } else { outside_fullest.saturating_sub(1) },
+            spares: up.into_iter().map(|(zone, count)| (zone, count.saturating_sub(1))).collect(),
+        }
+    }
+
+    /// Payments go on while each range has one replica. A zone's spares count once it has a whole copy to defend.
+    fn store_margin(&self, healing: &Healing) -> RoleMargin {
+        let ranges = &self.view.placement.ranges;
+        let serving = |range: &Range| {
+            let replicas = range.replicas.iter().filter_map(|&store| self.view.member(store));
+            Vec::from_iter(replicas.filter(|store| self.serves(store.id, range)).map(|store| &store.zone))
+        };
+        let serving = Vec::from_iter(ranges.iter().map(serving));
+        let at_once = serving.iter().map(Vec::len).min().unwrap_or(0).saturating_sub(1) as u32;
+        let whole = healing.reserves.iter().filter(|(zone, _)| serving.iter().all(|zones| zones.contains(zone)));
+        RoleMargin {
+            role: Role::Store.name(),
+            at_once,
+            in_turn: if at_once == 0 { 0 } else { at_once + whole.map(|(_, reserve)| reserve).sum::<u32>() },
+            spares: healing.reserves.clone(),
+        }
+    }
+
+    /// Any one signer or gateway will do. A stopped spare does not count, since the bank cannot start it.
+    fn front_margin(&self, role: Role) -> RoleMargin {
+        let count = self.view.members_with(role).filter(|member| self.is_up(member)).count().saturating_sub(1) as u32;
+        let spares = self.count_by_zone(role, |member| self.node(member).health == Health::Stopped);
+        RoleMargin { role: role.name(), at_once: count, in_turn: count, spares }
+    }
+
+    fn count_by_zone(&self, role: Role, counts: impl Fn(&Member) -> bool) -> BTreeMap<String, u32> {
+        let mut zones = BTreeMap::new();
+        for member in self.view.members_with(role) {
+            *zones.entry(member.zone.clone()).or_default() += u32::from(counts(member));
+        }
+        zones
+    }
+
+    /// Names each zone that has fewer spares than its plan gives it, once it is down to one or none.
+    pub(super) fn warnings(&self, margin: &Margin) -> Vec<String> {
+        let mut warnings = Vec::new();
+        for (role, RoleMargin { spares, .. }) in [Role::Sequencer, Role::Store].into_iter().zip(&margin.roles) {
+            let (name, listed) = (role.name(), self.count_by_zone(role, |_| true));
+            let is_short = |(zone, left): &(&String, &u32)| listed.get(*zone).is_some_and(|all| **left + 1 < *all);
+            for (zone, left) in spares.iter().filter(is_short) {
+                let room = if role == Role::Store { " with room" } else { "" };
+                warnings.extend(match left {
+                    0 => Some(format!("zone {zone} has no spare {name}{room} left, so it cannot heal another loss")),
+                    1 => Some(format!("zone {zone} is down to its last spare {name}{room}")),
+                    _ => None,
+                });
+            }
+        }
+        let last = margin.roles.iter().filter(|it| it.at_once == 0);
+        warnings.extend(last.map(|it| format!("the failure of one more {} could stop payments", it.role)));
+        warnings
+    }
+
+    /// What the leader does about each store that is down, and how far each copy has got.
+    pub(super) fn healing(&self) -> Vec<String> {
+        let absent = self.bank.elected().map(|(_, leader)| &leader.healing.absent[..]).unwrap_or_default();
+        let describe = |&(store, outlook): &(NodeId, Outlook)| {
+            let fate = match outlook {
+                Outlook::MovesIn(seconds) => format!("other stores take its ranges in {seconds} s, unless it is back"),
+                Outlook::Moving => "other stores are taking its ranges".into(),
+                Outlook::NoHeir => "it is waited for, since no other store of its zone is up".into(),
+                Outlook::NoRoom => "it is waited for, since the other stores of its zone lack room".into(),
+                Outlook::NoWitness => "it is waited for, since the leader hears no other store of its ranges".into(),
+                Outlook::Off => "it is waited for, since `heal_after` is \"never\"".into(),
+            };
+            format!("{} is silent: {fate}", self.bank.name(store))
+        };
+        let copying = self.view.members_with(Role::Store).filter_map(|store| {
+            let (followed, held) = (self.view.placement.followed_by(store.id), &self.bank.store(store.id)?.complete);
+            let percent = 100.0 * f64::from(followed.without(held).count()) / f64::from(Slots::ALL.count());
+            (percent > 0.0).then(|| format!("{} has {percent:.1}% of the keys still to copy", store.name))
+        });
+        absent.iter().map(describe).chain(copying).collect()
+    }
+}
