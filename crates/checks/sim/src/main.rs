@@ -33,6 +33,9 @@ struct Options {
     /// The same, and operators set `at_risk`, change it and lift it.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     at_risk: bool,
+    /// Gives the bank spare stores, and has stores die for so long that it gives their ranges to others.
+    #[arg(long, conflicts_with_all = ["market", "load"])]
+    heal: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
@@ -126,6 +129,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
             return run_with(Market::setup(seed), Market::new);
         }
         let setup = if options.spread { Setup::new(seed).spread() } else { Setup::new(seed) };
+        let setup = if options.heal { setup.healing() } else { setup };
         let setup = if options.archive { setup.archived() } else { setup };
         let setup = if options.at_risk { setup.with_risk_limited() } else { setup };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)

@@ -4,6 +4,7 @@ use crate::faults::Nemesis;
 use crate::{Breach, ClientEvent, Report, Setup, Violation, World};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
+use tallow_protocol::Attribution;
 
 /// Every run has at least this many faults.
 const FAULTS_MIN: usize = 5;
@@ -77,6 +78,11 @@ pub(crate) fn guard(play: impl FnOnce() -> Result<(), Violation>) -> Option<Viol
 
 pub(crate) fn report(mut world: World, violation: Option<Violation>) -> Report {
     world.coverage.add("log: entry lost with its leader", world.observer.tree.entries_lost() as u64);
+    let changes = world.log().ledger().changes.latest.iter().map(|it| &it.attribution);
+    let verbs = changes.filter(|it| it.operator == Attribution::BANK).filter_map(|it| it.change.split(' ').next());
+    for path in Vec::from_iter(verbs.map(|verb| format!("healing: {verb}"))) {
+        world.coverage.hit(&path);
+    }
     Report {
         violation,
         fingerprint: world.fingerprint,
@@ -123,6 +129,10 @@ impl<S: Scenario> Run<S> {
             let unready = (!unready.is_empty()).then(|| format!("nodes {unready:?} are not ready"));
             let undated = (!run.world.observer.dates.is_given).then(|| "the leader dates no locks".into());
             unready.or(undated).or_else(|| run.world.unswitched()).or_else(|| run.nemesis.rescuer.unfinished())
+        })?;
+        self.until(PATIENCE, |run| {
+            let is_moving = run.world.log().view().placement.ranges.iter().any(|range| !range.incoming.is_empty());
+            is_moving.then(|| "a move that has begun does not end".into())
         })?;
         let reached = self.world.log().head();
         self.until(PATIENCE, |run| run.world.archive_lacks(reached))?;

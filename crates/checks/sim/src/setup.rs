@@ -9,7 +9,7 @@ use fastrand::Rng;
 use std::time::Duration;
 use tallow_cashu::Hex;
 use tallow_curve::schnorr::SecretKey;
-use tallow_protocol::{Schedule, View, fixture};
+use tallow_protocol::{Member, NodeId, Role, Schedule, View, fixture};
 use tallow_signer::{Secrets, seed_fingerprint};
 
 /// How far a healthy machine's wall clock may be from the truth.
@@ -31,6 +31,10 @@ pub struct Setup {
     pub has_gentle_terms: bool,
     /// How many stores each zone starts with.
     pub stores_per_zone: u16,
+    /// How many more it has, which start with no range.
+    pub spare_stores: u32,
+    /// How long a store is silent before the bank heals its loss, if that is short enough to happen in a run.
+    pub heal_after: Option<Duration>,
     /// The links between nodes while faults are on.
     pub inside: Weather,
     /// How far apart the zones are. Clients are near every gateway.
@@ -148,6 +152,8 @@ impl Setup {
             slowness: random.pick(&[1, 1, 4, 16]),
             distances: Distances::default(),
             sync_delays: Default::default(),
+            spare_stores: 0,
+            heal_after: None,
             has_partial_faults: false,
             has_archive: false,
             limits_risk: false,
@@ -163,6 +169,17 @@ impl Setup {
         Self { distances, sync_delays, has_partial_faults: true, ..self }
     }
 
+    /// The same bank with stores to spare, and with faults that last long enough for it to heal them.
+    pub fn healing(self) -> Self {
+        let random = &mut Rng::with_seed(self.seed.rotate_left(32));
+        Self {
+            spare_stores: random.u32(u32::from(self.stores_per_zone == 1)..=2),
+            heal_after: Some(random.millis(200, 1500)),
+            faults_for: self.faults_for * 2,
+            ..self
+        }
+    }
+
     /// The same bank with an archive and `at_risk`, and no disaster.
     pub fn with_risk_limited(self) -> Self {
         Self { limits_risk: true, ..self.archived() }
@@ -175,7 +192,13 @@ impl Setup {
 
     /// The bank as it is created: three zones, each with every role.
     pub(crate) fn genesis(&self) -> View {
-        let View { mut charter, mut terms, members, placement, .. } = fixture::view(self.stores_per_zone);
+        let View { mut charter, mut terms, mut members, placement, .. } = fixture::view(self.stores_per_zone);
+        let stores = members.iter().filter(|it| it.role == Role::Store).take(3).cloned().collect::<Vec<_>>();
+        for like in stores.iter().cycle().take(3 * self.spare_stores as usize) {
+            let id = NodeId(members.len() as u32 + 1);
+            let name = format!("spare-store-{id}");
+            members.push(Member { id, address: format!("{name}.invalid:1"), name, ..like.clone() });
+        }
         let secrets = self.secrets(1);
         (charter.bank, charter.receipt_key) = (secrets.bank(), secrets.receipt_key());
         (terms.schedule, terms.fee_ppk) = (self.schedule, self.fee_ppk);

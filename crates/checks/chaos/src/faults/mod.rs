@@ -65,6 +65,7 @@ pub fn play(scenario: &Scenario, programs: &Programs, folder: &Path, settings: S
     let mut flags = vec!["--signer-threads=2".to_owned(), "--gateway-threads=2".into()];
     flags.extend(scenario.has_proxies.then(|| "--stores=2".into()));
     flags.extend(scenario.fee_ppk.map(|fee| format!("--fee-ppk={fee}")));
+    flags.extend(scenario.flags.iter().map(|flag| flag.to_string()));
     let times = ["epoch", "spendable", "retry-window"].into_iter().zip(scenario.epochs.into_iter().flatten());
     flags.extend(times.map(|(name, seconds)| format!("--{name}={seconds}s")));
     let earlier = || programs.upgrade_from.clone().context("it needs --upgrade-from");

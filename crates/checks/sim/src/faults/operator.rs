@@ -11,7 +11,8 @@ use tallow_admin::{
 };
 use tallow_cashu::{Hex, treasury::Statement};
 use tallow_protocol::{
-    EpochNumber, EpochState, Limits, Member, NamedOperator, NodeId, Role, Schedule, Service, Switch, Terms, View,
+    Attribution, EpochNumber, EpochState, Limits, Member, NamedOperator, NodeId, Role, Schedule, Service, Switch,
+    Terms, View,
 };
 use tallow_signer::seed_fingerprint;
 
@@ -388,6 +389,12 @@ impl Operator {
                 world.observer.outage.wants_time = true;
                 return world.coverage.hit("operator: a new seed waits for log time");
             }
+            // The bank has moved the ranges of a store that was silent. A refusal that lasts still fails the run.
+            (Err(Error::Refused(reason)), Task::Staff(Role::Store, ..))
+                if reason.contains("healing") && world.setup.heal_after.is_some() =>
+            {
+                return world.coverage.hit("operator: a change of stores met a healing");
+            }
             (Err(Error::Refused(reason)), _) => {
                 return world.fail(Breach::WrongAnswer.because(format!("{task:?} was refused: {reason}")));
             }
@@ -481,8 +488,8 @@ impl Task {
 fn check_attribution(world: &mut World) {
     let (ledger, commands) = (world.log().ledger(), world.nodes.values().filter(|it| it.member.role > Role::Auditor));
     let names: Vec<_> = commands.map(|command| ledger.view.controls.name_of(command.member.id)).collect();
-    let (recoveries, changes): (Vec<_>, Vec<_>) =
-        ledger.changes.latest.iter().map(|it| &it.attribution).partition(|it| it.change.starts_with("recovered"));
+    let ordered = ledger.changes.latest.iter().map(|it| &it.attribution).filter(|it| it.operator != Attribution::BANK);
+    let (recoveries, changes): (Vec<_>, Vec<_>) = ordered.partition(|it| it.change.starts_with("recovered"));
     let admin = ledger.view.controls.name_of(tallow_protocol::ADMIN);
     let is_named = changes.iter().all(|it| names.contains(&it.operator));
     if changes.is_empty() || !is_named || recoveries.iter().any(|it| it.operator != admin) {

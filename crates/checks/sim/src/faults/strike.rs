@@ -5,6 +5,7 @@ use crate::world::{Cut, Death, Input, SLUGGISH_WELL_MAX};
 use crate::{Dice, Setup, Weather, World};
 use fastrand::Rng;
 use std::time::Duration;
+use tallow_protocol::message::healing::HEARD_FOR;
 use tallow_protocol::{NodeId, Role};
 
 const YEAR_MILLIS: i64 = 365 * 24 * 60 * 60 * 1000;
@@ -15,6 +16,8 @@ pub(super) enum Fault {
     PowerLoss,
     /// A planned stop, with its hand-over.
     Stop,
+    /// A store that has ranges is dead, frozen or cut off for longer than the bank waits for it.
+    LoseStore,
     ZonePowerLoss,
     /// Every sequencer and store dies at once.
     Blackout,
@@ -75,6 +78,7 @@ impl Fault {
         mix.extend([(Custody, random.pick(&[0, 0, 0, 4, 24])), (NewBankAgain, random.pick(&[0, 0, 1]))]);
         mix.extend(setup.has_time_server.then_some((TimeServer, 8)));
         mix.push((Recover, random.pick(&[0, 0, 0, 2])));
+        mix.extend(setup.heal_after.map(|_| (LoseStore, mix.iter().map(|(_, weight)| weight).sum::<u32>() / 3 + 1)));
         if setup.has_partial_faults {
             mix.extend([CutRoles, SlowSyncs].map(|fault| (fault, random.pick(&[0, 2, 6]))));
         }
@@ -97,6 +101,7 @@ impl Nemesis {
             Kill => take_down(&[id], Death::Kill, until, world),
             PowerLoss => take_down(&[id], Death::PowerLoss, until, world),
             Stop => world.give(id, Input::Stop),
+            LoseStore => self.lose_store(world)?,
             ZonePowerLoss => take_down(&in_any_zone(world), Death::PowerLoss, until, world),
             Blackout => {
                 let all = world.ids(|member| matches!(member.role, Role::Sequencer | Role::Store));
@@ -236,6 +241,25 @@ impl Nemesis {
             world.random.pick(&[world.observer.leader(), self.last_victim, candidates.last().copied(), None]);
         let victim = favourite.filter(|id| candidates.contains(id)).unwrap_or_else(|| world.random.pick(&candidates));
         *self.last_victim.insert(victim)
+    }
+
+    fn lose_store(&mut self, world: &mut World) -> Option<()> {
+        let holders = world.ids(|member| !world.log().view().placement.followed_by(member.id).is_empty());
+        let id = world.random.choice(holders)?;
+        let until = world.now() + HEARD_FOR + world.setup.heal_after? + world.random.millis(100, 8000);
+        tracing::info!("node {id} is lost until {until:?}");
+        match world.random.u8(..4) {
+            0 => cut_both_ways(vec![id], world.ids(|member| member.id != id), until, world),
+            1 => {
+                world.pause(id);
+                self.plan(until, Later::Resume(id));
+            }
+            _ => {
+                world.end(id, Death::PowerLoss);
+                world.node(id).down_until = until;
+            }
+        }
+        Some(())
     }
 
     fn amnesia(&mut self, until: Duration, world: &mut World) -> Option<()> {

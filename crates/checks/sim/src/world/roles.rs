@@ -68,6 +68,7 @@ impl World {
     fn sequencer_config(&mut self, id: NodeId) -> tallow_sequencer::Config {
         let mut config = tallow_sequencer::Config::new(self.nodes[&id].member.id, self.genesis.clone());
         config.archive = self.archive.as_ref().map(|it| it.bucket.reached_from(id.0).archive());
+        config.heal_after = self.setup.heal_after.or(config.heal_after);
         (config.segment_bytes, config.recent_bytes) = (256 << 10, 64 << 10);
         if self.setup.is_timed {
             (config.segment_bytes, config.recent_bytes) = (4 << 20, 1 << 20);

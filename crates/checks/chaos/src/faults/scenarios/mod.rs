@@ -3,6 +3,7 @@
 mod at_risk;
 mod disks;
 mod generations;
+mod healing;
 mod links;
 mod members;
 mod operator;
@@ -29,6 +30,8 @@ pub struct Scenario {
     pub(super) epochs: Option<[u64; 3]>,
     /// The fee for each coin, in thousandths.
     pub(super) fee_ppk: Option<u64>,
+    /// More flags for `tallow dev`.
+    pub(super) flags: &'static [&'static str],
     /// Whether it needs an earlier release to start the bank.
     pub is_upgrade: bool,
     /// Whether it must have the machine to itself.
@@ -45,6 +48,7 @@ const fn plain(name: &'static str, about: &'static str, play: fn(&mut Stage) -> 
         has_proxies: false,
         epochs: None,
         fee_ppk: None,
+        flags: &[],
         is_upgrade: false,
         is_alone: false,
         must_see: &[],
@@ -128,6 +132,22 @@ pub const SCENARIOS: &[Scenario] = &[
     proxied("lost-reply", "Kills the signers after a commit and before their reply", links::lost_reply),
     plain("kill-all", "Kills every process at once, with and without the sequencers' markers", processes::kill_all),
     plain("replace", "Replaces the leader, a dead follower and a dead store", members::replace),
+    Scenario {
+        flags: &["--spare-stores=2", "--heal-after=2s"],
+        ..plain(
+            "one-by-one",
+            "Destroys machines in turn, each once the last is healed, until a zone has no spare",
+            healing::one_by_one,
+        )
+    },
+    Scenario {
+        flags: &["--spare-stores=1", "--heal-after=2s"],
+        ..plain(
+            "lose-store",
+            "Leaves a store dead until a spare has taken its ranges, and then starts it",
+            healing::lose_store,
+        )
+    },
     plain("move-ranges", "Adds a store to each zone, and then removes the first ones", members::move_ranges),
     // Other work on its two cores can pause the leader, and that rightly causes an election.
     Scenario {
