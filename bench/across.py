@@ -32,6 +32,7 @@ from subprocess import DEVNULL, PIPE, Popen
 from typing import Any
 
 import across_report
+from across_floor import Relay
 from across_hosts import Host, Meter, Rendezvous, Run, choose, parse_hosts, parse_run
 from faults import Node, metrics, read_nodes, sleep_until
 
@@ -45,6 +46,7 @@ LEDGER_PORT = 7100
 LEDGER_WARM_UP_S = 2
 # From when the last generator is ready until the timed phase, in which they connect.
 CONNECT_S = 3
+ELECTION_S = 1
 PEAK_KEYSETS = 6
 CATCH_UP_S_MAX = 120
 
@@ -167,6 +169,8 @@ class Part:
         down = [node for node in own if self.run.fault == "zone-down" and node.zone == nodes[-1].zone]
         for node in down:
             self.processes[node.name].kill()
+        relay = self.stack.enter_context(Relay(self.host.name, self.settings["data"]))
+        time.sleep(ELECTION_S)
         leads = any(metrics(node).get("tallow_sequencer_leads") for node in own)
         answers = self.meet({"at": time.time(), "is_ready": is_ready, "leads": leads and self.host.zone})
         if not all(answer["is_ready"] for answer in answers):
@@ -179,16 +183,29 @@ class Part:
             watch = ["trace", "--json", f"--dir={self.bank}", f"--for={self.run.seconds}s"]
             self.start("trace", self.generator(), *watch, piped=True)
         meter = Meter(self.processes)
-        if self.run.loses_zone and any(answer["leads"] == self.host.zone for answer in answers):
+        leading = [answer["leads"] for answer in answers]
+        if self.run.loses_zone and self.host.zone in leading:
             self.lose(own, start)
+        leader = next((it for it in self.hosts if it.has("sequencer") and it.zone in leading), None)
+        up = [it for it in self.hosts if self.run.fault != "zone-down" or it.zone != nodes[-1].zone]
+        bare = (
+            relay.probe(up, self.host.zone, leader, self.run.seconds)
+            if load and leader and not self.run.loses_zone
+            else []
+        )
         sleep_until(start + self.run.seconds)
-        result = {**meter.read(), "leads": any(metrics(node).get("tallow_sequencer_leads") for node in own)}
+        result = {
+            **meter.read(),
+            "bare_ms": bare,
+            "leads": any(metrics(node).get("tallow_sequencer_leads") for node in own),
+        }
         if load and load.wait() != 0:
             result["failure"] = "a generator's checks failed"
         if (report := self.work / "load.json").exists():
             result["load"] = report.read_text()
             waits = json.loads(result["load"])["tally"]["latency"]["payment"]
             result["waits"] = {key: waits[key] for key in ("p50_ms", "p99_ms")}
+            result["done_s"] = json.loads(result["load"])["tally"]["last_cleared_s"]
         self.meet("checked")
         for node in down:
             self.start_node(node)
@@ -302,7 +319,7 @@ def main() -> None:
     report = commands.add_parser("report", help="print the results")
     report.set_defaults(act=lambda args: across_report.report(args.results, args.detail))
     report.add_argument("results", nargs="+", type=Path, help="results.jsonl")
-    report.add_argument("--detail", action="store_true", help="add each run's trace, processors and seconds")
+    report.add_argument("--detail", action="store_true", help="add where each run's time went")
     args = parser.parse_args()
     args.act(args)
 

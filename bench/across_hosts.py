@@ -108,7 +108,18 @@ class Meter:
     def __init__(self, processes: dict[str, Popen[Any]]) -> None:
         self.pids = {name: process.pid for name, process in processes.items()}
         self.began, self.machine, self.threads = time.monotonic(), machine_ticks(), self.thread_ticks()
-        self.traffic = traffic()
+        self.traffic, self.disk_ms, self.own = traffic(), disk_ms(), self.own_seconds()
+
+    def own_seconds(self) -> Counter[str]:
+        """How long the processes have run their own code and the kernel's, and how long they waited for a core."""
+        seconds: Counter[str] = Counter()
+        for pid in self.pids.values():
+            with contextlib.suppress(OSError):
+                user, system = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11:13]
+                queued = sum(int(it.read_text().split()[1]) for it in Path(f"/proc/{pid}/task").glob("*/schedstat"))
+                tick = 1 / os.sysconf("SC_CLK_TCK")
+                seconds.update({"user": int(user) * tick, "system": int(system) * tick, "queued": queued / 1e9})
+        return seconds
 
     def thread_ticks(self) -> Counter[tuple[str, str]]:
         ticks: Counter[tuple[str, str]] = Counter()
@@ -123,7 +134,8 @@ class Meter:
     def read(self) -> dict[str, Any]:
         """The host's cores, how many were busy and stolen, and how many each process and its busiest thread used.
 
-        `link` is the MB a second that the busiest interface received and sent.
+        `link` is the MB a second that the busiest interface received and sent. `own` is `own_seconds`
+        in cores, and `disk` is the share of the time in which the busiest disk had work.
         """
         seconds = time.monotonic() - self.began
         core = seconds * os.sysconf("SC_CLK_TCK")
@@ -139,7 +151,10 @@ class Meter:
             processes.setdefault(name, []).append(ticks / core)
         used = {name: [sum(threads), max(threads)] for name, threads in processes.items()}
         busy = user + nice + system + irq + softirq
-        return {"cores": os.cpu_count(), "busy": busy, "stolen": stolen, "used": used, "link": link}
+        own = {name: spent / seconds for name, spent in (self.own_seconds() - self.own).items()}
+        disk = max((disk_ms() - self.disk_ms).values(), default=0) / 1000 / seconds
+        machine = {"cores": os.cpu_count(), "has_ifma": "avx512ifma" in Path("/proc/cpuinfo").read_text()}
+        return {**machine, "busy": busy, "stolen": stolen, "used": used, "link": link, "own": own, "disk": disk}
 
 
 def describe(reading: dict[str, Any]) -> str:
@@ -153,6 +168,11 @@ def describe(reading: dict[str, Any]) -> str:
 def traffic() -> Counter[tuple[str, str]]:
     counters = Path("/sys/class/net").glob("*/statistics/?x_bytes")
     return Counter({(it.parts[-3], it.name[:2]): int(it.read_text()) for it in counters if it.parts[-3] != "lo"})
+
+
+def disk_ms() -> Counter[str]:
+    lines = map(str.split, Path("/proc/diskstats").read_text().splitlines())
+    return Counter({fields[2]: int(fields[12]) for fields in lines})
 
 
 def machine_ticks() -> list[int]:

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 from across_hosts import Host, Run, describe
+from across_time import print_time
 
 P99_MAX_MS = 50
 # After a zone is lost, p99 may be over the limit for this many seconds.
@@ -85,10 +86,7 @@ def row(line: dict[str, Any]) -> str:
 
 def print_detail(line: dict[str, Any]) -> None:
     print(f"\n{','.join(map(str, line['run'][:5]))} took {line['took_s']:.0f} s")
-    for trace in (host["trace"]["bank"] for host in line["hosts"] if host.get("trace")):
-        for part in ("median_ms", "slowest_1_percent_ms") if trace["samples"] else ():
-            hops = " ".join(f"{hop} {wait:.1f}" for hop, wait in trace[part].items() if wait >= 0.05)
-            print(f"  {part} {sum(trace[part].values()):.1f}: {hops}")
+    print_time(line)
     if line["load"]:
         print("  p99 of each second:", *(f"{it:.0f}" for it in p99_by_second(line)))
     for host in sorted((it for it in line["hosts"] if it.get("used")), key=lambda it: it["host"]):

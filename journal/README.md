@@ -163,5 +163,6 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Where the manual of 0.5.0 disagreed with itself](contradictions-in-0.5.md), and [the tests and promises that it had weakened](weakened-up-to-0.5.md)
 - [Six leads on the answers of 0.6.0, and nine promises that it had weakened](leads-and-promises-of-0.6.md)
 - [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0.7.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [The seeds that failed after 0.4.0 was frozen](lost-seeds.md)
 - [Measurements of earlier releases](past-measurements.md)

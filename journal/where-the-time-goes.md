@@ -4,3 +4,85 @@
 
 The peak is 300,000 requests a second, which take the bank and its generators more than 32 cores. So one machine cannot say where a payment's time goes at that size, how far it is from what the
 machines allow, or what gives way first above it. The smallest bank that can is the target's own with its third zone down: 64 cores, their stores, and one machine that founds the third zone.
+
+## Before batches and the new flow control
+
+**The bank ran at its limit, with six times the least processor time that the work needs.** Its signing machines were busy, so each must be given less to do. A typical payment took three times as long as a bare pipeline
+of the same hops, and that pipeline alone was far over the target of 50 ms.
+
+This is the best of three runs of the peak: 50,000 payments a second, half of them invoices, with 250,000 status queries, for 20 s. The other two [collapsed](#past-the-limit). The program is a release build of 334f294a.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|--:|--:|
+| **A million payments, offered over 20 s:** seconds until a generator's last answer | | | 20.4 | 20.4 | 20.4 | 20.1 |
+| The same, offered over 10 s | | | 19.5 | 20.1 | 20.1 | 10.1, or 1.3 if all came at once |
+| **One payment, in ms,** from when it was due | 168 | 770 | | | | 54 and 279 |
+| Of that, inside the bank | 147 | 317 | 139 | 167 | 197 | |
+| Queued at the gateway, or failed over | 3 | 35 | 2 | 6 | 19 | 0 |
+| To the signer and back | 19 | 31 | 17 | 26 | 49 | 0 |
+| Decoding and verifying coins | 29 | 39 | 29 | 31 | 32 | Under 0.1 |
+| To the stores and back, and in them | 21 | 41 | 20 | 22 | 24 | One round trip |
+| Verifying locks | 11 | 20 | 11 | 11 | 13 | Under 0.1 |
+| To the leader and back | 22 | 53 | 21 | 23 | 25 | One round trip |
+| Committing | 23 | 70 | 22 | 25 | 27 | One round trip and a sync |
+| Signing | 19 | 28 | 19 | 20 | 21 | Under 0.1 |
+
+For a hop, a machine's figure is the typical payment's at each of the 28 gateways. "Slowest 1%" is their mean inside the bank, and the 99th percentile from outside. A row that joins hops adds their quantiles.
+
+| Percent of the cores | Computing | System calls | Packets, outside our processes | Stolen by the host | Idle | Threads awaiting a core | Disk busy, % of the time | Our µs a payment |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 14 signing machines | 35 | 9 | 26 | 12 | 18 | 45 | 1 | 508 |
+| 4 stores | 19 | 7 | 14 | 22 | 39 | 16 | 8 | 85 |
+| The leader | 6 | 8 | 22 | 35 | 29 | 10 | 30 | 12 |
+| Its follower | 5 | 6 | 22 | 25 | 42 | 4 | 45 | 9 |
+| 10 generators | 26 | 7 | 19 | 13 | 36 | 7 | 0 | 270 |
+
+The first five columns add up to 100. They cover the 20 s, which is all but the last 0.4 s of the run.
+
+**What they waited for.** A signing machine had 1.8 threads waiting for a core on average. A payment's arithmetic is about 0.2 ms, so its 59 ms in decoding, verifying and signing are nearly all queues and batches.
+Stores and sequencers waited for the signers.
+
+**Why the last were last.** The two slowest gateways shared a machine whose host stole 50% of its time, and they had a tenth less work than the mean. The next had lost 23%. At a tenth of the load, the slowest had lost 68%.
+So the tail among machines comes from slow hosts, and not from uneven work or a fault.
+
+### How the limits were counted
+
+- **Processor time.** With IFMA, the fewest field products, one read and one write of a socket, and the hashes come to 48 µs for a wallet payment, 55 for an invoice and 10 for a status query. That is 102 µs for a payment of the peak
+  with its five queries, against the 614 that we used. A million take 1.3 s on the bank's 80 cores. The curve's part takes tables and inversions to be free, so nothing reaches it.
+- **Waits.** During each run, [datagrams](../bench/across_floor.py) took a payment's hops between the same machines, with one sync, at a higher priority than the bank. They share the tunnels with the bank's packets, so load slows them too.
+  At a tenth of the peak the bank had a median of 17 ms and a p99 of 131, and the bare pipeline 16 and 117. So **a lightly loaded bank is within 1.2 times the floor, and no design with these hops meets 50 ms on these machines.**
+
+### Past the limit
+
+| Traffic | Offered, thousands a second | Cleared | Median, ms | p99, ms | The bare pipeline's | Millions of 503s | Half, 90% and all generators done, s |
+|---|--:|--:|--:|--:|---|--:|---|
+| The peak's mix, 10 s | 5 | 5.0 | 17 | 131 | 16, 117 | 0 | 10.0, 10.1, 10.1 |
+| The peak, 20 s | 50 | 49.0 | 168 | 770 | 54, 279 | 0.14 | 20.4, 20.4, 20.4 |
+| | 50 | 39.2 | 160 | 6,193 | 35, 257 | 1.4 | 20.9, 25.6, 25.6 |
+| | 50 | 38.4 | 946 | 4,784 | 185, 622 | 7.3 | 23.8, 26.0, 26.0 |
+| Its mix, 10 s | 70 | 33.5 | 2,245 | 6,947 | 75, 533 | 10 | 16.6, 20.8, 20.8 |
+| | 100 | 49.7 | 3,293 | 8,978 | 35, 225 | 15 | 19.5, 20.1, 20.1 |
+| Wallet payments alone, 8 s | 200 | 99.0 | 2,458 | 9,896 | 34, 171 | 2.9 | 15.9, 16.2, 16.2 |
+| One-coin payments in batches of 64, 10 s | 1,000 | 423 | 5,177 | 18,743 | 46, 171 | 59 | 23.4, 23.6, 23.6 |
+
+No answer was wrong, and every audit passed. In all runs but the first two and the last, some generator was fully busy with refusals and its sends were up to 8 s late, so those waits are not the bank's alone.
+
+Three things give way.
+
+1. **Refusals.** Once the bank is behind, its clients send each refused request again, and a signing machine's cost rises from 508 µs a payment to as much as 828.
+2. **Detours.** Gateways send work to other machines' signers although all are equally full. The hop to the signer takes 0.5 ms under a light load and 13 to 21 ms here.
+3. **Status queries and invoices** halve what the same machines clear of plain wallet payments.
+
+Signing machines also stayed 10% to 20% idle while threads waited for a core. We meant to compare four computing threads with two, twice each. Two of those runs ended when a host's script stopped, and we had not fetched its log.
+The other two left 18% and 20% idle, so that is unexplained.
+
+### The machines
+
+They were 31 AMD EPYC VMs of 4 cores with IFMA, on shared hosts that stole 13% to 19% of the bank's time. Packets pass through tunnels on the same cores. Each of two zones had a sequencer, two stores, seven machines with
+`signer:2 gateway:1 gateway:1`, and five generators. There was no archive. The generator was a `fast` build of 5c9cdc44. It took 27 core-hours.
+
+```sh
+python3 bench/across.py prepare runs --hosts hosts --program new=/opt/tallow \
+    "--load=--http2 --streams=4096 --retries=0.02 --rivals=0.005 --hot=0.002 --audit=0.01" new,15,peak,50000,20,zone-down,--connections=14
+python3 bench/across.py report --detail results.jsonl    # once every host has run its part
+```
