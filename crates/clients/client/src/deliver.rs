@@ -54,7 +54,8 @@ impl Payee {
         let (began, mut jitter, mut failures) = (Instant::now(), seeded(), 0);
         loop {
             let limit = patience.saturating_sub(began.elapsed()).clamp(ATTEMPT_MIN, attempt_limit(1));
-            let doubt = match self.route.exchange(&self.path, Some(body), limit) {
+            let doubt = match self.route.exchange(&self.path, Some(body), limit).map(|reply| (reply.status, reply.body))
+            {
                 Ok((status @ (202 | 408 | 429 | 500..), _)) => format!("the payee answered with HTTP {status}"),
                 Ok((200..300, _)) => return Delivery::Accepted,
                 Ok((status, reply)) => {

@@ -4,16 +4,18 @@
 //! does no IO. A [`Client`] carries calls over HTTP, and [`CoreSystem`] makes the treasury's calls through one.
 
 mod call;
+mod carriers;
 mod client;
 mod connections;
 mod core_system;
 mod deliver;
 mod error;
-mod hedge;
+pub mod failover;
 mod keyset;
 mod outcome;
 mod route;
 mod status;
+mod steering;
 mod swap;
 mod system;
 mod text;
@@ -25,8 +27,9 @@ pub use client::{Client, attempt_limit};
 pub use core_system::CoreSystem;
 pub use deliver::{Delivery, Payee};
 pub use error::ClientError;
+pub use failover::backoff;
 pub use keyset::{Keyset, KeysetInfo};
-pub use outcome::{Failure, Outcome, Refused, backoff};
+pub use outcome::{Failure, Outcome, Refused};
 pub use route::{proxy_variable, public_url};
 pub use status::States;
 pub use swap::{BadReply, Output, Source, Swap, note, serial, serials};

@@ -2,7 +2,6 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
 use tallow_cashu::{Code, Reason, Refusal, Unanswered};
 
 /// What became of a request.
@@ -117,12 +116,6 @@ impl<T> Outcome<T> {
             Self::Unknown(reason) => Err(Failure::Unknown(reason)),
         }
     }
-}
-
-/// How long to wait after `failures` attempts in a row went unanswered: anything up to a bound that doubles from
-/// 50 ms to 3.2 s, so that wallets cut off together do not return together.
-pub fn backoff(failures: u32, random: &mut fastrand::Rng) -> Duration {
-    Duration::from_millis(random.u64(..25 << failures.min(7)))
 }
 
 #[cfg(test)]

@@ -1,6 +1,7 @@
 //! How one gateway is reached: its URL, any password in that, and the proxy that the environment names.
 
 use crate::connections::Connections;
+use crate::failover::retry_after;
 use crate::text::escaped;
 use crate::{ClientError, tls};
 use ipnet::IpNet;
@@ -8,12 +9,18 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 use ureq::http::Uri;
+use ureq::http::header::RETRY_AFTER;
 use ureq::tls::TlsConfig;
 use ureq::unversioned::resolver::{DefaultResolver, Resolver};
 use ureq::{Agent, Proxy, ProxyProtocol};
 
-/// A reply's status and bytes, or why there is none.
-pub type Reply = Result<(u16, Vec<u8>), String>;
+#[derive(Debug)]
+pub struct Reply {
+    pub status: u16,
+    pub body: Vec<u8>,
+    /// Zero unless it asks the client to wait.
+    pub retry_after: Duration,
+}
 
 /// Reads a variable of the environment.
 pub type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
@@ -118,10 +125,10 @@ impl Route {
     }
 
     /// Makes one request, a POST if there is a body.
-    pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Reply {
+    pub fn exchange(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<Reply, String> {
         let began = Instant::now();
         let reply = self.send(path, body, timeout);
-        if !matches!(reply, Ok((200..300 | 400, _))) {
+        if !matches!(reply, Ok(Reply { status: 200..300 | 400, .. })) {
             self.connections.leave(began, Instant::now());
         }
         reply.map_err(|error| {
@@ -152,7 +159,7 @@ impl Route {
         Some(format!("{self:?}: {fault}"))
     }
 
-    fn send(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<(u16, Vec<u8>), ureq::Error> {
+    fn send(&self, path: &str, body: Option<&[u8]>, timeout: Duration) -> Result<Reply, ureq::Error> {
         let (url, timeout) = (format!("{}{path}", self.url), Some(timeout));
         let agent = self.connections.agent(Instant::now());
         let mut reply = match body {
@@ -161,7 +168,9 @@ impl Route {
             }
             None => agent.get(url).config().timeout_global(timeout).build().call(),
         }?;
-        Ok((reply.status().as_u16(), reply.body_mut().read_to_vec()?))
+        let (status, body) = (reply.status().as_u16(), reply.body_mut().read_to_vec()?);
+        let retry_after = reply.headers().get(RETRY_AFTER).map(|header| retry_after(header.as_bytes(), &body));
+        Ok(Reply { status, body, retry_after: retry_after.unwrap_or_default() })
     }
 }
 
@@ -176,7 +185,7 @@ mod tests {
         let (name, url) = (Name::default(), "http://bank.test");
         let route =
             Route::with_resolver(url, &url.parse().unwrap(), TlsConfig::default(), &|_| None, name.clone()).unwrap();
-        let status = || route.exchange("/v1/time", None, Duration::from_secs(60)).unwrap().0;
+        let status = || route.exchange("/v1/time", None, Duration::from_secs(60)).unwrap().status;
         name.point(&[server(502).0]);
         assert_eq!(status(), 502);
         name.point(&[server(200).0]);

@@ -142,6 +142,14 @@ pub(crate) struct Load {
     /// Count a request as unanswered this long after it was due.
     #[arg(long, default_value = "2m", value_parser = tallow_time::parse_duration)]
     pub patience: Duration,
+    /// Also drop a request that is still in flight when --patience runs out, as a client that has left does.
+    #[arg(long)]
+    pub give_up: bool,
+    // It spares an overloaded bank most repeats, as Tallow's own wallet and merchant's server do. It is off since stock
+    // wallets ignore the header, so turn it on to stand for clients that obey it. See journal/clients-failover.md.
+    /// Wait for as long as a 503's Retry-After says. Stock wallets do not.
+    #[arg(long)]
+    pub polite: bool,
     /// The share of spent coins whose status is checked afterwards.
     #[arg(long, default_value_t = 1.0, value_name = "SHARE", value_parser = share::<1>)]
     pub audit: f64,

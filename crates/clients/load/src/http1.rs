@@ -2,6 +2,8 @@
 
 use httparse::Status;
 use std::io;
+use std::time::Duration;
+use tallow_wallet::failover::retry_after;
 
 /// A whole reply.
 #[derive(Debug, PartialEq, Eq)]
@@ -9,6 +11,7 @@ pub struct Head {
     pub status: u16,
     /// The server will close the connection.
     pub closing: bool,
+    pub retry_after: Duration,
 }
 
 /// If `bytes` hold a whole reply, replaces `body` with its body.
@@ -24,7 +27,11 @@ pub fn parse(bytes: &[u8], body: &mut Vec<u8>) -> io::Result<Option<Head>> {
         None if says("transfer-encoding", b"chunked") => join_chunks(&bytes[start..], body)?,
         None => return Err(io::Error::other("the reply has no length")),
     };
-    Ok(whole.then(|| Head { status: reply.code.unwrap_or_default(), closing: says("connection", b"close") }))
+    Ok(whole.then(|| Head {
+        status: reply.code.unwrap_or_default(),
+        closing: says("connection", b"close"),
+        retry_after: header("retry-after").map_or(Duration::ZERO, |value| retry_after(value, body)),
+    }))
 }
 
 fn join_chunks(mut bytes: &[u8], body: &mut Vec<u8>) -> io::Result<bool> {
@@ -51,9 +58,10 @@ mod tests {
             let chunks: String = parts.iter().map(|part| format!("{:x}\r\n{part}\r\n", part.len())).collect();
             let plain = format!("Content-Length: {}\r\n\r\n{text}", text.len());
             for rest in [plain, format!("transfer-encoding: chunked\r\n\r\n{chunks}0\r\n\r\n")] {
-                let (reply, mut body) = (format!("HTTP/1.1 400 Bad\r\n{rest}").into_bytes(), Vec::new());
+                let (reply, mut body) = (format!("HTTP/1.1 400 Bad\r\nRetry-After: 2\r\n{rest}").into_bytes(), Vec::new());
                 assert!((0..reply.len()).all(|end| parse(&reply[..end], &mut body).unwrap().is_none()));
-                assert_eq!(parse(&reply, &mut body).unwrap(), Some(Head { status: 400, closing: false }));
+                let head = Head { status: 400, closing: false, retry_after: Duration::from_secs(2) };
+                assert_eq!(parse(&reply, &mut body).unwrap(), Some(head));
                 assert_eq!(body, text.as_bytes());
             }
         }

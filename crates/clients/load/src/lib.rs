@@ -29,7 +29,6 @@ mod report;
 mod schedule;
 mod session;
 mod shape;
-mod silence;
 mod subscription;
 mod tally;
 #[cfg(test)]

@@ -350,12 +350,14 @@ impl<'a> Session<'a> {
             gateways,
             // Enough for all that is in flight to one gateway when it falls silent.
             hedges_max: if gateways > 1 { (connections.max(enough) * streams).div_ceil(drivers) } else { 0 },
+            hedge_after: load.hedge_after,
+            is_polite: load.polite,
         };
         let wiring = Wiring {
             first_gateway: 0,
             connections: connections.div_ceil(drivers),
             timeout: load.timeout,
-            hedge_after: load.hedge_after,
+            give_up_after: load.give_up.then_some(load.patience),
             is_binary: load.binary,
             batch: load.batch.map(usize::from),
             cut: if cuts_connections.is_some() { cut } else { Duration::ZERO..Duration::ZERO },

@@ -19,6 +19,7 @@ use tallow_curve::{Backend, Blinded, Point, SigningKey};
 use tallow_wallet::{Keyset, KeysetInfo};
 
 const ID: KeysetId = KeysetId::V2(Hex([1; 33]));
+const TEN_SECONDS: Duration = Duration::from_secs(10);
 const OWN: Step = Step { kind: Kind::Payment, spend: 0 };
 const RIVAL: Step = Step { kind: Kind::Rival, spend: 1 };
 
@@ -154,17 +155,23 @@ fn two_winners_no_winner_and_a_false_proof_are_caught() {
 
 /// Runs 100 payments a second for 10 s against a bank that answers at once whenever `is_up`.
 fn follow(cut: std::ops::Range<Duration>, is_up: impl Fn(Duration) -> bool) -> Tally {
-    play(2, cut, |schedule, now| {
-        while let Some(job) = is_up(now).then(|| schedule.next(Route::Kept(0), now)).flatten() {
+    play(Timetable { cut, ..timetable(2, TEN_SECONDS) }, |schedule, now| {
+        while let Some(job) = is_up(now).then(|| send(schedule, 0, now)).flatten() {
             schedule.answered(job, Verdict::Cleared, now);
         }
     })
 }
 
+fn send(schedule: &mut Schedule, gateway: usize, now: Duration) -> Option<Job> {
+    let mut job = schedule.next(Route::Kept(gateway), now)?;
+    schedule.sent(&mut job, gateway, now);
+    Some(job)
+}
+
 pub fn timetable(gateways: usize, duration: Duration) -> Timetable {
     Timetable {
         duration,
-        patience: Duration::from_secs(10),
+        patience: TEN_SECONDS,
         send_delay_max: None,
         cut: Duration::ZERO..Duration::ZERO,
         backlog_gap: Duration::from_millis(5),
@@ -173,14 +180,15 @@ pub fn timetable(gateways: usize, duration: Duration) -> Timetable {
         phone_share: 0.0,
         gateways,
         hedges_max: 5,
+        hedge_after: LATE,
+        is_polite: false,
     }
 }
 
 /// Runs 100 payments a second for 10 s, and calls `bank` each millisecond.
-fn play(gateways: usize, cut: std::ops::Range<Duration>, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
+fn play(timetable: Timetable, mut bank: impl FnMut(&mut Schedule, Duration)) -> Tally {
     let supply = Arc::new(Supply::default());
     supply.fresh.lock().extend((0..11).map(|_| batch(100, Shape::OneCoin, Mix::default(), &Secrets::new(&[7; 32]))));
-    let timetable = Timetable { cut, ..timetable(gateways, Duration::from_secs(10)) };
     let random = fastrand::Rng::with_seed(1);
     let arrivals = Arrivals::new(Pattern::Even, 100.0, random.clone());
     let mut schedule = Schedule::new(timetable, Arc::clone(&supply), arrivals, random);
@@ -220,19 +228,15 @@ const LATE: Duration = Duration::from_millis(100);
 /// Plays against two gateways, which take turns at new requests. Each answers at the time that `answer_at` gives.
 fn play_two(late: Duration, answer_at: impl Fn(usize, Duration) -> Duration) -> Tally {
     let (mut held, mut turn) = (Vec::new(), 0);
-    play(2, Duration::ZERO..Duration::ZERO, |schedule, now| {
+    play(Timetable { hedge_after: late, ..timetable(2, TEN_SECONDS) }, |schedule, now| {
         for gateway in [turn, 1 - turn] {
-            while let Some(mut job) = schedule.next(Route::Kept(gateway), now) {
-                schedule.sent(&mut job, gateway, now);
-                held.push((now, answer_at(gateway, now), job));
+            while let Some(job) = send(schedule, gateway, now) {
+                held.push((answer_at(gateway, now), job));
                 turn = 1 - gateway;
             }
         }
-        for (.., job) in held.extract_if(.., |(_, answer_at, _)| *answer_at <= now) {
+        for (.., job) in held.extract_if(.., |(answer_at, _)| *answer_at <= now) {
             schedule.answered(job, Verdict::Cleared, now);
-        }
-        for (.., job) in held.iter_mut().filter(|(sent_at, ..)| now >= *sent_at + late) {
-            schedule.hedge(job, now);
         }
     })
 }
@@ -263,27 +267,28 @@ fn a_bank_that_is_slow_or_stalled_everywhere_gets_no_hedges() {
     assert_eq!([slow, stalled].map(|tally| tally.count(Count::Hedges)), [0, 0]);
 }
 
-/// Sends the first payment to gateway 0, which stays silent, and its hedge to gateway 1. `then` gets both each
-/// millisecond, for as long as it leaves them in place. Gateway 2 clears every other request at once.
-fn play_hedged(mut then: impl FnMut(&mut Schedule, &mut Option<Job>, &mut Option<Job>, Duration)) -> Tally {
+/// Gateway 0 holds the payment that falls due at 1 s, and gateway 1 holds its hedge. `then` gets both each millisecond,
+/// for as long as it leaves them in place. Gateway 2 clears every other request at once.
+fn play_hedged(
+    timetable: Timetable,
+    mut then: impl FnMut(&mut Schedule, &mut Option<Job>, &mut Option<Job>, Duration),
+) -> Tally {
     let (mut original, mut hedge, mut has_begun, mut is_hedged) = (None, None, false, false);
-    play(3, Duration::ZERO..Duration::ZERO, |schedule, now| {
-        let send = |schedule: &mut Schedule, gateway| {
-            let mut job = schedule.next(Route::Kept(gateway), now)?;
-            schedule.sent(&mut job, gateway, now);
-            Some(job)
-        };
-        if !has_begun {
-            original = send(schedule, 0);
+    play(timetable, |schedule, now| {
+        if now.as_secs() == 0 {
+            let gateway = now.as_millis() as usize % 3;
+            send(schedule, gateway, now).into_iter().for_each(|job| schedule.answered(job, Verdict::Cleared, now));
+            return;
+        } else if !has_begun {
+            original = send(schedule, 0, now);
             has_begun = original.is_some();
-        } else if !is_hedged && now >= 2 * LATE {
-            schedule.hedge(original.as_mut().unwrap(), now);
-            (hedge, is_hedged) = (send(schedule, 1), true);
-            assert!(!hedge.as_ref().unwrap().is_first_attempt() && schedule.tally.count(Count::Hedges) == 1);
         } else if is_hedged {
             then(schedule, &mut original, &mut hedge, now);
+        } else if schedule.tally.count(Count::Hedges) == 1 {
+            (hedge, is_hedged) = (send(schedule, 1, now), true);
+            assert!(!hedge.as_ref().unwrap().is_first_attempt());
         }
-        while let Some(job) = send(schedule, 2) {
+        while let Some(job) = send(schedule, 2, now) {
             schedule.answered(job, Verdict::Cleared, now);
         }
     })
@@ -296,22 +301,20 @@ fn lose(schedule: &mut Schedule, job: &mut Option<Job>, now: Duration) {
 /// A hedge can go to another gateway of the same dead zone (tail-1).
 #[test]
 fn a_hedge_that_meets_silence_is_hedged_too() {
-    let tally = play_hedged(|schedule, original, hedge, now| {
+    let tally = play_hedged(timetable(3, TEN_SECONDS), |schedule, original, hedge, now| {
         if now.as_secs() == 5 {
             [original, hedge].into_iter().for_each(|job| lose(schedule, job, now));
-        } else if now >= 3 * LATE {
-            [original, hedge].into_iter().flatten().for_each(|job| schedule.hedge(job, now));
         }
     });
     let waits = &tally.latency[&Kind::Payment];
     assert_eq!((waits.count(), tally.count(Count::Hedges), tally.count(Count::Unanswered)), (1000, 2, 0));
-    assert!(waits.quantile_ms(1.0) < 305.0);
+    assert!(waits.quantile_ms(1.0) < 205.0);
 }
 
 /// The original may hang for as long as its gateway's fault lasts (tail-1).
 #[test]
 fn a_hedge_that_fails_is_sent_again_while_the_original_hangs() {
-    let tally = play_hedged(|schedule, original, hedge, now| {
+    let tally = play_hedged(timetable(3, TEN_SECONDS), |schedule, original, hedge, now| {
         lose(schedule, if now.as_secs() == 5 { original } else { hedge }, now);
     });
     let waits = &tally.latency[&Kind::Payment];
@@ -321,10 +324,26 @@ fn a_hedge_that_fails_is_sent_again_while_the_original_hangs() {
 
 #[test]
 fn a_payment_whose_hedge_gave_up_is_unanswered_and_is_timed_once() {
-    let tally = play_hedged(|schedule, original, hedge, now| match now.as_secs() {
-        11 => lose(schedule, hedge, now),
-        12 => original.take().into_iter().for_each(|job| schedule.answered(job, Verdict::Cleared, now)),
+    let impatient = Timetable { patience: LATE, ..timetable(3, TEN_SECONDS) };
+    let tally = play_hedged(impatient, |schedule, original, hedge, now| match now.as_secs() {
+        1 => lose(schedule, hedge, now),
+        2 => original.take().into_iter().for_each(|job| schedule.answered(job, Verdict::Cleared, now)),
         _ => {}
     });
     assert_eq!((tally.latency[&Kind::Payment].count(), tally.count(Count::Unanswered)), (1000, 1));
+}
+
+#[test]
+fn only_a_polite_client_waits_for_retry_after() {
+    let [rude, polite] = [false, true].map(|is_polite| {
+        play(Timetable { is_polite, hedges_max: 0, ..timetable(1, TEN_SECONDS) }, |schedule, now| {
+            while let Some(mut job) = send(schedule, 0, now) {
+                job.retry_after = Duration::from_secs(2);
+                let verdict = if now.as_secs() == 3 { Verdict::Again("shed".into()) } else { Verdict::Cleared };
+                schedule.answered(job, verdict, now);
+            }
+        })
+    });
+    assert!(rude.sum(|second| second.failed) > 400 && rude.seconds[&3].latency.quantile_ms(0.5) < 1500.0);
+    assert!(polite.sum(|second| second.failed) <= 101 && polite.seconds[&3].latency.quantile_ms(0.01) >= 2000.0);
 }

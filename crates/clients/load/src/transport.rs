@@ -13,6 +13,7 @@ use std::sync::Arc;
 use std::task::Poll;
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_runtime::{Gather, Pace};
+use tallow_wallet::failover::retry_after;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
@@ -122,6 +123,8 @@ pub async fn http2_sender(
     let stream = Gather::new(stream, pace);
     let mut builder = h2::client::Builder::new();
     builder.initial_connection_window_size(1 << 24).initial_window_size(window_bytes);
+    // The library takes late replies to requests that were given up for the gateway's errors, and would soon hang up.
+    builder.max_local_error_reset_streams(None);
     let (sender, mut connection) = builder.handshake(stream.clone()).await.map_err(io::Error::other)?;
     tokio::task::spawn_local(std::future::poll_fn(move |cx| {
         let has_ended =
@@ -231,5 +234,6 @@ async fn post_http2(
         download.flow_control().release_capacity(chunk.len())?;
         body.extend_from_slice(&chunk);
     }
-    Ok(http1::Head { status: head.status.as_u16(), closing: false })
+    let asked = head.headers.get(http::header::RETRY_AFTER).map(|header| retry_after(header.as_bytes(), body));
+    Ok(http1::Head { status: head.status.as_u16(), closing: false, retry_after: asked.unwrap_or_default() })
 }

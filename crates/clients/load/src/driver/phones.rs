@@ -44,7 +44,9 @@ impl Driver {
             crowd.calling += 1;
             let excess = (files_each * crowd.calling + crowd.left.len()).saturating_sub(self.wiring.phone_files);
             (0..excess).for_each(|_| _ = crowd.left.pop_front());
-            let gateway = if job.is_first_attempt() { crowd.random.usize(..gateways) } else { job.gateway + 1 };
+            // A phone knows nothing of what other clients have met.
+            let skip = usize::from(!job.is_first_attempt() && gateways > 1);
+            let gateway = job.gateway + crowd.random.usize(skip..gateways);
             schedule.sent(&mut job, gateway % gateways, now);
             let share = PATIENCE_SHARE_MIN + (1.0 - PATIENCE_SHARE_MIN) * crowd.random.f64();
             let give_up_at = self.start + now + self.wiring.timeout.mul_f64(share);

@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tallow_wallet::Client;
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpSocket, TcpStream};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -24,41 +25,76 @@ enum Health {
     Sound,
     /// Refuses connections.
     Dead,
+    /// Refuses connections until some gateway has had a swap.
+    Starting,
     /// Drops its first connection at the first request, as if it had restarted.
     Restarted,
+    /// Answers nothing.
+    Mute,
+}
+
+/// What one gateway has seen.
+#[derive(Default)]
+struct Seen {
+    connections: AtomicUsize,
+    swaps: AtomicUsize,
 }
 
 /// Refuses every swap as spent, which is a final answer that needs no keys.
-async fn answer(socket: TcpStream, is_doomed: bool) -> Option<()> {
-    let mut connection = h2::server::handshake(socket).await.ok()?;
+async fn answer(socket: TcpStream, health: Health, seen: Arc<Seen>, had_swap: Arc<Notify>) -> Option<()> {
+    let is_doomed = seen.connections.fetch_add(1, Relaxed) == 0 && health == Health::Restarted;
+    let (mut connection, mut held) = (h2::server::handshake(socket).await.ok()?, Vec::new());
     loop {
-        let (_, mut reply) = connection.accept().await.filter(|_| !is_doomed)?.ok()?;
-        let mut body = reply.send_response(http::Response::builder().status(400).body(()).unwrap(), false).ok()?;
+        let (request, mut reply) = connection.accept().await.filter(|_| !is_doomed)?.ok()?;
+        let is_swap = request.uri().path() == "/v1/swap";
+        seen.swaps.fetch_add(is_swap.into(), Relaxed);
+        had_swap.notify_one();
+        if health == Health::Mute {
+            held.push((request, reply));
+            continue;
+        }
+        let head = http::Response::builder().status(if is_swap { 400 } else { 200 }).body(()).unwrap();
+        let mut body = reply.send_response(head, false).ok()?;
         body.send_data(Bytes::from_static(br#"{"code": 11001, "detail": ""}"#), true).ok()?;
     }
 }
 
-async fn serve(listener: TcpListener, health: Health, accepted: Arc<AtomicUsize>) {
+async fn serve(socket: TcpSocket, health: Health, seen: Arc<Seen>, had_swap: Arc<Notify>) {
+    match health {
+        Health::Dead => std::future::pending().await,
+        Health::Starting => had_swap.notified().await,
+        _ => {}
+    }
+    let listener = socket.listen(1024).unwrap();
     while let Ok((socket, _)) = listener.accept().await {
-        tokio::spawn(answer(socket, accepted.fetch_add(1, Relaxed) == 0 && health == Health::Restarted));
+        tokio::spawn(answer(socket, health, Arc::clone(&seen), Arc::clone(&had_swap)));
     }
 }
 
-/// Sends 500 payments in a second. Returns the connections that each gateway accepted.
-fn connections_after<const N: usize>(healths: [Health; N], connections: usize, streams: usize) -> [usize; N] {
+#[derive(Clone, Copy)]
+struct Trial {
+    connections: usize,
+    streams: usize,
+    seconds: u64,
+    give_up_after: Option<Duration>,
+}
+
+const TRIAL: Trial = Trial { connections: 1, streams: 4096, seconds: 1, give_up_after: None };
+
+/// Sends 500 payments a second. Returns the connections and the swaps that each gateway had, and the unanswered payments.
+fn run<const N: usize>(healths: [Health; N], trial: Trial) -> ([usize; N], [usize; N], u64) {
+    let Trial { connections, streams, seconds, give_up_after } = trial;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let _entered = runtime.enter();
-    let (mut urls, mut unheard) = (Vec::new(), Vec::new());
-    let accepted = healths.map(|health| {
-        let (socket, accepted) = (TcpSocket::new_v4().unwrap(), Arc::new(AtomicUsize::new(0)));
+    let (mut urls, had_swap) = (Vec::new(), Arc::new(Notify::new()));
+    let seen = healths.map(|health| {
+        let (socket, seen) = (TcpSocket::new_v4().unwrap(), Arc::new(Seen::default()));
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         urls.push(format!("http://{}", socket.local_addr().unwrap()));
-        match health {
-            Health::Dead => unheard.push(socket),
-            _ => _ = runtime.spawn(serve(socket.listen(1024).unwrap(), health, Arc::clone(&accepted))),
-        }
-        accepted
+        runtime.spawn(serve(socket, health, Arc::clone(&seen), Arc::clone(&had_swap)));
+        seen
     });
+    // The gateways listen before the first connection is dialled.
+    runtime.block_on(runtime.spawn(async {})).unwrap();
     let bank = Arc::new(Bank {
         client: Client::direct(&urls, None).unwrap(),
         gateways: urls.iter().map(|url| Gateway::new(url, None, Some(streams)).unwrap()).collect(),
@@ -68,8 +104,8 @@ fn connections_after<const N: usize>(healths: [Health; N], connections: usize, s
     let wiring = Wiring {
         first_gateway: 0,
         connections,
-        timeout: Duration::from_secs(10),
-        hedge_after: Duration::from_secs(10),
+        timeout: Duration::from_secs(60),
+        give_up_after,
         batch: None,
         is_binary: false,
         cut: Duration::ZERO..Duration::ZERO,
@@ -79,27 +115,46 @@ fn connections_after<const N: usize>(healths: [Health; N], connections: usize, s
         phone_files: 0,
     };
     let (supply, tally) = (Arc::new(Supply::default()), Arc::new(Mutex::new(Tally::default())));
-    supply.fresh.lock().push_back(batch(600, Shape::OneCoin, Mix::default(), &bank.secrets));
+    supply.fresh.lock().push_back(batch(600 * seconds as usize, Shape::OneCoin, Mix::default(), &bank.secrets));
     let shared = Arc::clone(&tally);
     let send = move || {
         let arrivals = Arrivals::new(Pattern::Even, 500.0, fastrand::Rng::with_seed(1));
-        let schedule = Schedule::new(timetable(N, Duration::from_secs(1)), supply, arrivals, fastrand::Rng::new());
+        let mut timetable = timetable(N, Duration::from_secs(seconds));
+        (timetable.patience, timetable.hedge_after) = (give_up_after.unwrap_or(wiring.timeout), wiring.timeout);
+        let schedule = Schedule::new(timetable, supply, arrivals, fastrand::Rng::new());
         drive(bank, schedule, wiring, Instant::now() + Duration::from_millis(200), &shared)
     };
     runtime.block_on(runtime.spawn_blocking(send)).unwrap().unwrap();
-    assert_eq!(tally.lock().count(Count::Unanswered), 0);
-    accepted.map(|accepted| accepted.load(Relaxed))
+    let unanswered = tally.lock().count(Count::Unanswered);
+    let each = |count: fn(&Seen) -> &AtomicUsize| seen.each_ref().map(|seen| count(seen).load(Relaxed));
+    (each(|seen| &seen.connections), each(|seen| &seen.swaps), unanswered)
 }
 
 /// The connection has far more idle streams than the run has payments, so it cannot wait for each to fail (tail-1).
 #[test]
 fn a_lost_connection_is_dialled_again_at_once() {
-    assert_eq!(connections_after([Health::Restarted], 1, 4096), [2]);
+    assert_eq!(run([Health::Restarted], TRIAL), ([2], [500], 0));
 }
 
 /// Each gateway is the home of 40 connections (tail-1).
 #[test]
 fn a_dead_gateways_connections_spread_over_all_the_others() {
-    let [_, second, third] = connections_after([Health::Dead, Health::Sound, Health::Sound], 120, 1);
-    assert!(second > 40 && third > 40, "{second} and {third}");
+    let trial = Trial { connections: 120, streams: 1, ..TRIAL };
+    let ([_, second, third], _, unanswered) = run([Health::Dead, Health::Sound, Health::Sound], trial);
+    assert!(second > 40 && third > 40 && unanswered == 0, "{second} and {third}");
+}
+
+/// Otherwise a second fault finds every connection in the zones that the first one spared (load-9).
+#[test]
+fn a_gateway_that_is_back_gets_its_connections_and_payments_again() {
+    let (_, [swaps, _], unanswered) =
+        run([Health::Starting, Health::Sound], Trial { connections: 2, seconds: 4, ..TRIAL });
+    assert!(swaps > 0 && unanswered == 0);
+}
+
+#[test]
+fn a_client_that_gives_up_repeats_nothing_and_keeps_its_connection() {
+    let trial = Trial { give_up_after: Some(Duration::from_millis(300)), ..TRIAL };
+    let ([connections], [swaps], unanswered) = run([Health::Mute], trial);
+    assert!(connections == 1 && swaps <= 500 && unanswered == 500, "{connections}, {swaps} and {unanswered}");
 }

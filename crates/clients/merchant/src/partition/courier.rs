@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::sync::mpsc::Sender;
 use std::time::Instant;
 use tallow_client::attempt_limit;
-use tallow_wallet::{Answer, Batch, Error, Outcome, Request, Subject, Ticket, Turn, backoff, seeded};
+use tallow_wallet::{Answer, Batch, Error, Outcome, Request, Subject, Ticket, Turn};
 use tokio::runtime::Handle;
 
 pub struct Courier {
@@ -90,7 +90,7 @@ impl Courier {
             self.bank.client().try_next_gateway();
         }
         if let Some(failures) = doubtful.iter().map(|ticket| self.failures(*ticket)).min() {
-            let (pause, inbox) = (backoff(failures, &mut seeded()), self.inbox.clone());
+            let (pause, inbox) = (self.bank.client().pause(failures), self.inbox.clone());
             self.runtime.spawn(async move {
                 tokio::time::sleep(pause).await;
                 _ = inbox.send(Message::Retry(doubtful));

@@ -256,7 +256,7 @@ impl Online {
 
     fn attempt(&mut self, request: &Request) -> Result<(), Error> {
         let (was_informed, bank) = self.shop(|shop| Ok((shop.is_informed(), shop.settings().receipt_key)))?;
-        let attempt = self.patience.begin(request);
+        let attempt = self.patience.begin(request, &self.client);
         let (_, outcome) = Batch::from(request.clone()).perform(&self.client, attempt.limit, &bank).remove(0);
         let has_moved_on =
             matches!(outcome, Outcome::Unknown(_)) || matches!(&outcome, Outcome::Cleared(it) if it.is_old());

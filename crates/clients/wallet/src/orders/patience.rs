@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem::{Discriminant, discriminant};
 use std::time::{Duration, Instant};
-use tallow_client::attempt_limit;
+use tallow_client::{Client, attempt_limit};
 
 /// Every attempt gets this long, however little patience is left.
 const ATTEMPT_MIN: Duration = Duration::from_secs(2);
@@ -91,11 +91,11 @@ impl Patience {
         attempt_limit(timeouts).min(self.left()).max(ATTEMPT_MIN)
     }
 
-    /// Sleeps first, if the request has failed before.
-    pub fn begin(&self, request: &Request) -> Attempt {
+    /// Sleeps first, for as long as the client says, if the request has failed before.
+    pub fn begin(&self, request: &Request, client: &Client) -> Attempt {
         let Setbacks { failures, timeouts, .. } = self.setbacks.get(&kind(request)).copied().unwrap_or_default();
         if failures > 0 {
-            std::thread::sleep(backoff(failures, &mut seeded()).min(self.left()));
+            std::thread::sleep(client.pause(failures).min(self.left()));
         }
         Attempt { began: Instant::now(), limit: self.limit(timeouts) }
     }
