@@ -123,25 +123,26 @@ impl Proxy {
         Self { _tool, port, client: client.with_patience(Duration::ZERO) }
     }
 
-    fn connect(&self, bank: &Bank) -> Connection {
+    fn connect(&self, bank: &Bank, protocol: &str) -> Connection {
         let mut roots = rustls::RootCertStore::empty();
         roots.add_parsable_certificates(tallow_wallet::tls::read_authority(&bank.dir().join("public.pem")).unwrap());
         let config = rustls::ClientConfig::builder_with_provider(tallow_wallet::tls::provider());
         let config = config.with_safe_default_protocol_versions().unwrap().with_root_certificates(roots);
-        let session =
-            rustls::ClientConnection::new(Arc::new(config.with_no_client_auth()), "127.0.0.1".try_into().unwrap());
+        let mut config = config.with_no_client_auth();
+        config.alpn_protocols = vec![protocol.into()];
+        let session = rustls::ClientConnection::new(Arc::new(config), "127.0.0.1".try_into().unwrap());
         let socket = TcpStream::connect(("127.0.0.1", self.port)).unwrap();
         socket.set_read_timeout(Some(PATIENCE)).unwrap();
         rustls::StreamOwned::new(session.unwrap(), socket)
     }
 
     fn websocket(&self, bank: &Bank) -> tungstenite::WebSocket<Connection> {
-        tungstenite::client("wss://127.0.0.1/v1/ws", self.connect(bank)).unwrap().0
+        tungstenite::client("wss://127.0.0.1/v1/ws", self.connect(bank, "http/1.1")).unwrap().0
     }
 
     /// Sends a status query, whose headers end with `rest`.
     fn begin_query(&self, bank: &Bank, rest: &str) -> Connection {
-        let mut connection = self.connect(bank);
+        let mut connection = self.connect(bank, "http/1.1");
         connection.write_all(format!("POST /v1/checkstate HTTP/1.1\r\nhost: bank\r\n{rest}").as_bytes()).unwrap();
         connection.flush().unwrap();
         connection
@@ -242,6 +243,53 @@ fn each_proxy_passes_on_that_a_client_has_gone() {
         // The gateway gives up by itself after 55 s.
         assert!(within(Duration::from_secs(30), || !is_held()), "{program} kept the request");
         rig.signal("store", Signal::CONT);
+    }
+}
+
+/// Sends so many status queries at once, as streams of one HTTP/2 connection.
+fn send_streams(connection: &mut Connection, count: u32) {
+    const SETTINGS: u8 = 4;
+    const HEADERS_END: [u8; 2] = [1, 4];
+    const DATA_END: [u8; 2] = [0, 1];
+    let frame = |[kind, flags]: [u8; 2], stream: u32, payload: &[u8]| {
+        [&(payload.len() as u32).to_be_bytes()[1..], &[kind, flags], &stream.to_be_bytes(), payload].concat()
+    };
+    let mut bytes = [&b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"[..], &frame([SETTINGS, 0], 0, &[])].concat();
+    for stream in (0..count).map(|index| 2 * index + 1) {
+        // In HPACK: POST, https, the path and the host.
+        bytes.extend(frame(HEADERS_END, stream, b"\x83\x87\x04\x0e/v1/checkstate\x01\x04bank"));
+        bytes.extend(frame(DATA_END, stream, json!({ "Ys": [serial(&stream.to_string())] }).to_string().as_bytes()));
+    }
+    connection.write_all(&bytes).and_then(|()| connection.flush()).unwrap();
+}
+
+/// Reads HTTP/2 frames until one begins a reply's body. Returns whether that is the proxy's own page, and not the bank's JSON.
+fn is_next_reply_a_page(connection: &mut Connection) -> bool {
+    loop {
+        let mut head = [0; 9];
+        connection.read_exact(&mut head).unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, head[0], head[1], head[2]]) as usize];
+        connection.read_exact(&mut payload).unwrap();
+        if head[3] == 0 && (payload.starts_with(b"<html") || payload.starts_with(b"{")) {
+            return payload.starts_with(b"<html");
+        }
+    }
+}
+
+/// Each request in progress takes one of the proxy's places, and one HTTP/2 connection can hold a hundred (port-10).
+#[test]
+#[ignore = "needs nginx and HAProxy"]
+fn each_proxy_limits_an_addresss_requests_and_not_only_its_connections() {
+    let mut rig = Rig::new(&[]);
+    for (program, file) in [("nginx", "deploy/nginx.conf"), ("haproxy", "deploy/haproxy.cfg")] {
+        let proxy = Proxy::start(&rig, program, read(file).replace(" 2000", " 20"));
+        // With no store, the gateways hold every request that reaches them.
+        rig.signal("store", Signal::STOP);
+        let mut connection = proxy.connect(&rig, "h2");
+        send_streams(&mut connection, 60);
+        assert!((0..40).all(|_| is_next_reply_a_page(&mut connection)), "{program} passed on too many requests");
+        rig.signal("store", Signal::CONT);
+        assert!((0..20).all(|_| !is_next_reply_a_page(&mut connection)), "{program} refused too many requests");
     }
 }
 
