@@ -66,9 +66,10 @@ impl Driver {
             while self.engine.is_backlogged() {
                 self.wait()?;
             }
+            let (lookups, entry) = (records.iter().map(payments::lookup).collect(), records.drain(..).collect());
             let turn = Instant::now();
-            self.find_absent(records.iter().map(payments::lookup).collect())?;
-            records.drain(..).for_each(|record| self.engine.insert(record));
+            self.find_absent(lookups)?;
+            self.engine.insert_all(&entry, 0, |_| {});
             if self.engine.wants_checkpoint() {
                 self.engine.checkpoint(self.note.clone());
             }

@@ -12,7 +12,8 @@ fn record(kind: Kind, epoch: u32, n: u64) -> Record {
     let key = Key(*bytes.first_chunk().expect("a key is shorter"));
     let denomination = Denomination::from_exponent(n as u8 % 16).expect("a small exponent");
     let spend = (kind == Kind::Coin).then_some(SpendId(Hex(bytes)));
-    Record { epoch, key, kind, denomination, spend, witness: None }
+    let tag = (kind == Kind::Output).then(|| [bytes[20] | 1, bytes[21], bytes[22], bytes[23]].into());
+    Record { epoch, key, kind, denomination, spend, witness: tag }
 }
 
 pub fn serial(epoch: u32, n: u64) -> Record {
