@@ -21,6 +21,7 @@ impl Denomination {
     }
 
     /// The denomination worth two to the power of `exponent`, if there is one.
+    #[inline]
     pub fn from_exponent(exponent: u8) -> Option<Self> {
         (usize::from(exponent) < DENOMINATIONS).then_some(Self(exponent))
     }
@@ -31,11 +32,13 @@ impl Denomination {
     }
 
     /// The exponent, below [`DENOMINATIONS`].
+    #[inline]
     pub fn exponent(self) -> u8 {
         self.0
     }
 
     /// What a coin of this denomination is worth.
+    #[inline]
     pub fn amount(self) -> u64 {
         1 << self.0
     }

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tallow_protocol::message::store_admin::RangeCount;
-use tallow_protocol::{Position, Record, SlotSet, Slots, Timestamp, View};
+use tallow_protocol::{Key, Position, RecordRef, SlotSet, Slots, Timestamp, View};
 use tallow_runs::{Engine, Scratch, Tally};
 
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -29,9 +29,9 @@ struct Summary {
 impl Summaries {
     /// Takes in a record from the log.
     #[inline]
-    pub(crate) fn add(&mut self, record: &Record, scratch: &mut Scratch) {
+    pub(crate) fn add(&mut self, record: RecordRef, scratch: &mut Scratch) {
         let all = self.checked.iter_mut().chain(&mut self.awaited);
-        all.filter(|summary| summary.slots.contains(&record.key))
+        all.filter(|summary| summary.slots.contains(&Key(*record.key)))
             .for_each(|summary| summary.tally.add_record(record, scratch));
     }
 

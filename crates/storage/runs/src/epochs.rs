@@ -11,6 +11,7 @@ use tallow_protocol::{EpochNumber, EpochState, EpochTable, Table};
 pub(crate) struct Stages(BTreeMap<EpochNumber, EpochState>);
 
 impl Stages {
+    #[inline]
     pub fn of(&self, epoch: EpochNumber) -> EpochState {
         self.0.get(&epoch).copied().unwrap_or(EpochState::Issuing)
     }
@@ -22,6 +23,7 @@ impl Stages {
         }
     }
 
+    #[inline]
     pub fn is_archived(&self, epoch: EpochNumber) -> bool {
         self.of(epoch) == EpochState::Archived
     }

@@ -4,13 +4,19 @@ use crate::witnesses::Witnesses;
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::io;
 use tallow_cashu::{Denomination, Hex, SpendId};
-use tallow_protocol::{EpochNumber, EpochTable, Key, Kind, Record, RecordSum, Table, is_sales};
+use tallow_protocol::{EpochNumber, EpochTable, Key, Kind, Record, RecordRef, RecordSum, Table, is_sales};
 
 /// How much of a key its tombstone keeps.
 pub(crate) const TOMBSTONE_BYTES: usize = 12;
 /// A key is followed by one byte: this flag and the denomination's exponent.
 const NOTE: u8 = 1 << 6;
-const SPEND_AT: usize = Key::BYTES + 1;
+pub(crate) const SPEND_AT: usize = Key::BYTES + 1;
+
+/// The byte that follows the key in a record's row.
+#[inline(always)]
+pub(crate) fn row_head(kind: Kind, denomination: Denomination) -> u8 {
+    denomination.exponent() | if kind == Kind::Note { NOTE } else { 0 }
+}
 
 /// Where rows are filed. Tombstones sort after epoch tables, so a copy that goes in order cannot miss an epoch archived
 /// meanwhile.
@@ -32,12 +38,12 @@ impl Place {
         self.epoch_table().is_some_and(|epoch_table| is_sales(epoch_table.epoch))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn key_bytes(self) -> usize {
         self.row_bytes().min(Key::BYTES)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn row_bytes(self) -> usize {
         match self {
             Self::EpochTable(EpochTable { table: Table::Serials, .. }) => SPEND_AT + size_of::<SpendId>(),
@@ -157,7 +163,7 @@ impl Rows {
         self.witnesses.clear();
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, index: usize) -> Row<'_> {
         let width = self.place.row_bytes();
         Row { bytes: &self.bytes[index * width..][..width], witness: self.witnesses.get(index) }
@@ -190,28 +196,34 @@ impl Rows {
 
     #[inline(always)]
     pub fn push(&mut self, row: Row) {
-        self.attach(row.witness);
         self.place.specialize(
             #[inline(always)]
-            |place| self.bytes.extend_from_slice(&row.bytes[..place.row_bytes()]),
+            |place| self.push_in(place, row),
         );
     }
 
+    /// The same, for a caller that is [specialized](Place::specialize) to their place.
+    #[inline(always)]
+    pub fn push_in(&mut self, place: Place, row: Row) {
+        self.attach(place, row.witness);
+        self.bytes.extend_from_slice(&row.bytes[..place.row_bytes()]);
+    }
+
     #[inline]
-    pub fn push_record(&mut self, record: &Record) {
-        self.attach(record.witness.as_deref());
-        self.bytes.extend_from_slice(&record.key.0);
-        self.bytes.push(record.denomination.exponent() | if record.kind == Kind::Note { NOTE } else { 0 });
-        if let Some(spend) = &record.spend {
-            self.bytes.extend_from_slice(&spend.0.0);
+    pub fn push_record(&mut self, record: RecordRef) {
+        self.attach(self.place, record.witness);
+        self.bytes.extend_from_slice(record.key);
+        self.bytes.push(row_head(record.kind, record.denomination));
+        if let Some(spend) = record.spend {
+            self.bytes.extend_from_slice(spend);
         }
     }
 
-    /// Gives the next row its witness.
-    #[inline]
-    pub fn attach(&mut self, witness: Option<&[u8]>) {
+    /// Gives the next row its witness. `place` is theirs.
+    #[inline(always)]
+    pub fn attach(&mut self, place: Place, witness: Option<&[u8]>) {
         if let Some(witness) = witness {
-            self.witnesses.push(self.len(), witness);
+            self.witnesses.push(self.bytes.len() / place.row_bytes(), witness);
         }
     }
 

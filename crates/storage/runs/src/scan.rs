@@ -2,7 +2,7 @@
 
 use crate::Damage;
 use crate::format::{Blocks, Run};
-use crate::rows::{Place, Row, Rows};
+use crate::rows::{Place, Row, Rows, prefix};
 use std::borrow::Cow;
 use std::cmp::Reverse;
 use tallow_protocol::Key;
@@ -27,24 +27,34 @@ impl<'a> Source<'a> {
     }
 
     /// The prefix of the current row, unless the source has ended. Its rows are on their way to `place`.
-    #[inline]
+    #[inline(always)]
     fn head(&mut self, place: Place) -> Result<Option<u64>, Damage> {
+        if self.at == self.count && !self.read_on(place)? {
+            return Ok(None);
+        }
+        let prefix = prefix(&self.rows.bytes[self.at * self.rows.place.row_bytes()..]);
+        Ok((prefix <= self.prefixes.1).then_some(prefix))
+    }
+
+    /// Reads blocks until one has a row that is wanted, and says whether any has.
+    #[cold]
+    fn read_on(&mut self, place: Place) -> Result<bool, Damage> {
         while self.at == self.count {
-            let Some(blocks) = &mut self.more else { return Ok(None) };
+            let Some(blocks) = &mut self.more else { return Ok(false) };
             if !blocks.read_next(self.rows.to_mut())? {
-                return Ok(None);
+                return Ok(false);
             }
             if place == Place::Locator {
                 self.rows.to_mut().locate();
             }
             (self.count, self.at) = (self.rows.len(), self.rows.count_below(self.prefixes.0));
         }
-        Ok(Some(self.rows.get(self.at).prefix()).filter(|prefix| *prefix <= self.prefixes.1))
+        Ok(true)
     }
 
-    #[inline]
+    #[inline(always)]
     fn key(&self, place: Place) -> &[u8] {
-        &self.rows.get(self.at).bytes[..place.key_bytes()]
+        &self.rows.bytes[self.at * self.rows.place.row_bytes()..][..place.key_bytes()]
     }
 }
 
@@ -74,7 +84,7 @@ impl<'a> Scan<'a> {
         self.sources.is_empty()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Damage> {
         let key_bytes = self.place.key_bytes();
         let least = loop {
@@ -104,7 +114,7 @@ impl<'a> Scan<'a> {
         }))
     }
 
-    #[inline]
+    #[inline(always)]
     fn advance(&mut self, source: usize) -> Result<(), Damage> {
         self.sources[source].at += 1;
         match self.sources[source].head(self.place)? {
@@ -118,7 +128,7 @@ impl<'a> Scan<'a> {
     }
 
     /// The source with the next row, once every source that could hold an earlier one has been opened.
-    #[inline]
+    #[inline(always)]
     fn reach_least(&mut self) -> Result<Option<usize>, Damage> {
         loop {
             let least = self.least();
@@ -132,7 +142,7 @@ impl<'a> Scan<'a> {
     }
 
     /// With few sources and random keys, a pass without branches beats a heap.
-    #[inline]
+    #[inline(always)]
     fn least(&self) -> Option<usize> {
         let (mut least, mut lowest, mut tied) = (0, *self.heads.first()?, false);
         for (source, &head) in self.heads.iter().enumerate().skip(1) {

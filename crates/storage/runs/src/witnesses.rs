@@ -10,31 +10,59 @@ const UNIFORM: u32 = 1 << 31;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Witnesses {
     bytes: Vec<u8>,
-    /// For each row up to the last that has a witness: where that starts, and its length.
+    /// How many rows there are up to the last that has a witness.
+    rows: usize,
+    /// The length of the first witness.
+    length: usize,
+    /// Empty while they are [`UNIFORM`]. Otherwise, for each row: where its witness starts, and its length.
     spans: Vec<Option<(usize, u32)>>,
 }
 
 impl Witnesses {
     pub fn is_empty(&self) -> bool {
-        self.spans.is_empty()
+        self.rows == 0
     }
 
     #[inline]
     pub fn clear(&mut self) {
         self.bytes.clear();
         self.spans.clear();
+        (self.rows, self.length) = (0, 0);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, row: usize) -> Option<&[u8]> {
-        self.spans.get(row)?.map(|(start, length)| &self.bytes[start..][..length as usize])
+        if row >= self.rows {
+            return None;
+        }
+        match self.spans.get(row) {
+            None => Some(&self.bytes[row * self.length..][..self.length]),
+            Some(span) => span.map(|(start, length)| &self.bytes[start..][..length as usize]),
+        }
     }
 
     /// The row must come after all that have a witness so far.
+    #[inline(always)]
     pub fn push(&mut self, row: usize, witness: &[u8]) {
+        if self.rows == 0 {
+            self.length = witness.len();
+        }
+        if (row, witness.len()) != (self.rows, self.length) || !self.spans.is_empty() {
+            self.push_span(row, witness.len());
+        }
+        self.rows = row + 1;
+        match <&[u8; 4]>::try_from(witness) {
+            // A copy of known length is no call.
+            Ok(tag) => self.bytes.extend_from_slice(tag),
+            Err(_) => self.bytes.extend_from_slice(witness),
+        }
+    }
+
+    fn push_span(&mut self, row: usize, length: usize) {
+        let uniform = self.spans.len()..self.rows;
+        self.spans.extend(uniform.map(|row| Some((row * self.length, self.length as u32))));
         self.spans.resize(row, None);
-        self.spans.push(Some((self.bytes.len(), witness.len() as u32)));
-        self.bytes.extend_from_slice(witness);
+        self.spans.push(Some((self.bytes.len(), length as u32)));
     }
 
     /// Decodes those of so many rows.
@@ -42,17 +70,16 @@ impl Witnesses {
         let mut all = Self::default();
         let count = u32::deserialize_reader(reader)?;
         if let Some(count) = count.checked_sub(UNIFORM) {
-            all.bytes = Vec::deserialize_reader(reader)?;
-            let length = all.bytes.len().checked_div(count as usize).unwrap_or(0);
-            if count as usize > rows || length * count as usize != all.bytes.len() {
+            (all.rows, all.bytes) = (count as usize, Vec::deserialize_reader(reader)?);
+            all.length = all.bytes.len().checked_div(all.rows).unwrap_or(0);
+            if all.rows > rows || all.length * all.rows != all.bytes.len() {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "some witnesses do not fit their rows"));
             }
-            all.spans = (0..count as usize).map(|row| Some((row * length, length as u32))).collect();
             return Ok(all);
         }
         for _ in 0..count {
             let (row, witness) = <(u32, Vec<u8>)>::deserialize_reader(reader)?;
-            if !(all.spans.len()..rows).contains(&(row as usize)) {
+            if !(all.rows..rows).contains(&(row as usize)) {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "a witness is out of order, or has no row"));
             }
             all.push(row as usize, &witness);
@@ -64,11 +91,10 @@ impl Witnesses {
 /// As a map from each row's index to its witness, or as a [`UNIFORM`] count and then all their bytes.
 impl BorshSerialize for Witnesses {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let length = |span: &Option<(usize, u32)>| span.map(|(_, length)| length);
-        if self.spans.len() > 1 && self.spans.iter().all(|span| length(span) == length(&self.spans[0])) {
-            return (UNIFORM + self.spans.len() as u32, &self.bytes).serialize(writer);
+        if self.rows > 1 && self.spans.is_empty() {
+            return (UNIFORM + self.rows as u32, &self.bytes).serialize(writer);
         }
-        let mut all = (0..self.spans.len()).filter_map(|row| Some((row as u32, self.get(row)?)));
+        let mut all = (0..self.rows).filter_map(|row| Some((row as u32, self.get(row)?)));
         (all.clone().count() as u32).serialize(writer)?;
         all.try_for_each(|pair| pair.serialize(writer))
     }

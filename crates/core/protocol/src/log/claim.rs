@@ -1,7 +1,7 @@
 //! A spend as the log holds it. The log's ceiling is its network link, so the encoding is packed by hand.
 
 use crate::records::record::{NO_TAG, Tag, tag};
-use crate::{EpochNumber, EpochTable, Key, Kind, PayoutStep, Record, RecordSum, Timestamp};
+use crate::{EpochNumber, EpochTable, Key, Kind, PayoutStep, Record, RecordRef, RecordSum, Timestamp};
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 use std::io;
@@ -219,17 +219,30 @@ pub(crate) fn scan<'a>(
     let (count, has_payout, Provisos { is_untagged, .. }) = read_claim_head(rest)?;
     for _ in 0..count {
         let start = *rest;
-        let (&[head], key, epoch) = (take_array(rest)?, take_array(rest)?, read_number(rest)?);
-        let mut witness = None;
-        if head >> 6 == LOCKED_COIN {
-            let witness_bytes = u32::from_le_bytes(*take_array(rest)?) as usize;
-            witness = Some(rest.split_off(..witness_bytes).ok_or(io::ErrorKind::UnexpectedEof)?);
-        }
+        let RecordRef { epoch, key, kind, denomination, witness, .. } = take_write(rest)?;
         let bytes = &start[..start.len() - rest.len()];
-        let (kind, denomination) = (kind(head), denomination(head));
         each(EncodedWrite { key, epoch, kind, denomination, witness, bytes, spend, is_untagged });
     }
     has_payout.then(|| Box::deserialize_reader(rest)).transpose()
+}
+
+/// Takes an encoded write from the front of `rest`. Its record still lacks the spend id or the tag.
+#[inline(always)]
+fn take_write<'a>(rest: &mut &'a [u8]) -> io::Result<RecordRef<'a>> {
+    let (&[head], key) = (take_array(rest)?, take_array(rest)?);
+    let epoch = match rest.split_first() {
+        Some((&short, after)) if short < LONG => {
+            *rest = after;
+            short.into()
+        }
+        _ => read_number(rest)?,
+    };
+    let mut witness = None;
+    if head >> 6 == LOCKED_COIN {
+        let witness_bytes = u32::from_le_bytes(*take_array(rest)?) as usize;
+        witness = Some(rest.split_off(..witness_bytes).ok_or(io::ErrorKind::UnexpectedEof)?);
+    }
+    Ok(RecordRef { epoch, key, kind: kind(head), denomination: denomination(head), spend: None, witness })
 }
 
 #[inline(always)]
@@ -375,8 +388,19 @@ impl Records {
 
     /// Decodes them.
     pub fn iter(&self) -> impl Iterator<Item = Record> {
+        self.refs().map(Record::from)
+    }
+
+    /// Goes through them without copying them.
+    #[inline]
+    pub fn refs(&self) -> impl Iterator<Item = RecordRef<'_>> {
         let mut rest = &self.bytes[..];
-        (0..self.count).map(move |_| read_record(&mut rest).expect("the bytes have been checked"))
+        std::iter::from_fn(
+            #[inline(always)]
+            move || {
+                if rest.is_empty() { None } else { Some(take_record(&mut rest).expect("the bytes have been checked")) }
+            },
+        )
     }
 }
 
@@ -403,7 +427,7 @@ impl BorshDeserialize for Records {
         let (bytes, sum) = <(Vec<u8>, _)>::deserialize_reader(reader)?;
         let (mut rest, mut count) = (&bytes[..], 0);
         while !rest.is_empty() {
-            skip_record(&mut rest)?;
+            take_record(&mut rest)?;
             count += 1;
         }
         Ok(Self { count, bytes, sum })
@@ -413,23 +437,15 @@ impl BorshDeserialize for Records {
 const NO_SPEND: SpendId = SpendId(Hex([0; 32]));
 
 #[inline(always)]
-fn read_record(reader: &mut &[u8]) -> io::Result<Record> {
-    let mut write = Write::blank();
-    write.read_from(reader)?;
-    if write.kind == Kind::Output {
-        let tag: Tag = read_array(reader)?;
-        return Ok(write.into_tagged_record(NO_SPEND, Some(&tag).filter(|tag| **tag != NO_TAG)));
+fn take_record<'a>(rest: &mut &'a [u8]) -> io::Result<RecordRef<'a>> {
+    let mut record = take_write(rest)?;
+    if record.kind == Kind::Output {
+        let tag: &Tag = take_array(rest)?;
+        record.witness = (*tag != NO_TAG).then_some(tag);
+    } else {
+        record.spend = Some(take_array(rest)?);
     }
-    Ok(write.into_tagged_record(SpendId(Hex(read_array(reader)?)), None))
-}
-
-/// Checks a record as [`read_record`] does, without making a box for each tag.
-#[inline(always)]
-fn skip_record(reader: &mut &[u8]) -> io::Result<()> {
-    let mut write = Write::blank();
-    write.read_from(reader)?;
-    let rest = if write.kind == Kind::Output { size_of::<Tag>() } else { size_of::<SpendId>() };
-    reader.split_off(..rest).map(drop).ok_or(io::ErrorKind::UnexpectedEof.into())
+    Ok(record)
 }
 
 #[inline(always)]

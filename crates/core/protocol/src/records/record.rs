@@ -2,7 +2,7 @@
 
 use crate::{DISPLACED, EpochNumber, redeemed_keyset};
 use borsh::{BorshDeserialize, BorshSerialize};
-use tallow_cashu::{Denomination, SpendId};
+use tallow_cashu::{Denomination, Hex, SpendId};
 use twox_hash::XxHash64;
 
 /// A keyed hash of a serial or an output. Only signers can compute it, so keys are uniform and clients cannot aim them.
@@ -30,6 +30,7 @@ impl Key {
     }
 
     /// The leading bits, which decide the key's range.
+    #[inline]
     pub fn slot(&self) -> u16 {
         u16::from_be_bytes([self.0[0], self.0[1]])
     }
@@ -66,6 +67,7 @@ pub enum Kind {
 
 impl Kind {
     /// The table that holds records of this kind.
+    #[inline]
     pub fn table(self) -> Table {
         match self {
             Self::Coin | Self::Note => Table::Serials,
@@ -89,6 +91,39 @@ pub struct Record {
     pub spend: Option<SpendId>,
     /// The witness of a locked coin, the mark on a plain one, or an output's [`Tag`].
     pub witness: Option<Box<[u8]>>,
+}
+
+/// A [`Record`] that is read where it lies, so that its witness needs no allocation.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RecordRef<'a> {
+    /// See [`Record::epoch`].
+    pub epoch: EpochNumber,
+    /// See [`Record::key`].
+    pub key: &'a [u8; Key::BYTES],
+    /// See [`Record::kind`].
+    pub kind: Kind,
+    /// See [`Record::denomination`].
+    pub denomination: Denomination,
+    /// See [`Record::spend`].
+    pub spend: Option<&'a [u8; size_of::<SpendId>()]>,
+    /// See [`Record::witness`].
+    pub witness: Option<&'a [u8]>,
+}
+
+impl<'a> From<&'a Record> for RecordRef<'a> {
+    #[inline]
+    fn from(&Record { epoch, ref key, kind, denomination, ref spend, ref witness }: &'a Record) -> Self {
+        let spend = spend.as_ref().map(|spend| &spend.0.0);
+        Self { epoch, key: &key.0, kind, denomination, spend, witness: witness.as_deref() }
+    }
+}
+
+impl From<RecordRef<'_>> for Record {
+    #[inline]
+    fn from(RecordRef { epoch, key, kind, denomination, spend, witness }: RecordRef) -> Self {
+        let spend = spend.map(|spend| SpendId(Hex(*spend)));
+        Self { epoch, key: Key(*key), kind, denomination, spend, witness: witness.map(Box::from) }
+    }
 }
 
 /// The start of the id of the spend that paid for an output. By it a spend recognises its own outputs, if a loss has taken
@@ -148,7 +183,11 @@ impl RecordSum {
         for word in words.iter().chain(spend.as_chunks().0) {
             hash = mix(hash, u64::from_le_bytes(*word));
         }
-        Self(witness.map_or(hash, |witness| XxHash64::oneshot(hash, witness)))
+        Self(match witness {
+            None => hash,
+            Some(&[a, b, c, d]) => mix(hash, 1 << 32 | u64::from(u32::from_le_bytes([a, b, c, d]))),
+            Some(witness) => XxHash64::oneshot(hash, witness),
+        })
     }
 }
 

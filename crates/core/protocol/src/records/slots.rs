@@ -18,6 +18,7 @@ impl Slots {
     pub const ALL: Self = Self { first: 0, last: u16::MAX };
 
     /// Whether the key is among them.
+    #[inline]
     pub fn contains(&self, key: &Key) -> bool {
         (self.first..=self.last).contains(&key.slot())
     }
@@ -61,11 +62,13 @@ impl SlotSet {
     }
 
     /// The stretch that holds the slot.
+    #[inline]
     pub fn stretch_at(&self, slot: u16) -> Option<Slots> {
         self.0.get(self.0.partition_point(|each| each.last < slot)).copied().filter(|each| each.first <= slot)
     }
 
     /// Whether it holds the key's slot.
+    #[inline]
     pub fn contains(&self, key: &Key) -> bool {
         self.stretch_at(key.slot()).is_some()
     }

@@ -30,7 +30,7 @@ struct Contents {
     places: Vec<(Place, Extents)>,
     /// Only the runs in which these entries wrote something count.
     written: Positions,
-    segments: Vec<Segment>,
+    segments: Vec<Arc<Segment>>,
     sorted: OnceLock<Vec<Rows>>,
 }
 
@@ -50,7 +50,7 @@ impl Snapshot {
         stages: Arc<Stages>,
         places: Vec<(Place, Extents)>,
         written: Positions,
-        segments: Vec<Segment>,
+        segments: Vec<Arc<Segment>>,
     ) -> Self {
         Self(Arc::new(Contents { stages, places, written, segments, sorted: OnceLock::new() }))
     }

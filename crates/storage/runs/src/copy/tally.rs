@@ -5,7 +5,7 @@ use crate::rows::{Place, Rows};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::BTreeMap;
 use tallow_protocol::message::store_admin::RangeCount;
-use tallow_protocol::{EpochNumber, Record, Slots, Totals};
+use tallow_protocol::{EpochNumber, EpochTable, RecordRef, Slots, Totals};
 use twox_hash::XxHash3_128;
 
 /// Sums over a set of records and tombstones. None depends on their order or on how they are stored.
@@ -52,9 +52,9 @@ impl Tally {
 
     /// Counts one record.
     #[inline]
-    pub fn add_record(&mut self, record: &Record, Scratch(rows, hashed): &mut Scratch) {
+    pub fn add_record(&mut self, record: RecordRef, Scratch(rows, hashed): &mut Scratch) {
         rows.clear();
-        rows.place = Place::EpochTable(record.epoch_table());
+        rows.place = Place::EpochTable(EpochTable { epoch: record.epoch, table: record.kind.table() });
         rows.push_record(record);
         self.add_rows(rows, hashed);
     }

@@ -6,7 +6,6 @@ use crate::format::{Filter, Pattern, RunWriter};
 use crate::rows::{Place, Rows};
 use crate::{Config, Probe};
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use tallow_cashu::Denomination;
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
@@ -61,7 +60,9 @@ fn a_record_that_changes_in_a_memtable_is_never_saved() {
         let mut engine = filled(&disk);
         let mut task = engine.next_task().unwrap();
         let Work::Flush { segments, .. } = &mut task.work else { panic!("a flush comes first") };
-        change(&mut Arc::make_mut(&mut segments[0])[7]);
+        let mut records = Vec::from_iter((0..1000).map(record));
+        change(&mut records[7]);
+        *segments = crate::memtable::segments_of(&records);
         let has_failed = engine.finish(task.run()).is_err();
         settle(&mut engine);
         disk.crash();
@@ -101,7 +102,7 @@ fn a_record_that_changes_on_its_way_from_the_log_stops_the_store() {
 fn a_record_that_changes_in_an_unfinished_block_is_never_written() {
     let engine = filled(&SimDisk::new(1));
     let mut rows = Rows::new(Place::EpochTable(record(1).epoch_table()));
-    rows.push_record(&record(1));
+    rows.push_record((&record(1)).into());
     let is_written = |at: usize, flipped: u8| {
         let mut writer = RunWriter::create(&engine.folder, &engine.config, rows.place, 1).unwrap();
         writer.check_blocks();

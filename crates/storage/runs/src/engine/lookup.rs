@@ -8,7 +8,7 @@ use super::part::Part;
 use super::report::Effort;
 use crate::Damage;
 use crate::format::{Filter, Line, Pattern, Run, RunId};
-use crate::memtable::Memtable;
+use crate::memtable::Stored;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
 use std::sync::Arc;
@@ -426,33 +426,43 @@ impl Engine {
         if !self.current.held.contains(&key) {
             return Break(Answer::Unavailable);
         }
+        if let Scope::EpochTable(EpochTable { epoch, table: Table::Outputs }) = scope
+            && self.current.stages.is_archived(epoch)
+        {
+            return Break(Answer::Archived);
+        }
+        if self.memtable.lacks(&key) && self.pending.iter().all(|pending| pending.memtable.lacks(&key)) {
+            return Continue(Query { lookup, recalled: None, unsound: None });
+        }
+        match (scope, self.recall_records(lookup)) {
+            (Scope::EpochTable(_), Some(answer)) => Break(answer),
+            (_, recalled) => Continue(Query { lookup, recalled, unsound: None }),
+        }
+    }
+
+    /// The best answer that the memtables' records give.
+    fn recall_records(&self, Lookup { key, scope }: Lookup) -> Option<Answer> {
         let is_archived = |epoch| self.current.stages.is_archived(epoch);
-        let records = self.memtables().flat_map(|memtable| memtable.find(&key));
-        let is_serial = |record: &&Record| record.epoch_table().table == Table::Serials;
-        let found = |record: &Record| Answer::Found(record.clone().into());
-        let answer = match scope {
+        let mut records = self.memtables().flat_map(|memtable| memtable.find(&key));
+        let epoch = |record: &Stored| record.line.epoch_table().epoch;
+        let is_serial = |record: &Stored| record.line.epoch_table().table == Table::Serials;
+        let found = |record: Stored| Answer::Found(record.to_record().into());
+        match scope {
             Scope::EpochTable(epoch_table) if !is_archived(epoch_table.epoch) => {
-                let on_epoch_table =
-                    |memtable: &Memtable| memtable.find(&key).find(|it| it.epoch_table() == epoch_table).map(found);
-                self.memtables().find_map(on_epoch_table)
+                records.find(|it| it.line.epoch_table() == epoch_table).map(found)
             }
-            Scope::EpochTable(EpochTable { table: Table::Outputs, .. }) => Some(Answer::Archived),
             Scope::EpochTable(_) => {
-                records.filter(is_serial).any(|record| is_archived(record.epoch)).then_some(Answer::Tombstone)
+                records.filter(is_serial).any(|it| is_archived(epoch(&it))).then_some(Answer::Tombstone)
             }
             Scope::Kin(epoch_table) => {
                 let near = self.memtables().flat_map(|memtable| memtable.near(&key));
-                let best = near
-                    .filter(|it| it.epoch_table() == epoch_table && it.key.is_kin_from(&key))
-                    .min_by_key(|it| it.key);
-                return Continue(Query { lookup, recalled: best.map(found), unsound: None });
+                let kin = near.filter(|it| it.line.epoch_table() == epoch_table && it.line.key().is_kin_from(&key));
+                kin.min_by_key(|it| it.line.key()).map(found)
             }
             Scope::AllSerials => {
-                let best = records.filter(is_serial).max_by_key(|record| (!is_archived(record.epoch), record.epoch));
-                let recalled = best.map(|it| if is_archived(it.epoch) { Answer::Tombstone } else { found(it) });
-                return Continue(Query { lookup, recalled, unsound: None });
+                let best = records.filter(is_serial).max_by_key(|it| (!is_archived(epoch(it)), epoch(it)));
+                best.map(|it| if is_archived(epoch(&it)) { Answer::Tombstone } else { found(it) })
             }
-        };
-        answer.map_or(Continue(Query { lookup, recalled: None, unsound: None }), Break)
+        }
     }
 }

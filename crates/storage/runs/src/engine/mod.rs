@@ -41,7 +41,7 @@ use budget::MEMTABLES;
 use epoch_tables::EpochTables;
 use report::Counters;
 use std::sync::Arc;
-use tallow_protocol::{EpochNumber, EpochState, Kind, Position, Positions, Record, Records, SlotSet, Slots};
+use tallow_protocol::{EpochNumber, EpochState, Position, Positions, Record, RecordRef, Records, SlotSet, Slots};
 
 /// Each waiting checkpoint has a memtable that every look-up must search.
 const PENDING_MAX: usize = 4;
@@ -110,25 +110,20 @@ impl Engine {
     /// If an output has a spend id, or a serial has none.
     pub fn insert(&mut self, record: Record) {
         self.memtable.date(self.any_age());
-        self.insert_undated(record);
-    }
-
-    fn insert_undated(&mut self, record: Record) {
-        assert_eq!(record.spend.is_none(), record.kind == Kind::Output, "exactly the serials have a spend id");
-        self.memtable.insert(record, self.config.memtable_bytes);
+        self.memtable.insert((&record).into(), self.config.memtable_bytes);
     }
 
     /// Adds the records of the log entry at this position, and shows them to `each`.
     ///
     /// # Panics
     /// If one has changed since its sequencer read it from the log. Nothing has been answered or saved from it yet.
-    pub fn insert_all(&mut self, records: &Records, position: Position, mut each: impl FnMut(&Record)) {
+    pub fn insert_all(&mut self, records: &Records, position: Position, mut each: impl FnMut(RecordRef)) {
         self.memtable.date(Positions { first: position, last: position });
         let mut expected = self.memtable.sum();
         expected += records.sum();
-        for record in records.iter() {
-            each(&record);
-            self.insert_undated(record);
+        for record in records.refs() {
+            each(record);
+            self.memtable.insert(record, self.config.memtable_bytes);
         }
         assert!(self.memtable.sum() == expected, "a record changed in memory on its way from the log");
     }

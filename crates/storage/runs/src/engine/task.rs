@@ -32,7 +32,7 @@ pub(super) enum Work {
     Flush {
         checkpoint: u64,
         settled: Settled,
-        segments: Vec<Segment>,
+        segments: Vec<Arc<Segment>>,
         sum: RecordSum,
     },
     Merge {
@@ -158,7 +158,7 @@ struct Scribe<'a> {
 }
 
 impl Scribe<'_> {
-    fn flush(&self, settled: &Settled, segments: &[Segment], sum: RecordSum) -> io::Result<Vec<(NewRun, bool)>> {
+    fn flush(&self, settled: &Settled, segments: &[Arc<Segment>], sum: RecordSum) -> io::Result<Vec<(NewRun, bool)>> {
         let Settled { stages, held, .. } = settled;
         let mut runs = Vec::new();
         let mut write = |place, sources: &[Rows]| {

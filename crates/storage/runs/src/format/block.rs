@@ -50,10 +50,18 @@ impl BlockBuilder {
 
     /// Adds the row, unless it belongs in the next block. Rows with one prefix stay together, so that the index
     /// names a single block for any key.
-    #[inline]
+    #[inline(always)]
     pub fn try_push(&mut self, row: Row) -> bool {
-        let extent = self.extent.with(self.rows.place, row);
-        let size = HEAD_BYTES + extent.bytes(self.rows.place);
+        self.rows.place.specialize(
+            #[inline(always)]
+            |place| self.try_push_in(place, row),
+        )
+    }
+
+    #[inline(always)]
+    fn try_push_in(&mut self, place: Place, row: Row) -> bool {
+        let extent = self.extent.with(place, row);
+        let size = HEAD_BYTES + extent.bytes(place);
         if size > self.room {
             if self.extent.count > 0 && row.prefix() != self.extent.last_prefix {
                 let is_sparse = extent.witness_bytes > 0 && (self.room - self.bytes()) * PADDING_DIVISOR > self.room;
@@ -63,7 +71,7 @@ impl BlockBuilder {
             }
             self.room = size.next_multiple_of(self.page_bytes);
         }
-        self.rows.push(row);
+        self.rows.push_in(place, row);
         self.extent = extent;
         true
     }

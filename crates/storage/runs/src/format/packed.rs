@@ -80,7 +80,7 @@ pub(super) struct Extent {
 
 impl Extent {
     /// The same with one more row, whose key is no lower.
-    #[inline]
+    #[inline(always)]
     pub fn with(self, place: Place, row: Row) -> Self {
         let (prefix, number) = (row.prefix(), number(place, row));
         let first = if self.count == 0 { (prefix, number) } else { self.first };
@@ -94,7 +94,7 @@ impl Extent {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn widths(&self) -> Widths {
         let width = |bits: u32| (u32::BITS - bits.leading_zeros()) as u8;
         let low = (self.last_prefix - self.first.0).max(1).ilog2().saturating_sub(self.count.ilog2()) as u8;
@@ -102,14 +102,14 @@ impl Extent {
     }
 
     /// The size of the fields and the unary parts together.
-    #[inline]
+    #[inline(always)]
     fn bit_string_bytes(&self) -> usize {
         let widths = self.widths();
         (self.count * (widths.total() + 1) + ((self.last_prefix - self.first.0) >> widths.low) as usize).div_ceil(8)
     }
 
     /// The size of the encoding of one row or more.
-    #[inline]
+    #[inline(always)]
     pub fn bytes(&self, place: Place) -> usize {
         HEAD_BYTES + self.count * rest_bytes(place) + self.bit_string_bytes() + self.witness_bytes
     }
@@ -142,7 +142,12 @@ fn encode_in(place: Place, rows: &Rows, extent: &Extent, body: &mut [u8]) -> Opt
         after.copy_from_slice(&row.bytes[number_at.end..]);
         if let Some(witness) = row.witness {
             let from = witnesses.len() - witness.len();
-            witnesses.split_off_mut(from..).expect("the extent counted the witness").copy_from_slice(witness);
+            let room = witnesses.split_off_mut(from..).expect("the extent counted the witness");
+            match <&mut [u8; 4]>::try_from(&mut *room) {
+                // A copy of known length is no call.
+                Ok(tag) => tag.copy_from_slice(witness),
+                Err(_) => room.copy_from_slice(witness),
+            }
         }
         let difference = number(place, row) ^ first_number;
         ((first..=extent.last_prefix).contains(&row.prefix()) && difference & !extent.numbers == 0).then_some(())?;
@@ -197,7 +202,7 @@ fn decode_in(place: Place, mut body: &[u8], count: usize, only: Option<u64>, row
         if only.is_none_or(|wanted| wanted == prefix) {
             let (before, after) = rests[index * rest_bytes..][..rest_bytes].split_at(number_at.start - PREFIX_BYTES);
             let own_number = (((field >> low) as u64 & mask(number)) as u32 ^ first_number).to_be_bytes();
-            rows.attach(witness);
+            rows.attach(place, witness);
             rows.bytes.extend_from_slice(&prefix.to_be_bytes());
             rows.bytes.extend_from_slice(before);
             rows.bytes.extend_from_slice(&own_number[own_number.len() - number_at.len()..]);

@@ -78,7 +78,7 @@ impl RunWriter {
     }
 
     /// Adds a row whose key is above all before it.
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, row: Row) -> io::Result<()> {
         // A run that was out of order would call its own keys absent.
         let rank = rank(row.bytes);
