@@ -127,7 +127,7 @@ pub(crate) struct Load {
     /// Requests in flight on each HTTP/2 connection.
     #[arg(long, default_value = "64", requires = "http2")]
     pub streams: NonZeroUsize,
-    /// Connections to keep open [default: enough for 30 ms of requests]
+    /// Connections to keep open [default: enough for 60 ms of requests]
     #[arg(long)]
     pub connections: Option<NonZeroUsize>,
     /// Threads to use [default: one for each core]

@@ -7,6 +7,15 @@ const BURST_PERIOD_S: f64 = 0.1;
 const BURST_LENGTH_S: f64 = 0.02;
 const BURST_FACTOR: f64 = 3.0;
 
+impl Pattern {
+    /// How many times the mean rate the busiest span of this length has. The span must not exceed a burst's period.
+    pub fn crowding(self, span_s: f64) -> f64 {
+        let rate_between = (BURST_PERIOD_S - BURST_LENGTH_S * BURST_FACTOR) / (BURST_PERIOD_S - BURST_LENGTH_S);
+        let share_in_burst = (BURST_LENGTH_S / span_s).min(1.0);
+        if self == Self::Bursty { share_in_burst * BURST_FACTOR + (1.0 - share_in_burst) * rate_between } else { 1.0 }
+    }
+}
+
 /// An endless, rising list of times with a given mean rate.
 pub struct Arrivals {
     pattern: Pattern,
@@ -64,6 +73,11 @@ mod tests {
             let times: Vec<_> = (0..100_000).map(|_| arrivals.draw()).collect();
             assert!(times.is_sorted());
             assert!((times[99_999].as_secs_f64() - 10.0).abs() < 0.15, "{pattern:?}");
+            for span_ms in [10, 60] {
+                let first = times.iter().filter(|time| time.as_millis() % 100 < span_ms).count() as f64;
+                let crowding = first / 1e3 / span_ms as f64;
+                assert!((crowding / pattern.crowding(span_ms as f64 / 1e3) - 1.0).abs() < 0.05, "{pattern:?}");
+            }
             let early = times.iter().filter(|time| time.as_millis() % 100 < 20).count();
             assert!((early as f64 / 1e5 - early_share).abs() < 0.01, "{pattern:?}");
         }

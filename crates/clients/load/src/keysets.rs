@@ -1,8 +1,7 @@
 //! The keysets that a run has met, numbered so that a coin names its own in four bytes.
 
 use anyhow::{Context, Result, ensure};
-use parking_lot::RwLock;
-use std::sync::Arc;
+use parking_lot::Mutex;
 use std::time::SystemTime;
 use tallow_curve::Point;
 use tallow_wallet::{Client, Keyset};
@@ -37,20 +36,24 @@ impl Known {
     }
 }
 
-/// Each keyset that has been the active one, in order.
-pub struct Keysets(RwLock<Vec<Arc<Known>>>);
+/// Each keyset that has been the active one, in order. Every thread reads this several times for each payment, so a read
+/// must write no shared memory, as taking a lock would.
+pub struct Keysets {
+    known: boxcar::Vec<Known>,
+    adding: Mutex<()>,
+}
 
 impl Keysets {
     pub fn new(first: Known) -> Self {
-        Self(RwLock::new(vec![Arc::new(first)]))
+        Self { known: boxcar::vec![first], adding: Mutex::default() }
     }
 
     pub fn active(&self) -> u32 {
-        self.0.read().len() as u32 - 1
+        self.known.count() as u32 - 1
     }
 
-    pub fn get(&self, index: u32) -> Arc<Known> {
-        Arc::clone(&self.0.read()[index as usize])
+    pub fn get(&self, index: u32) -> &Known {
+        &self.known[index as usize]
     }
 
     /// Follows a rotation. A gateway that lags and lists an earlier keyset changes nothing.
@@ -59,12 +62,12 @@ impl Keysets {
         let mut listed = client.keysets().into_result()?.into_iter();
         let active = listed.find(|info| info.active && info.unit == *unit).context("no keyset is active")?;
         let id = active.id;
-        let is_new = |known: &[Arc<Known>]| known.iter().all(|known| known.keyset.info.id != id);
-        if is_new(&self.0.read()) {
-            let fresh = Arc::new(Known::new(client.keyset(active).into_result()?, self.get(0).keys.len())?);
-            let mut known = self.0.write();
-            if is_new(&known) {
-                known.push(fresh);
+        let is_new = || self.known.iter().all(|(_, known)| known.keyset.info.id != id);
+        if is_new() {
+            let fresh = Known::new(client.keyset(active).into_result()?, self.get(0).keys.len())?;
+            let _adding = self.adding.lock();
+            if is_new() {
+                self.known.push(fresh);
             }
         }
         Ok(())

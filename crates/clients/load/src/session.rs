@@ -27,16 +27,17 @@ use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_wallet::{Client, seeded};
 use tokio::time::Instant;
 
-/// More threads than this rate needs would only wake each other's cores.
-const REQUESTS_PER_THREAD: f64 = 20_000.0;
+/// About half of what a thread can send on a busy virtual machine. More threads would only wake each other's cores.
+const REQUESTS_PER_THREAD: f64 = 12_000.0;
 /// A thread is busy for about a tenth of a second with this many TLS handshakes, and reads no reply meanwhile.
 const HANDSHAKES_PER_THREAD: usize = 400;
 /// A phone's handshake costs the generator as much as this many requests on a kept connection.
 const REQUESTS_PER_PHONE: f64 = 20.0;
 /// A thread of merchants opens this many connections in a few seconds.
 const MERCHANTS_PER_THREAD: usize = 4000;
-/// The default number of connections carries this much traffic at once.
-const IN_FLIGHT_S: f64 = 0.03;
+/// The default number of connections carries this much traffic at once. With less than a payment's wait, payments would queue
+/// in the generator, and leave the bank idle.
+const IN_FLIGHT_S: f64 = 0.06;
 /// A gateway serves each connection on one thread, so even HTTP/2 needs several.
 const CONNECTIONS_MIN: usize = 48;
 /// By default, well within the local ports that one destination allows.
@@ -106,6 +107,7 @@ impl<'a> Session<'a> {
             .filter(|storm| !storm.lose_replies)
             .map_or(0, |storm| storm.storm_connections.get().div_ceil(HANDSHAKES_PER_THREAD));
         let work = self.requests(peak_rate(phase)) * (1.0 + load.phones.share * REQUESTS_PER_PHONE);
+        let work = work * load.arrivals.crowding(0.0);
         let drivers = (work / REQUESTS_PER_THREAD).ceil() as usize;
         let drivers = drivers.max(handshakes).min(self.threads);
         let batch_payments = ((rate / drivers as f64 / 4.0) as usize).clamp(1, ARRAY_ITEMS_MAX / load.shape.width());
@@ -328,6 +330,7 @@ impl<'a> Session<'a> {
         let streams = if load.http2 { load.streams.get() } else { 1 };
         let polls = kept_rate * load.mix.polls;
         let requests = polls + (self.requests(kept_rate) - polls) / f64::from(load.batch.unwrap_or(1));
+        let requests = requests * load.arrivals.crowding(IN_FLIGHT_S);
         let enough = ((requests * kept_share * IN_FLIGHT_S) as usize).div_ceil(streams).max(CONNECTIONS_MIN);
         let gateways = self.bank.gateways.len();
         let enough = enough.clamp(gateways, gateways * CONNECTIONS_PER_GATEWAY_MAX).min(files);

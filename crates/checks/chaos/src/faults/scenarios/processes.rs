@@ -70,7 +70,8 @@ pub fn saturate(stage: &mut Stage) -> Result<()> {
     let duration = format!("--duration={}s", (stage.outage / 6).as_secs().max(2));
     let report = stage.bank.folder.join("load.json");
     let json = format!("--json={}", report.display());
-    stage.bank.command(&["load", "run", "--shape=wallet", "--rate=30000", "--audit=0", &duration, &json])?;
+    let traffic = ["load", "run", "--shape=wallet", "--rate=30000", "--connections=900", "--audit=0"];
+    stage.bank.command(&[&traffic[..], &[&duration, &json]].concat())?;
     let report: serde_json::Value = serde_json::from_slice(&std::fs::read(report)?)?;
     let p99 = report["p99_ms"].as_f64().unwrap_or(0.0);
     ensure!(p99 > 500.0, "the load built no backlog: its p99 was {p99} ms");
