@@ -140,6 +140,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)
 - [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)
 - [Our own HTTP connections](own-http.md), and [unequal gateways](unequal-gateways.md)
+- [Cheaper requests at the front](cheaper-requests.md): status queries in batches, threads and naps, and what HTTP/2 costs
 - [Batches, status queries and real traffic](real-traffic.md), and [checking locks in batches](locks-in-batches.md)
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)

@@ -18,4 +18,4 @@ has 347 MiB resident and charges 581. We then read h2 for whatever else a client
 **Cost.** A copy and a scan of each header block, and a copy of each path, on a payment's path.
 
 **Tests.** `a_body_in_small_frames_is_charged` and those beside it, in `crates/tallow/tests/operating/gateway_memory.rs`.
-`an_ordinary_client_is_not_charged_for_its_age`, in `crates/server/http/tests/session.rs`, is the other side.
+`an_ordinary_client_is_not_charged_for_its_age`, in `crates/server/http/src/http2/tables.rs`, is the other side.

@@ -15,4 +15,4 @@ That left the script's merchants at 155 MiB. Their paths are in Huffman's code, 
 
 **Cost.** Up to 3 KiB for a connection that indexes much.
 
-**Test.** `an_ordinary_client_is_not_charged_for_its_age`, in `crates/server/http/tests/session.rs`.
+**Test.** `a_client_that_indexes_every_header_is_charged_only_for_what_the_table_still_has`, in `crates/server/http/src/http2/tables.rs`.

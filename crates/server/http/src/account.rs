@@ -1,6 +1,7 @@
 //! What a thread knows of one connection or HTTP/2 stream: whose it is, what it holds and what it is doing.
 
 use crate::eviction::Use;
+use crate::http2::STREAM_BYTES;
 use crate::lines::{Line, Waiter};
 use crate::meter::Meter;
 use std::time::{Duration, Instant};
@@ -8,7 +9,7 @@ use tallow_gateway::{Caller, Credits, Holding};
 
 /// What a client holds is weighed against its credit, in these units. One without any counts as having one.
 const CREDIT_UNIT: u64 = 2 << 10;
-/// An HTTP/2 session may hold this much before that counts against its connection. A table and one frame take less.
+/// HTTP/2's tables may have this much that no request needs before that counts against their connection.
 const SPARE_BYTES_MAX: usize = 32 << 10;
 /// No wallet sends a head this long.
 const HEAD_BYTES_LONG: usize = 8 << 10;
@@ -30,11 +31,12 @@ pub(crate) struct Account {
     pub(crate) is_closing: bool,
     /// Memory that it keeps for life, besides what the meter estimates.
     pub(crate) kept_bytes: usize,
-    /// What its HTTP/2 session holds: the table of headers, and any unfinished frame or header block.
+    /// What the HTTP/2 library's tables have grown by.
     pub(crate) table_bytes: usize,
     /// The memory of its own request or response, or of its queued notices.
     pub(crate) request_bytes: usize,
-    /// The memory of the HTTP/2 frames that wait to be written.
+    /// The ends of responses that the HTTP/2 library still holds, and their memory.
+    pub(crate) unsent: u32,
     pub(crate) unsent_bytes: usize,
     pub(crate) meter: Meter,
 }
@@ -66,6 +68,7 @@ impl Account {
             kept_bytes,
             table_bytes: 0,
             request_bytes: 0,
+            unsent: 0,
             unsent_bytes: 0,
             meter: Meter::default(),
         }
@@ -73,8 +76,8 @@ impl Account {
 
     /// What it is charged. A connection counts as at least `least`, its share of the limit on open files.
     pub(crate) fn bytes(&self, least: usize) -> usize {
-        let buffer_bytes = self.table_bytes + self.unsent_bytes + self.meter.buffer_bytes();
-        let bytes = self.kept_bytes + self.request_bytes + buffer_bytes;
+        let library_bytes = self.table_bytes + self.unsent_bytes + self.meter.buffer_bytes();
+        let bytes = self.kept_bytes + self.request_bytes + library_bytes;
         if self.kind == Kind::Stream { bytes } else { bytes.max(least) }
     }
 
@@ -118,7 +121,8 @@ impl Account {
         let (age, is_midway) = (rules.now.saturating_duration_since(self.since), self.is_midway());
         let has_credit = rules.credits.has_credit(self.caller);
         // Only a first request and a wait for the bank end by themselves. A client can keep anything else up for nothing.
-        let is_lean = self.table_bytes <= SPARE_BYTES_MAX || self.kind == Kind::Proxy;
+        let needed_bytes = SPARE_BYTES_MAX + 2 * self.requests as usize * STREAM_BYTES;
+        let is_lean = self.table_bytes <= needed_bytes || self.kind == Kind::Proxy;
         let is_first_or_waiting = self.at_bank > 0 || !self.is_served && self.kind != Kind::Stream;
         let busy = if is_lean && is_first_or_waiting { Use::Active } else { Use::Kept };
         let idle = if rules.credits.is_regular(self.caller) { Use::Regular } else { Use::Idle };

@@ -15,7 +15,7 @@ use tallow_runtime::{Gather, Pace};
 use tokio::io::{AsyncRead, AsyncWrite};
 
 /// What a connection holds before its buffers grow, with room for one record of TLS.
-const CONNECTION_BYTES: usize = 30 << 10;
+const HTTP1_BYTES: usize = 30 << 10;
 
 /// It is counted as open until this is dropped.
 pub(crate) struct Connection {
@@ -33,8 +33,8 @@ pub(crate) fn start(worker: &Rc<Worker>, Accepted { socket, address, place }: Ac
     });
     let (caller, is_proxy) = (worker.callers.direct(address, number), worker.callers.is_proxy(address));
     let connection = Connection { worker: worker.clone(), caller, is_proxy, _place: place };
-    let account = Account::new(caller, Kind::Newcomer, CONNECTION_BYTES, std::time::Instant::now());
-    worker.tasks.spawn(account, async move { connection.serve(socket).await });
+    let account = Account::new(caller, Kind::Newcomer, HTTP1_BYTES, std::time::Instant::now());
+    worker.tasks.spawn(account, None, async move { connection.serve(socket).await });
 }
 
 impl Drop for Connection {

@@ -14,8 +14,8 @@ pub(crate) const CLIENT_VERSION: &str = "client-version";
 pub(crate) const FORWARDED_FOR: &str = "x-forwarded-for";
 /// The longest head over HTTP/2.
 pub(crate) const HEADER_BYTES_MAX: usize = 16 << 10;
-/// What a request holds besides its body and its response: its task, and the state of its stream.
-const REQUEST_BYTES: usize = 4 << 10;
+/// What a request holds besides its body and its response: the state of its stream, here and in the libraries.
+pub(crate) const REQUEST_BYTES: usize = 4 << 10;
 
 /// What the gateway needs of a request's head.
 pub struct Head {
@@ -62,12 +62,8 @@ pub(crate) fn held_bytes(body_bytes: usize) -> usize {
 
 /// Charges the task that is taking a step for its body so far. Memory is charged as bytes arrive, not as they are promised.
 pub(crate) fn note_body_bytes(tasks: &Tasks, bytes: usize) {
-    tasks.own(|account| account.request_bytes = unfinished_bytes(bytes));
-}
-
-/// What a request holds before the gateway has it. Its path may be as long as its head.
-pub(crate) fn unfinished_bytes(body_bytes: usize) -> usize {
-    REQUEST_BYTES + HEADER_BYTES_MAX + body_bytes
+    // The request's path may be as long as its head.
+    tasks.own(|account| account.request_bytes = REQUEST_BYTES + HEADER_BYTES_MAX + bytes);
 }
 
 /// Reads a body within the limit on time, or else gives the response to its request.

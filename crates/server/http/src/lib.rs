@@ -36,7 +36,6 @@ mod worker;
 pub use exchange::{BodyError, Head};
 pub use handover::Handover;
 pub use http1::{HeadError, Http1Head, Parser};
-pub use http2::{Event, Headers, Http2Head, Session, Upload};
 pub use limits::Limits;
 pub use server::{Config, serve, serve_with};
 pub use tls::{Tls, TlsError};

@@ -1,4 +1,4 @@
-//! Estimates the buffers that the TLS and WebSocket libraries keep for one connection.
+//! Estimates the buffers that the TLS, HTTP/2 and WebSocket libraries keep for one connection.
 //!
 //! The libraries do not say how large their buffers are, and most never shrink them. But a buffer grows only with what passes
 //! through the socket: the most that was read before it made a whole request, and the most that waited to be written.

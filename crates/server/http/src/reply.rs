@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tallow_cashu::treasury::SIGNATURE_HEADER;
 use tallow_gateway::Response;
 
-/// A longer body is written in pieces, so that the TLS library holds little of it and it can still be evicted.
+/// A longer body is written in pieces, so that the libraries hold little of it and it can still be evicted.
 pub(crate) const CHUNK_BYTES_MAX: usize = 16 << 10;
 const RETRY_AFTER_SECONDS_MAX: u16 = 5;
 
@@ -53,10 +53,6 @@ impl Reply {
 
     pub(crate) fn body(&self) -> Option<&Bytes> {
         if let Self::Json(response) = self { Some(&response.body) } else { None }
-    }
-
-    pub(crate) fn take_body(&mut self) -> Option<Bytes> {
-        if let Self::Json(response) = self { Some(std::mem::take(&mut response.body)) } else { None }
     }
 
     /// Gives each of its headers, but for those that say where it ends.

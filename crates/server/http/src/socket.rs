@@ -59,9 +59,9 @@ impl Drop for Open<'_> {
 pub(crate) async fn serve(worker: &Worker, id: SocketId, stream: &mut dyn Stream, unread: Vec<u8>) {
     let (tasks, limit) = (&worker.tasks, Some(SOCKET_MESSAGE_BYTES_MAX));
     let config = WebSocketConfig::default().read_buffer_size(4096).max_message_size(limit).max_frame_size(limit);
-    let read = &RefCell::<Frames<Messages>>::default();
+    let (read, written) = (&RefCell::<Frames<Messages>>::default(), &RefCell::<Frames<()>>::default());
     read.borrow_mut().follow(&unread);
-    let followed = Followed { stream, read };
+    let followed = Followed { stream, read, written };
     let mut socket = WebSocketStream::from_partially_read(followed, unread, Role::Server, Some(config)).await;
     let (sender, mut outgoing) = unbounded_channel();
     let _open = Open(worker, id);

@@ -33,6 +33,8 @@ type Work = Pin<Box<dyn Future<Output = ()>>>;
 
 struct Task {
     account: Account,
+    /// The connection of a stream.
+    parent: Option<TaskId>,
     /// It is taken out during a step.
     work: Option<(Work, Waker)>,
     spot: Option<Spot>,
@@ -137,28 +139,15 @@ impl Tasks {
         self.lines.borrow().has_room_at_door()
     }
 
-    /// Adds a connection or a stream.
-    pub(crate) fn spawn(&self, account: Account, work: impl Future<Output = ()> + 'static) -> TaskId {
-        // The time of a round bounds all steps together, so Tokio's budget for one task must not cut them short.
-        let work = Box::pin(tokio::task::unconstrained(work));
-        self.insert(account, work, |id| Arc::new(TaskWaker(id, self.woken.clone())).into())
-    }
-
-    /// Adds a task that uses nothing of Tokio's. Only [`Self::wake`] and its response wake it.
-    pub(crate) fn spawn_without_waker(&self, account: Account, work: impl Future<Output = ()> + 'static) -> TaskId {
-        self.insert(account, Box::pin(work), |_| Waker::noop().clone())
-    }
-
-    fn insert(&self, account: Account, work: Work, waker: impl FnOnce(TaskId) -> Waker) -> TaskId {
+    /// Adds a connection, or a stream of the connection `parent`.
+    pub(crate) fn spawn(&self, account: Account, parent: Option<TaskId>, work: impl Future<Output = ()> + 'static) {
         self.bytes.update(|bytes| bytes + account.bytes(self.connection_bytes_min));
-        let task = |id| Task { account, work: Some((work, waker(id))), spot: None, will_write: false, response: None };
-        let id = self.tasks.borrow_mut().insert_with_key(task);
-        self.wake(id);
-        id
-    }
-
-    /// Gives a task a step, when its turn comes.
-    pub(crate) fn wake(&self, id: TaskId) {
+        // The time of a round bounds all steps together, so Tokio's budget for one task must not cut them short.
+        let work: Work = Box::pin(tokio::task::unconstrained(work));
+        let id = self.tasks.borrow_mut().insert_with_key(|id| {
+            let waker = Arc::new(TaskWaker(id, self.woken.clone())).into();
+            Task { account, parent, work: Some((work, waker)), spot: None, will_write: false, response: None }
+        });
         self.woken.push(id);
     }
 
@@ -362,7 +351,11 @@ impl Tasks {
     /// Returns who is to be charged for the step, and how much.
     fn step(&self, id: TaskId, (mut work, waker): (Work, Waker)) -> Option<(Caller, usize)> {
         self.current.set(id);
-        if work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
+        let is_orphan = {
+            let tasks = self.tasks.borrow();
+            tasks[id].parent.is_some_and(|parent| !tasks.contains_key(parent))
+        };
+        if is_orphan || work.as_mut().poll(&mut Context::from_waker(&waker)).is_ready() {
             drop(work);
             self.end(id);
             return None;
@@ -389,7 +382,7 @@ mod tests {
     #[test]
     fn a_stream_whose_client_loses_its_credit_meanwhile_loses_its_turn() {
         let (tasks, caller, mut credits) = (Tasks::new(Limits::default()), Caller::default(), Credits::default());
-        tasks.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), async {});
+        tasks.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async {});
         tasks.line_up(&credits);
         credits.charge(caller, usize::MAX);
         let (line, id) = tasks.lines.borrow_mut().pop(Line::Front).unwrap();
@@ -412,9 +405,9 @@ mod tests {
         for (caller, requests) in crowd.chain([(client, 1)]) {
             let (thread, served) = (tasks.clone(), served.clone());
             let opened = Instant::now() + if caller == client { Duration::ZERO } else { lead };
-            tasks.spawn(Account::new(caller, kind, 0, opened), async move {
+            tasks.spawn(Account::new(caller, kind, 0, opened), None, async move {
                 for served in std::iter::repeat_n(served, requests) {
-                    thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), async move {
+                    thread.spawn(Account::new(caller, Kind::Stream, 0, Instant::now()), None, async move {
                         std::thread::sleep(time);
                         served.borrow_mut().push(caller);
                     });

@@ -1,5 +1,5 @@
-//! What a gateway charges its clients, against what its process holds. Each test sends HTTP/2 frames that a server could
-//! be tempted to keep.
+//! What a gateway charges its clients, against what its process holds. The charges are estimates of libraries' insides, so
+//! a new version of one can make them wrong.
 
 use crate::bank::{Bank, PATIENCE, page};
 use std::io::{Read, Write};

@@ -1,133 +1,81 @@
-//! HTTP/2 on one connection. A [`Session`] has the protocol's state, and each stream is a task of the thread, so that it takes
-//! its own turns and can be evicted by itself.
+//! HTTP/2 on one connection. The `h2` library has the protocol's state, and each stream is a task of the thread, so that it
+//! takes its own turns and can be evicted by itself.
 
-mod fields;
-mod frame;
 mod hpack;
-mod huffman;
-mod session;
 mod stream;
+mod tables;
 
-pub use fields::Http2Head;
-pub use hpack::Headers;
-pub use session::{Event, Session, Upload};
+pub(crate) use tables::STREAM_BYTES;
 
 use crate::account::{Account, Kind};
 use crate::connection::{Connection, Stream};
-use crate::exchange;
+use crate::exchange::{FORWARDED_FOR, HEADER_BYTES_MAX, REQUEST_BYTES};
+use crate::frames::Followed;
 use crate::reply::CHUNK_BYTES_MAX;
-use std::cell::RefCell;
+use h2::RecvStream;
+use h2::server::{Builder, SendResponse};
+use http::HeaderValue;
 use std::future::poll_fn;
-use std::io;
-use std::mem::MaybeUninit;
-use std::pin::Pin;
-use std::rc::Rc;
-use std::task::{Context, Poll, ready};
-use stream::Shared;
+use std::pin::pin;
+use std::task::{Poll, ready};
+use stream::Chunk;
+use tables::{STREAMS_MAX, Tables, Traffic};
 use tallow_runtime::Gather;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
 
-const READ_BYTES: usize = 16 << 10;
-/// A step ends once it has written this much, so that one client's long responses do not keep the thread.
-const STEP_WRITE_BYTES: usize = 256 << 10;
+/// What a connection holds before its buffers grow, as measured over TLS.
+const CONNECTION_BYTES: usize = 48 << 10;
+/// How much of its requests a client may send before we have taken them.
+const WINDOW_BYTES: u32 = 1 << 20;
 
 /// Answers a connection's requests.
-pub(crate) async fn serve<'a>(connection: &'a Connection, stream: Gather<&'a mut dyn Stream>) {
-    let worker = connection.worker.clone();
-    let shared = Rc::new(Shared { connection: worker.tasks.current(), worker, session: RefCell::default() });
-    let mut client = Client { connection, stream, shared };
-    if poll_fn(|cx| client.step(cx)).await.is_ok() {
-        _ = client.stream.shutdown().await;
-    }
+pub(crate) async fn serve(connection: &Connection, stream: Gather<&mut dyn Stream>) {
+    let tasks = &connection.worker.tasks;
+    tasks.own(|account| account.kept_bytes = CONNECTION_BYTES);
+    let (traffic, mut tables) = (Traffic::new(), Tables::new(tasks.now()));
+    let followed = Followed { stream: stream.clone(), read: &traffic.read, written: &traffic.written };
+    let mut accepting = pin!(accept(connection, followed));
+    let step = poll_fn(|cx| {
+        let has_ended = accepting.as_mut().poll(cx).is_ready() || matches!(stream.poll_send(cx), Poll::Ready(Err(_)));
+        tasks.own(|it| it.table_bytes = tables.end_step(&traffic, (it.requests + it.unsent) as usize, tasks.now()));
+        if has_ended { Poll::Ready(()) } else { Poll::Pending }
+    });
+    step.await;
 }
 
-/// One connection. Its streams end when this is dropped.
-struct Client<'a> {
-    connection: &'a Connection,
-    stream: Gather<&'a mut dyn Stream>,
-    shared: Rc<Shared>,
+/// Starts a task for each stream, until the connection ends.
+async fn accept(connection: &Connection, stream: impl Stream) -> Result<(), h2::Error> {
+    let mut session = Builder::new()
+        .initial_window_size(WINDOW_BYTES)
+        .initial_connection_window_size(WINDOW_BYTES)
+        .max_send_buffer_size(CHUNK_BYTES_MAX)
+        .max_concurrent_streams(STREAMS_MAX)
+        .max_header_list_size(HEADER_BYTES_MAX as u32)
+        // A proxy withdraws a stream for each of its clients that gives up, which in a storm is thousands.
+        .max_pending_accept_reset_streams(STREAMS_MAX as usize)
+        // An evicted stream may draw such resets, and they must not end a proxy's connection. They are charged instead.
+        .max_local_error_reset_streams(None)
+        .handshake(stream)
+        .await?;
+    let mut is_closing = false;
+    let step = poll_fn(|cx| {
+        if !is_closing && connection.worker.tasks.peek(|account| account.is_closing) {
+            // Requests that the client has sent by the time that it hears of this are still answered.
+            session.graceful_shutdown();
+            is_closing = true;
+        }
+        while let Some((request, respond)) = ready!(session.poll_accept(cx)).transpose()? {
+            start(connection, request, respond);
+        }
+        Poll::Ready(Ok(()))
+    });
+    step.await
 }
 
-impl Drop for Client<'_> {
-    fn drop(&mut self) {
-        let owners = self.shared.session.borrow_mut().take_owners();
-        owners.into_iter().for_each(|task| self.shared.worker.tasks.end(task));
-    }
-}
-
-impl Client<'_> {
-    /// Reads and writes what it can. It is ready once the connection is to be closed.
-    fn step(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        if self.connection.worker.tasks.peek(|account| account.is_closing) {
-            self.shared.session.borrow_mut().close();
-        }
-        let exchanged = self.exchange(cx)?;
-        _ = self.stream.poll_send(cx)?;
-        let mut session = self.shared.session.borrow_mut();
-        session.end_step();
-        let bytes = (session.bytes(), session.output_bytes());
-        self.connection.worker.tasks.own(|account| (account.table_bytes, account.unsent_bytes) = bytes);
-        exchanged.map(Ok)
-    }
-
-    /// Nothing is read while there is output that the client does not take, since each frame can add to that.
-    fn exchange(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
-        let (mut space, mut written) = ([MaybeUninit::uninit(); READ_BYTES], 0);
-        loop {
-            let flushed = self.poll_write(&mut written, cx);
-            self.handle_events();
-            ready!(flushed)?;
-            if self.shared.session.borrow().is_over() {
-                return Poll::Ready(Ok(()));
-            }
-            let mut buffer = ReadBuf::uninit(&mut space);
-            ready!(Pin::new(&mut self.stream).poll_read(cx, &mut buffer))?;
-            if buffer.filled().is_empty() {
-                return Poll::Ready(Ok(()));
-            }
-            self.shared.session.borrow_mut().receive(buffer.filled());
-        }
-    }
-
-    /// Hands over the session's output, or as much as is one step's share.
-    fn poll_write(&mut self, written: &mut usize, cx: &mut Context) -> Poll<io::Result<()>> {
-        let mut session = self.shared.session.borrow_mut();
-        while let Some(piece) = session.output().chunks(CHUNK_BYTES_MAX).next() {
-            if *written >= STEP_WRITE_BYTES {
-                cx.waker().wake_by_ref();
-                break;
-            }
-            let count = ready!(Pin::new(&mut self.stream).poll_write(cx, piece))?;
-            session.note_written(count);
-            *written += count;
-        }
-        if session.is_over() && session.output_bytes() > 0 { Poll::Pending } else { Poll::Ready(Ok(())) }
-    }
-
-    fn handle_events(&self) {
-        let Shared { worker, session, .. } = &*self.shared;
-        // A task that ends uses the session, so that is not borrowed between events.
-        while let Some(event) = { session.borrow_mut().poll_event() } {
-            match event {
-                Event::Opened(id, head) => self.start(id, head),
-                Event::Grew(task, Upload { bytes, is_over }) => {
-                    worker.tasks.update(task, |account| account.request_bytes = exchange::unfinished_bytes(bytes));
-                    is_over.then(|| worker.tasks.wake(task));
-                }
-                Event::Closed(task) => worker.tasks.end(task),
-            }
-        }
-    }
-
-    fn start(&self, id: u32, Http2Head { head, forwarded_for }: Http2Head) {
-        let tasks = &self.connection.worker.tasks;
-        self.shared.session.borrow_mut().adopt(id, |upload| {
-            let caller = self.connection.caller_of([&forwarded_for[..]].into_iter());
-            let mut account = Account::new(caller, Kind::Stream, 0, tasks.now());
-            (account.requests, account.request_bytes) = (1, exchange::unfinished_bytes(upload.bytes));
-            let work = stream::serve(self.shared.clone(), id, head);
-            // Only a body that is late needs a timer.
-            if upload.is_over { tasks.spawn_without_waker(account, work) } else { tasks.spawn(account, work) }
-        });
-    }
+fn start(connection: &Connection, request: http::Request<RecvStream>, respond: SendResponse<Chunk>) {
+    let tasks = &connection.worker.tasks;
+    let lines = std::iter::once_with(|| request.headers().get_all(FORWARDED_FOR)).flatten();
+    let mut account =
+        Account::new(connection.caller_of(lines.map(HeaderValue::as_bytes)), Kind::Stream, 0, tasks.now());
+    (account.requests, account.request_bytes) = (1, REQUEST_BYTES + HEADER_BYTES_MAX);
+    tasks.spawn(account, Some(tasks.current()), stream::serve(connection.worker.clone(), request, respond));
 }

@@ -1,86 +1,46 @@
 //! One HTTP/2 request and its response.
 
-use super::hpack::Headers;
-use super::session::Session;
-use crate::exchange::{self, BodyError, Head, InProgress};
-use crate::reply::Reply;
+use crate::exchange::{self, BodyError, CLIENT_VERSION, Head, InProgress, REQUEST_BYTES, held_bytes};
+use crate::reply::{CHUNK_BYTES_MAX, Reply};
 use crate::socket;
-use crate::tasks::TaskId;
+use crate::tasks::{TaskId, Tasks};
 use crate::worker::Worker;
-use http::Method;
-use std::cell::RefCell;
-use std::future::{pending, poll_fn};
+use bytes::{Buf, Bytes};
+use h2::RecvStream;
+use h2::server::SendResponse;
+use http::header::CONTENT_LENGTH;
+use http::{HeaderName, Method};
+use std::future::poll_fn;
 use std::rc::Rc;
 use std::task::Poll;
+use tallow_cashu::limits::BODY_BYTES_MAX;
 
-/// What a connection shares with its streams. The connection's task wakes theirs, and ends one that the client resets.
-pub(super) struct Shared {
-    pub(super) worker: Rc<Worker>,
-    pub(super) connection: TaskId,
-    pub(super) session: RefCell<Session<TaskId>>,
-}
-
-/// A stream, which is reset if it is dropped before its end.
-struct Stream {
-    shared: Rc<Shared>,
-    id: u32,
-    is_over: bool,
-}
-
-impl Drop for Stream {
-    fn drop(&mut self) {
-        if !self.is_over {
-            self.write(|session| session.cancel(self.id));
-        }
-    }
-}
-
-impl Stream {
-    /// Has the connection send what `change` adds to the session's output, and charges it for that meanwhile.
-    fn write<R>(&self, change: impl FnOnce(&mut Session<TaskId>) -> R) -> R {
-        let (Shared { worker, connection, .. }, mut session) = (&*self.shared, self.shared.session.borrow_mut());
-        let (before, result) = (session.output_bytes(), change(&mut session));
-        if session.output_bytes() != before {
-            worker.tasks.update(*connection, |account| account.unsent_bytes = session.output_bytes());
-            // A connection that has output already is about to write, or waits until it can.
-            (before == 0).then(|| worker.tasks.wake_to_write(*connection));
-        }
-        result
-    }
-
-    async fn body(&self) -> Result<Vec<u8>, BodyError> {
-        poll_fn(|_| self.shared.session.borrow_mut().take_body(self.id).map_or(Poll::Pending, Poll::Ready)).await
-    }
-
-    fn respond(&mut self, reply: Reply, has_body: bool) {
-        let (status, length) = (reply.status().as_u16(), reply.body().map(|body| body.len()));
-        let (mut reply, worker) = (reply, &self.shared.worker);
-        let body = reply.take_body().filter(|_| has_body).unwrap_or_default();
-        let add_headers = |headers: &mut Headers| {
-            reply.headers(worker, |name, value| headers.add(name.as_str(), value.as_bytes()));
-            // The end of the stream is that of the body, so only a response to HEAD needs to state its length.
-            if let Some(length) = length.filter(|_| !has_body) {
-                headers.add("content-length", itoa::Buffer::new().format(length).as_bytes());
-            }
-        };
-        self.is_over = self.write(|session| session.respond(self.id, status, add_headers, body));
-    }
-}
-
-/// Answers a request.
-pub(super) fn serve(shared: Rc<Shared>, id: u32, mut head: Head) -> impl Future<Output = ()> {
-    let mut progress = InProgress::begin(&shared.worker.tasks, shared.connection);
-    let mut stream = Stream { shared, id, is_over: false };
+/// Answers a request of the connection that is taking a step. To drop the future resets the stream.
+pub(super) fn serve(
+    worker: Rc<Worker>,
+    request: http::Request<RecvStream>,
+    mut respond: SendResponse<Chunk>,
+) -> impl Future<Output = ()> {
+    let (connection, (parts, body)) = (worker.tasks.current(), request.into_parts());
+    let mut progress = InProgress::begin(&worker.tasks, connection);
+    // The rest of the head is dropped now. Compressed headers can take far more memory than they took on the wire.
+    let has_client_version = parts.headers.contains_key(const { HeaderName::from_static(CLIENT_VERSION) });
+    let asks_for_bank = parts.uri.query() == Some(tallow_gateway::BANK_QUERY);
+    let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version, asks_for_bank };
+    let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
     async move {
-        let worker = &stream.shared.worker;
+        let tasks = &worker.tasks;
         let reply = if head.is_for_gateway() {
-            let whole = stream.shared.session.borrow_mut().take_body(id);
-            let body = match whole {
-                Some(body) => body.map_err(Into::into),
-                None => Box::pin(exchange::in_body_time(worker, stream.body())).await,
-            };
-            Reply::Json(match body.and_then(|body| progress.submit(worker, &mut head, &body)) {
-                Ok(mut held) => poll_fn(|_| held.take_response().map_or(Poll::Pending, Poll::Ready)).await,
+            let read = exchange::in_body_time(&worker, read_body(tasks, body, length)).await;
+            Reply::Json(match read.and_then(|body| progress.submit(&worker, &mut head, &body)) {
+                Ok(mut held) => {
+                    let answered = poll_fn(|cx| match held.take_response() {
+                        None => respond.poll_reset(cx).map(|_| None),
+                        response => Poll::Ready(response),
+                    });
+                    let Some(response) = answered.await else { return };
+                    response
+                }
                 Err(response) => response,
             })
         } else if head.method == Method::OPTIONS {
@@ -90,10 +50,109 @@ pub(super) fn serve(shared: Rc<Shared>, id: u32, mut head: Head) -> impl Future<
             Reply::Json(socket::refusal(505))
         };
         progress.note_reply(&reply);
-        stream.respond(reply, head.method != Method::HEAD);
-        if !stream.is_over {
-            // The task stays, and is charged for the response, until the connection has sent the last of that.
-            pending().await
+        tasks.wake_to_write(connection);
+        write(&worker, connection, &mut respond, &reply, head.method != Method::HEAD).await;
+    }
+}
+
+/// Reads a body whose head may have stated its `length`, and frees any trailers.
+async fn read_body(tasks: &Tasks, mut body: RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
+    if length > Some(BODY_BYTES_MAX) {
+        return Err(BodyError::TooLarge);
+    }
+    let mut whole = Vec::new();
+    while let Some(data) = body.data().await {
+        let data = data.map_err(|_| BodyError::Broken)?;
+        body.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
+        if whole.len() + data.len() > BODY_BYTES_MAX {
+            return Err(BodyError::TooLarge);
         }
+        if whole.is_empty() && body.is_end_stream() {
+            return Ok(data);
+        }
+        whole.extend_from_slice(&data);
+        exchange::note_body_bytes(tasks, whole.capacity());
+    }
+    Ok(whole.into())
+}
+
+/// Hands a response to the library, as fast as the client takes it. It gives `None` if the stream has been reset.
+async fn write(
+    worker: &Worker,
+    connection: TaskId,
+    respond: &mut SendResponse<Chunk>,
+    reply: &Reply,
+    has_body: bool,
+) -> Option<()> {
+    let body = reply.body().filter(|body| has_body && !body.is_empty());
+    let mut stream = respond.send_response(encode(worker, reply, has_body), body.is_none()).ok()?;
+    let Some(body) = body else { return Some(()) };
+    let mut pieces = body.chunks(CHUNK_BYTES_MAX);
+    while let Some(piece) = pieces.next() {
+        // A short body takes less memory in the library than its task would while it waited.
+        if body.len() > REQUEST_BYTES {
+            stream.reserve_capacity(1);
+            while stream.capacity() == 0 {
+                poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+            }
+        }
+        // A slice would keep the whole body alive.
+        let bytes = if piece.len() < body.len() { Bytes::copy_from_slice(piece) } else { body.clone() };
+        let is_last = pieces.len() == 0;
+        let _unsent = is_last.then(|| Unsent::charge(&worker.tasks, connection, body.len().min(CHUNK_BYTES_MAX)));
+        stream.send_data(Chunk { bytes, _unsent }, is_last).ok()?;
+    }
+    Some(())
+}
+
+fn encode(worker: &Worker, reply: &Reply, has_body: bool) -> http::Response<()> {
+    let mut head = http::Response::new(());
+    *head.status_mut() = reply.status();
+    let headers = head.headers_mut();
+    reply.headers(worker, |name, value| _ = headers.insert(name, value.clone()));
+    // The end of the stream is that of the body, so only a response to HEAD needs to state its length.
+    reply.body().filter(|_| !has_body).inspect(|body| _ = headers.insert(CONTENT_LENGTH, body.len().into()));
+    head
+}
+
+/// A piece of a response's body.
+pub(super) struct Chunk {
+    bytes: Bytes,
+    _unsent: Option<Unsent>,
+}
+
+impl Buf for Chunk {
+    fn remaining(&self) -> usize {
+        self.bytes.len()
+    }
+
+    fn chunk(&self) -> &[u8] {
+        &self.bytes
+    }
+
+    fn advance(&mut self, count: usize) {
+        self.bytes.advance(count);
+    }
+}
+
+/// Charges the end of a response to its connection, since the library may hold that after the stream's task has ended.
+struct Unsent {
+    tasks: Rc<Tasks>,
+    connection: TaskId,
+    bytes: usize,
+}
+
+impl Unsent {
+    fn charge(tasks: &Rc<Tasks>, connection: TaskId, length: usize) -> Self {
+        let bytes = held_bytes(length);
+        tasks.update(connection, |it| (it.unsent, it.unsent_bytes) = (it.unsent + 1, it.unsent_bytes + bytes));
+        Self { tasks: tasks.clone(), connection, bytes }
+    }
+}
+
+impl Drop for Unsent {
+    fn drop(&mut self) {
+        let Self { tasks, connection, bytes } = self;
+        tasks.update(*connection, |it| (it.unsent, it.unsent_bytes) = (it.unsent - 1, it.unsent_bytes - *bytes));
     }
 }

@@ -5,6 +5,7 @@ mod bad_requests;
 mod between_requests;
 mod crowd;
 mod full_thread;
+mod h2_library;
 mod largest_holder;
 mod sound_requests;
 
