@@ -59,6 +59,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Serving reads under overload](serving-reads.md)
 - [The locator: status that does not search every epoch](locator.md)
 - [One cure for a store that is new, old, empty or damaged](rebuilding-a-store.md)
+- [Stores that restore their copies](healing-stores.md)
 - [Moving ranges, and procedures that keep no state](range-moves.md)
 - [Recounting a bank that does not stop](audit-and-digests.md)
 
