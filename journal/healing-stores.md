@@ -43,6 +43,10 @@ The healing itself was small. The work was in the commands that assumed that the
 - `apply` in mid-healing would have called the move off, since the plan gives the spare nothing.
 - `rotate seed` waited for every signer, and `upgrade` allowed silent nodes in one zone only. Either would have made a stopped spare a fault.
 
+One rule was wrong at first. A store could take over once its heartbeat had reached the view's version, which was meant to show that it knew
+the placement. But epochs change the view too. One seed in 260 had epochs of a second or two that turned just after each heartbeat, and the
+move never ended. The leader now notes where the placement itself last changed.
+
 ## Figures
 
 FIGURES

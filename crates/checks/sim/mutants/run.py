@@ -26,6 +26,7 @@ OPTIONS = {
     "archive.toml": ["--archive"],
     "at_risk.toml": ["--at-risk"],
     "deputy.toml": ["--spread"],
+    "healing.toml": ["--heal"],
     "market.toml": ["--market"],
 }
 FAILURE = re.compile(r"^seed (\d+) failed at \S+: (\w+):", re.MULTILINE)

@@ -20,7 +20,9 @@ use room::Capacities;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::healing::{HEARD_FOR, Healing, Heartbeat, Outlook};
-use tallow_protocol::{Attribution, Command, Member, Metrics, NodeId, Placement, Position, Range, Role, View, Zone};
+use tallow_protocol::{
+    Attribution, Command, Edition, Member, Metrics, NodeId, Placement, Position, Range, Role, View, Zone,
+};
 
 /// How often it looks at the stores.
 const PERIOD: Duration = Duration::from_millis(200);
@@ -35,6 +37,8 @@ pub(crate) struct Healer {
     /// For how long each store has been on its way to being lost.
     silences: BTreeMap<NodeId, Duration>,
     looked_at: Duration,
+    /// The committed placement, and the first view in which we saw it. Epochs change the view too, so its version will not do.
+    placed: Option<(Placement, Edition)>,
     /// The commit position at the last two readings, the older first, and when the next is due.
     committed: ([Position; 2], Duration),
 }
@@ -51,7 +55,14 @@ struct Heard {
 impl Healer {
     pub fn new(heal_after: Option<Duration>) -> Self {
         let committed = ([Position::MAX; 2], Duration::ZERO);
-        Self { heal_after, heard: BTreeMap::new(), silences: BTreeMap::new(), looked_at: Duration::ZERO, committed }
+        Self {
+            heal_after,
+            heard: BTreeMap::new(),
+            silences: BTreeMap::new(),
+            looked_at: Duration::ZERO,
+            placed: None,
+            committed,
+        }
     }
 
     pub fn hear(&mut self, store: NodeId, heartbeat: Heartbeat, now: Duration) {
@@ -72,6 +83,8 @@ impl Healer {
         {
             self.committed = ([newer, committed], now + LAG_MAX);
         }
+        self.placed.take_if(|(placement, since)| *placement != view.placement || since.generation != view.generation);
+        self.placed.get_or_insert_with(|| (view.placement.clone(), view.edition()));
         self.heard.retain(|_, heard| now < heard.at + HEARD_FOR);
         // A sequencer that was paused has witnessed nothing, and may not have read the latest heartbeats yet.
         let before = std::mem::take(&mut self.silences);
@@ -97,9 +110,10 @@ impl Healer {
     /// Makes replicas of the incoming stores that have copied their ranges and caught up.
     fn cut_over(&self, view: &View) -> Option<(Placement, String)> {
         // A store that has not reached the placement may hold the range from an earlier time, and be about to drop it.
+        let (_, placed) = self.placed.as_ref().filter(|(placement, _)| *placement == view.placement)?;
         let holds = |store: NodeId, range: &Range| {
             self.current(store, view).is_some_and(|Heard { heartbeat, has_caught_up, .. }| {
-                *has_caught_up && heartbeat.position >= view.version && heartbeat.complete.covers(range.slots)
+                *has_caught_up && heartbeat.position >= placed.version && heartbeat.complete.covers(range.slots)
             })
         };
         let ready = |range: &Range| range.incoming.iter().copied().find(|store| holds(*store, range));

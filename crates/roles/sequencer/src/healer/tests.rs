@@ -177,6 +177,18 @@ fn a_store_answers_only_once_it_has_reached_the_move_and_caught_up() {
 }
 
 #[test]
+fn a_move_ends_though_the_view_changes_after_each_heartbeat() {
+    let mut bank = Bank::new(1, &[20]);
+    (bank.silent, bank.copying) = ([10].into(), [20].into());
+    bank.run(WAIT + 5);
+    let heartbeat = Heartbeat { position: bank.view.version, complete: Slots::ALL.into(), ..Heartbeat::default() };
+    bank.healer.hear(NodeId(20), heartbeat, bank.now);
+    bank.view.apply(bank.view.version + 1, &Command::Time(bank.view.time + 10));
+    bank.healer.look(&bank.view, bank.view.version, bank.now + PERIOD);
+    assert!(bank.healer.next_step(&bank.view).is_some(), "a new epoch has put the move off");
+}
+
+#[test]
 fn nothing_moves_if_healing_is_off() {
     let mut bank = Bank { healer: Healer::new(None), silent: [10].into(), ..Bank::new(1, &[20]) };
     bank.run(100 * WAIT);
