@@ -130,10 +130,11 @@ fn run<const N: usize>(healths: [Health; N], trial: Trial) -> ([usize; N], [usiz
     (each(|seen| &seen.connections), each(|seen| &seen.swaps), unanswered)
 }
 
-/// The connection has far more idle streams than the run has payments, so it cannot wait for each to fail (tail-1).
+/// The lost connection has far more idle streams than the run has payments, so they would never all fail (tail-1).
 #[test]
 fn a_lost_connection_is_dialled_again_at_once() {
-    assert_eq!(run([Health::Restarted], TRIAL), ([2], [500], 0));
+    let (connections, _, unanswered) = run([Health::Restarted, Health::Sound], Trial { connections: 2, ..TRIAL });
+    assert_eq!((connections, unanswered), ([2, 1], 0));
 }
 
 /// Each gateway is the home of 40 connections (tail-1).
