@@ -43,7 +43,9 @@ struct Seen {
 /// Refuses every swap as spent, which is a final answer that needs no keys.
 async fn answer(socket: TcpStream, health: Health, seen: Arc<Seen>, had_swap: Arc<Notify>) -> Option<()> {
     let is_doomed = seen.connections.fetch_add(1, Relaxed) == 0 && health == Health::Restarted;
-    let (mut connection, mut held) = (h2::server::handshake(socket).await.ok()?, Vec::new());
+    // On a busy machine, many requests are given up before they are read, which the library would take for an attack.
+    let handshake = h2::server::Builder::new().max_pending_accept_reset_streams(usize::MAX).handshake(socket);
+    let (mut connection, mut held) = (handshake.await.ok()?, Vec::new());
     loop {
         let (request, mut reply) = connection.accept().await.filter(|_| !is_doomed)?.ok()?;
         let is_swap = request.uri().path() == "/v1/swap";
