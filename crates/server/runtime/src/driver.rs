@@ -107,9 +107,9 @@ impl<M: Machine> Driver<M> {
                     return halt;
                 }
             };
-            // An early turn does no harm, so a timer that is running is only ever brought forward.
-            if timer.is_elapsed() || due < timer.deadline() {
-                timer.as_mut().reset(due);
+            // A timer that is only reset to a later time still wakes the thread at the earlier one.
+            if timer.is_elapsed() || due != timer.deadline() {
+                timer.set(tokio::time::sleep_until(due));
             }
             let event = tokio::select! {
                 biased;
