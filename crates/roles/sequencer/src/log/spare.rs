@@ -162,6 +162,8 @@ impl Tidy {
             file.write_at(&zeros[..(bytes - offset).min(FILL_BYTES) as usize], offset)?;
             file.sync()?;
         }
+        // Linux caches large writes in large units, and each small write and sync would then walk all blocks of its unit.
+        file.evict(0..bytes);
         Ok(())
     }
 }
