@@ -511,8 +511,40 @@ fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
             arrival.expect("the link stayed as slow as one connection");
             assert!(to.messages().into_iter().filter(|message| sent.contains(message)).eq(sent.clone()));
             assert!(signer.metric("peer_connections").await > 1.0);
+            assert_eq!(signer.metric("peer_distant_links").await, 1.0);
         });
     }
+}
+
+/// The proxy holds the handshake up as a busy peer would, and is quick from then on.
+#[test]
+fn a_near_link_whose_handshake_was_slow_is_found_to_be_near() {
+    run(async |mut bank| {
+        let (sequencer, mut settings) = (bank.start(SEQUENCER), bank.settings(bank.identity(SIGNER)));
+        let (listener, to) =
+            (tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap(), bank.member(SEQUENCER).address.clone());
+        settings.routes.insert(bank.member(SEQUENCER).name.clone(), listener.local_addr().unwrap().to_string());
+        spawn_local(async move {
+            while let Ok((mut near, _)) = listener.accept().await {
+                let mut far = tokio::net::TcpStream::connect(&to).await.unwrap();
+                [&near, &far].into_iter().for_each(|socket| socket.set_nodelay(true).unwrap());
+                spawn_local(async move {
+                    tokio::time::sleep(Duration::from_millis(30)).await;
+                    tokio::io::copy_bidirectional(&mut near, &mut far).await
+                });
+            }
+        });
+        let signer = bank.start_with(settings);
+        signer.reach_sequencer(1).await;
+        let distant = async || signer.metric("peer_distant_links").await + sequencer.metric("peer_distant_links").await;
+        let near = tokio::time::timeout(Duration::from_secs(10), async {
+            while distant().await > 0.0 {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        });
+        near.await.expect("the link still counts as distant");
+        assert_eq!(signer.metric("peer_connections").await, 1.0);
+    });
 }
 
 #[test]

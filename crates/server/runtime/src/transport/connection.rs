@@ -5,6 +5,7 @@
 //! or for longer while [everything is slow](super::patience).
 
 use super::handshake::Session;
+use super::pieces::Signal;
 use super::strands::{self, Strands};
 use super::{Arrival, Link, LinkError, Transport, dial, frame};
 use crate::Identity;
@@ -17,7 +18,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 use tallow_protocol::Peer;
 use tokio::task::JoinSet;
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 const TICK: Duration = Duration::from_millis(200);
 /// Counting ticks, not time, keeps a node that was paused from blaming its peers.
@@ -48,6 +49,7 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
         redial,
         joining: JoinSet::new(),
         must_ask: false,
+        must_probe: false,
         backlog: None,
         gap: (0, 0),
         incoming: Vec::new(),
@@ -93,6 +95,7 @@ struct Connection<'a> {
     joining: JoinSet<Result<Session, LinkError>>,
     /// If not, whether we have to ask for them.
     must_ask: bool,
+    must_probe: bool,
     /// How much has been sent since the last tick, if the strands have been full ever since.
     backlog: Option<usize>,
     /// The piece whose turn it was at the last tick, and for how many ticks others have been waiting for it.
@@ -119,6 +122,7 @@ impl Connection<'_> {
             self.strands.add(session)?;
         }
         self.link.strand_count.set(self.strands.count());
+        self.link.is_distant.set(self.strands.distance.is_distant());
         Ok(())
     }
 
@@ -145,8 +149,16 @@ impl Connection<'_> {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
         if self.must_ask {
-            ready!(self.strands.poll_send(&[], cx))?;
+            ready!(self.strands.poll_signal(Signal::More, cx))?;
             self.must_ask = false;
+        }
+        if self.must_probe {
+            ready!(self.strands.poll_signal(Signal::Probe, cx))?;
+            self.must_probe = false;
+        }
+        if self.strands.order.is_probed {
+            ready!(self.strands.poll_signal(Signal::Echo, cx))?;
+            self.strands.order.is_probed = false;
         }
         loop {
             if self.outgoing.is_empty()
@@ -174,7 +186,7 @@ impl Connection<'_> {
     }
 
     fn read(&mut self, cx: &mut Context) -> Result<(), LinkError> {
-        let count = self.strands.count();
+        let (count, was_probed) = (self.strands.count(), self.strands.order.is_probed);
         for index in 0..count {
             let mut read = 0;
             while let Poll::Ready(bytes) = self.strands.poll_read(index, &mut self.incoming, cx)? {
@@ -187,6 +199,12 @@ impl Connection<'_> {
                     break;
                 }
             }
+        }
+        if self.strands.order.is_probed && !was_probed {
+            cx.waker().wake_by_ref();
+        }
+        if std::mem::take(&mut self.strands.order.is_echoed) {
+            self.strands.note_echo()?;
         }
         if std::mem::take(&mut self.strands.order.is_asked) && self.redial.is_some() {
             self.widen(cx);
@@ -218,6 +236,7 @@ impl Connection<'_> {
 
     fn tick(&mut self, cx: &mut Context) -> Result<(), LinkError> {
         self.strands.check(self.transport)?;
+        self.must_probe |= self.strands.distance.take_probe(Instant::now());
         if self.backlog.replace(0).is_some_and(|sent| self.strands.would_gain(sent as f64 / TICK.as_secs_f64())) {
             self.widen(cx);
         }

@@ -6,6 +6,7 @@
 mod connection;
 mod dial;
 mod directory;
+mod distance;
 mod frame;
 mod greeting;
 mod handshake;
@@ -127,6 +128,7 @@ struct Link {
     writing: Cell<bool>,
     /// How many connections it has.
     strand_count: Cell<usize>,
+    is_distant: Cell<bool>,
     /// If the peer dialled, the number that it gave the link, and further connections that have come under that.
     number: Option<u64>,
     joined: RefCell<Vec<handshake::Session>>,
@@ -264,6 +266,8 @@ impl Transport {
         let open: usize = links.values().map(|link| link.strand_count.get()).sum();
         let queued: usize = links.values().map(|link| link.queue.borrow().len()).sum();
         metrics.gauge("peer_connections", "Open connections to other nodes.", open as f64);
+        let distant = links.values().filter(|link| link.strand_count.get() > 0 && link.is_distant.get()).count();
+        metrics.gauge("peer_distant_links", "Links whose round trip has not been under 5 ms.", distant as f64);
         metrics.gauge("peer_queued_bytes", "Bytes waiting to be sent to other nodes.", queued as f64);
         metrics.counter("peer_sent_bytes", "Bytes sent to other nodes.", counts.bytes_sent);
         metrics.counter("peer_received_bytes", "Bytes received from other nodes.", counts.bytes_received);

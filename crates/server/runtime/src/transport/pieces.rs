@@ -1,7 +1,7 @@
 //! A link's bytes travel in numbered pieces, so that they can take several connections and still arrive in order.
 //!
 //! A piece is its number and its length, each 32 bits and little-endian, and then its bytes. An empty piece has no place
-//! in the order. It asks the dialler for more connections.
+//! in the order, and its number says which [`Signal`] it is.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,16 @@ pub(super) enum PieceError {
     TooLong(usize),
     #[error("too much has overtaken one piece")]
     Overtaken,
+}
+
+/// What an empty piece says.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Signal {
+    /// Asks the dialler for more connections.
+    More = 0,
+    /// Asks for an echo, to time the [distance](super::distance).
+    Probe = 1 << 30,
+    Echo = (1 << 30) + 1,
 }
 
 pub(super) fn header(number: u32, length: usize) -> [u8; HEADER_BYTES] {
@@ -40,8 +50,10 @@ pub(super) struct Order {
     pub next: u32,
     early: BTreeMap<u32, Vec<u8>>,
     early_bytes: usize,
-    /// Whether an empty piece has come.
+    /// Whether each [`Signal`] has come.
     pub is_asked: bool,
+    pub is_probed: bool,
+    pub is_echoed: bool,
 }
 
 impl Order {
@@ -77,7 +89,11 @@ impl Order {
             piece.header.clear();
             piece.received = 0;
             if length == 0 {
-                self.is_asked = true;
+                *match number {
+                    _ if number == Signal::Probe as u32 => &mut self.is_probed,
+                    _ if number == Signal::Echo as u32 => &mut self.is_echoed,
+                    _ => &mut self.is_asked,
+                } = true;
             } else if is_next {
                 self.pass(ordered);
             } else {

@@ -5,34 +5,35 @@
 //! loaded it, and an unprivileged process cannot. So a distant link that falls behind gets more connections.
 //! Any other has one. See `journal/lossy-links.md`.
 
+use super::distance::Distance;
 use super::handshake::Session;
-use super::pieces::{self, Order, Partial};
+use super::pieces::{self, Order, Partial, Signal};
 use super::{LinkError, Transport};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 use tokio::io::{AsyncBufRead, AsyncWrite, Interest};
 use tokio::net::TcpStream;
+use tokio::time::Instant;
 
 /// They carry about 10 MB a second at that loss and distance.
 pub(super) const COUNT_MAX: usize = 64;
 /// A link that is behind asks for this many times the strands that it has.
 const GROWTH: usize = 6;
-/// A link is distant if its handshake, of two round trips, took this long. On a nearer one TCP soon makes up for a loss.
-const HANDSHAKE_DISTANT: Duration = Duration::from_millis(10);
 /// In bytes a second. Strands that carry less than this each share a narrow line, and more would only crowd it.
 const RATE_MIN: f64 = 40e3;
 /// What the kernel holds for one strand cannot move to another, and all that follows waits for it. So this little may be
 /// unsent on a distant link, and one piece once it has several strands.
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
+/// As a limit of unsent bytes, this stands for the system's own.
+const UNSENT_BYTES_USUAL: u32 = 0;
 /// Three packets.
 const PIECE_BYTES: usize = 4000;
 
 pub(super) struct Strands {
     strands: Vec<Strand>,
-    is_distant: bool,
+    pub distance: Distance,
     /// The number of the next piece to send.
     number: u32,
     pub order: Order,
@@ -47,12 +48,12 @@ struct Strand {
 
 impl Strands {
     pub fn new(first: Session) -> io::Result<Self> {
-        let is_distant = first.handshake_time >= HANDSHAKE_DISTANT;
+        let distance = Distance::new(first.handshake_time);
         let first = Strand::new(first);
-        if is_distant {
+        if distance.is_distant() {
             first.tune(UNSENT_BYTES_MAX)?;
         }
-        Ok(Self { strands: vec![first], is_distant, number: 0, order: Order::default() })
+        Ok(Self { strands: vec![first], distance, number: 0, order: Order::default() })
     }
 
     pub fn count(&self) -> usize {
@@ -66,26 +67,49 @@ impl Strands {
 
     /// Whether more would help a link that is behind while it sends so many bytes a second.
     pub fn would_gain(&self, rate: f64) -> bool {
-        self.is_distant && self.count() < COUNT_MAX && rate >= RATE_MIN * self.count() as f64
+        self.distance.is_distant() && self.count() < COUNT_MAX && rate >= RATE_MIN * self.count() as f64
     }
 
     pub fn add(&mut self, session: Session) -> io::Result<()> {
         self.strands.push(Strand::new(session));
+        if !self.distance.is_distant() {
+            return Ok(());
+        }
         let ends = [&self.strands[0], &self.strands[self.count() - 1]];
         ends.iter().try_for_each(|strand| strand.tune(PIECE_BYTES as u32))
+    }
+
+    /// Takes in the echo of a probe. A link that proves near sends on its first strand alone from then on.
+    pub fn note_echo(&mut self) -> io::Result<()> {
+        if self.distance.note_echo(Instant::now()) { self.strands[0].tune(UNSENT_BYTES_USUAL) } else { Ok(()) }
     }
 
     pub fn check(&mut self, transport: &Transport) -> Result<(), LinkError> {
         self.strands.iter_mut().try_for_each(|strand| strand.session.trust.check(transport))
     }
 
-    /// Sends some of the bytes as a piece, on the first strand that is free, and returns how many.
+    /// Sends some of the bytes as a piece, on the first strand that is free, and returns how many. There must be at least one.
     pub fn poll_send(&mut self, bytes: &[u8], cx: &mut Context) -> Poll<Result<usize, LinkError>> {
-        let is_alone = self.count() == 1;
-        let piece = &bytes[..bytes.len().min(if is_alone { pieces::BYTES_MAX / 2 } else { PIECE_BYTES })];
-        for strand in &mut self.strands {
+        let piece = &bytes[..bytes.len().min(if self.is_alone() { pieces::BYTES_MAX / 2 } else { PIECE_BYTES })];
+        ready!(self.poll_piece(self.number, piece, cx))?;
+        self.number = self.number.wrapping_add(1);
+        Poll::Ready(Ok(piece.len()))
+    }
+
+    pub fn poll_signal(&mut self, signal: Signal, cx: &mut Context) -> Poll<Result<(), LinkError>> {
+        self.poll_piece(signal as u32, &[], cx)
+    }
+
+    /// Whether it sends on one strand.
+    fn is_alone(&self) -> bool {
+        self.count() == 1 || !self.distance.is_distant()
+    }
+
+    fn poll_piece(&mut self, number: u32, piece: &[u8], cx: &mut Context) -> Poll<Result<(), LinkError>> {
+        let (is_alone, count) = (self.is_alone(), self.count());
+        for strand in &mut self.strands[..if is_alone { 1 } else { count }] {
             if strand.poll_flush(cx)?.is_ready() && (is_alone || strand.poll_sent(cx)?.is_ready()) {
-                let header = pieces::header(self.number, piece.len());
+                let header = pieces::header(number, piece.len());
                 let parts = [IoSlice::new(&header), IoSlice::new(piece)];
                 // TLS has room for 64 KiB once it is flushed, so it takes the whole piece whatever the socket does.
                 let taken = Pin::new(&mut strand.session.stream).poll_write_vectored(cx, &parts)?;
@@ -93,8 +117,7 @@ impl Strands {
                     return Poll::Ready(Err(LinkError::Closed));
                 }
                 strand.is_flushed = false;
-                self.number = self.number.wrapping_add((!piece.is_empty()).into());
-                return Poll::Ready(Ok(piece.len()));
+                return Poll::Ready(Ok(()));
             }
         }
         Poll::Pending
