@@ -36,6 +36,9 @@ struct Options {
     /// Gives the bank spare stores, and has stores die for so long that it gives their ranges to others.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     heal: bool,
+    /// Gives the zones spare sequencers. Once a zone is lost, one more sequencer's machine then goes too.
+    #[arg(long, conflicts_with_all = ["market", "load"])]
+    spares: bool,
     /// Times the bank under load, in these trials by turns [default: all]. Prints what each seed measured.
     #[arg(long, value_name = "TRIAL", num_args = 0.., value_delimiter = ',', conflicts_with_all = ["market", "disaster", "spread"])]
     load: Option<Vec<Trial>>,
@@ -132,6 +135,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         let setup = if options.heal { setup.healing() } else { setup };
         let setup = if options.archive { setup.archived() } else { setup };
         let setup = if options.at_risk { setup.with_risk_limited() } else { setup };
+        let setup = if options.spares { setup.with_spares() } else { setup };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
     };
     std::thread::scope(|scope| {

@@ -1,6 +1,7 @@
 //! The course of one run.
 
 use crate::faults::Nemesis;
+use crate::report::require;
 use crate::{Breach, ClientEvent, Report, Setup, Violation, World};
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
@@ -120,6 +121,9 @@ impl<S: Scenario> Run<S> {
         }
         self.scenario.enter(Phase::Majority, &mut self.world);
         self.until(PATIENCE, |run| run.scenario.unfinished(&run.world))?;
+        if self.nemesis.has_spares_left(&self.world) {
+            self.lose_one_more()?;
+        }
 
         self.nemesis.heal(&mut self.world);
         self.scenario.enter(Phase::Healed, &mut self.world);
@@ -147,6 +151,23 @@ impl<S: Scenario> Run<S> {
         self.until(PATIENCE, |run| run.nemesis.operator.unfinished())?;
         self.world.ids(|_| true).into_iter().for_each(|id| self.world.collect_counters(id));
         self.world.violation.take().map_or_else(|| self.world.observer.check_unjudged(), Err)
+    }
+
+    /// With a zone lost, the voters must become four, and payments must clear without any one of them and without an operator.
+    fn lose_one_more(&mut self) -> Result<(), Violation> {
+        let is_busy = |run: &Self| run.nemesis.operator.is_changing_nodes();
+        self.until(PATIENCE, |run| {
+            let is_due = !is_busy(run) && run.nemesis.has_spares_left(&run.world);
+            (is_due && run.nemesis.four_voters(&run.world).is_none()).then(|| "the spares have no votes".into())
+        })?;
+        let Some(voters) = self.nemesis.four_voters(&self.world) else { return Ok(()) };
+        let generations = self.world.observer.generations_ordered();
+        self.nemesis.strike_one_more(&voters, &mut self.world);
+        self.scenario.enter(Phase::Majority, &mut self.world);
+        self.until(PATIENCE, |run| run.scenario.unfinished(&run.world))?;
+        let is_unaided = self.world.observer.generations_ordered() == generations;
+        require!(is_unaided, Stuck, "the bank needed an operator after a zone and one more machine");
+        Ok(())
     }
 
     /// Runs the world until nothing is `lacking`.

@@ -35,6 +35,8 @@ pub struct Setup {
     pub spare_stores: u32,
     /// How long a store is silent before the bank heals its loss, if that is short enough to happen in a run.
     pub heal_after: Option<Duration>,
+    /// How many spare sequencers each zone starts with.
+    pub spares: [usize; 3],
     /// The links between nodes while faults are on.
     pub inside: Weather,
     /// How far apart the zones are. Clients are near every gateway.
@@ -135,6 +137,7 @@ impl Setup {
             fee_ppk: random.pick(&[0, 0, 0, 100, 1000]),
             has_gentle_terms: false,
             stores_per_zone: random.pick(&[1, 1, 2]),
+            spares: [0; 3],
             inside: Weather::draw(random, 6),
             outside: Weather::draw(random, 20),
             hint_percent: random.pick(&[0, 50, 100, 100]),
@@ -180,6 +183,16 @@ impl Setup {
         }
     }
 
+    /// The same bank with spare sequencers: most often one in each zone.
+    pub fn with_spares(self) -> Self {
+        let choices = [[1, 1, 1], [1, 1, 1], [1, 1, 1], [1, 1, 1], [2, 1, 1], [1, 1, 0]];
+        Self { spares: Rng::with_seed(self.seed.rotate_left(16)).pick(&choices), ..self }
+    }
+
+    pub(crate) fn has_spares(&self) -> bool {
+        self.spares != [0; 3]
+    }
+
     /// The same bank with an archive and `at_risk`, and no disaster.
     pub fn with_risk_limited(self) -> Self {
         Self { limits_risk: true, ..self.archived() }
@@ -199,6 +212,7 @@ impl Setup {
             let name = format!("spare-store-{id}");
             members.push(Member { id, address: format!("{name}.invalid:1"), name, ..like.clone() });
         }
+        fixture::add_spares(&mut members, self.spares);
         let secrets = self.secrets(1);
         (charter.bank, charter.receipt_key) = (secrets.bank(), secrets.receipt_key());
         (terms.schedule, terms.fee_ppk) = (self.schedule, self.fee_ppk);

@@ -31,6 +31,15 @@ pub fn view(stores_per_zone: u16) -> View {
     View::genesis(charter, terms, Hex([3; 16]), Hex([4; 33]), members, placement, START)
 }
 
+/// Adds this many spare sequencers to each zone of a [`view`]'s members, with the next ids.
+pub fn add_spares(members: &mut Vec<Member>, counts: [usize; 3]) {
+    for voter in (0..3).flat_map(|voter| std::iter::repeat_n(voter, counts[voter])) {
+        let id = members.len() as u32 + 1;
+        let (name, address) = (format!("sequencer-{id}"), format!("node-{id}.invalid:1"));
+        members.push(Member { id: NodeId(id), name, address, ..members[voter].clone() });
+    }
+}
+
 /// The `n`th of an endless list of uniform keys.
 pub fn key(n: u64) -> Key {
     let mut key = Key([0; Key::BYTES]);

@@ -46,7 +46,7 @@ pub use correct_deposits::CorrectDeposits;
 pub use enrol::{Applicant, Enrol};
 pub use instruct::Instruct;
 pub use loss::{LostPayouts, RaiseLoss, Raised};
-pub use members::{ChangeMembers, MoveSequencers};
+pub use members::{AddSpares, ChangeMembers, MoveSequencers};
 pub use money::{EpochStatus, Money};
 pub use outage::ConfirmDisks;
 pub use permit::{Founder, FounderDisk, Permit, Refusal};

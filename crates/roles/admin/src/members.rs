@@ -51,6 +51,24 @@ impl Procedure for MoveSequencers {
     }
 }
 
+/// Lists new sequencers, which are spares. The leader sends each the log as soon as it runs.
+#[derive(Clone, Debug)]
+pub struct AddSpares(pub Vec<Member>);
+
+impl Procedure for AddSpares {
+    type Output = ();
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<()>, Error> {
+        let Some(view) = bank.view() else { return Ok(Step::waiting_for_leader(bank)) };
+        check(view, &self.0, &[], &[Role::Sequencer])?;
+        if self.0.iter().all(|spare| view.member(spare.id).is_some()) {
+            return Ok(Step::Done(()));
+        }
+        bank.propose(Command::Members(edited(view, &self.0, &[])), cx);
+        Ok(Step::waiting("listing the new sequencers"))
+    }
+}
+
 /// Refuses a change that touches other roles than these, or that confuses one node with another.
 pub(crate) fn check(view: &View, add: &[Member], remove: &[NodeId], roles: &[Role]) -> Result<(), Error> {
     let refuse = |reason| Err(Error::Refused(reason));

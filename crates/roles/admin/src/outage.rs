@@ -3,6 +3,7 @@
 //! No node can tell, so the sequencers hold the bank until an operator answers.
 
 use crate::{Error, Procedure, Step, Survey};
+use std::collections::BTreeSet;
 use tallow_protocol::message::sequencer_admin::{Action, Standing};
 use tallow_protocol::{Context, Incarnation, NoJob, NodeId, Role};
 
@@ -21,12 +22,13 @@ pub(crate) fn is_calling_roll(bank: &Survey) -> bool {
     })
 }
 
-/// Whether most sequencers answer, some of those may stand, and none knows of anything that would prevent an election.
+/// Whether sequencers of two zones answer, some of those may stand, and none knows of anything that would prevent an election.
 /// One that is held names no stoppage, but waits for the operator.
 pub(crate) fn is_electing(bank: &Survey) -> bool {
     let sequencers = || bank.members().iter().filter(|member| member.role == Role::Sequencer);
     let answers = || sequencers().filter_map(|member| bank.sequencer(member.id));
-    let is_majority = 2 * answers().count() > sequencers().count();
+    let zones = sequencers().filter(|member| bank.sequencer(member.id).is_some()).map(|member| &member.zone);
+    let is_majority = BTreeSet::from_iter(zones).len() > 1;
     let has_candidate = answers().any(|status| !status.needs_leader);
     is_majority && has_candidate && held(bank).is_empty() && answers().all(|status| status.stoppage.is_none())
 }

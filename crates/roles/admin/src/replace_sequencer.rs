@@ -1,11 +1,11 @@
-//! Replacing a voter.
+//! Replacing a sequencer.
 
 use crate::{Error, Procedure, Progress, Step, Survey, members};
 use std::slice;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Replica};
 use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role};
 
-/// Lists a new sequencer, lets it catch up, swaps it for the old one as a voter, and unlists the old one.
+/// Lists a new sequencer, lets it catch up, gives it the old one's vote if that has one, and unlists the old one.
 #[derive(Debug)]
 pub struct ReplaceSequencer {
     old: NodeId,
@@ -37,21 +37,23 @@ impl Procedure for ReplaceSequencer {
         let (view, new) = (&status.ledger.view, slice::from_ref(&self.new));
         members::check(view, new, &[self.old], &[Role::Sequencer])?;
         let Some(old) = view.member(self.old) else {
-            // The new one may have been demoted since it took over, and its zone then has no voter.
+            // The new one may be a spare, or have been demoted since it took over, and its zone then has no voter.
             let is_rival = |it: &Replica| {
                 it.voter
                     && it.node != self.new.id
                     && view.member(it.node).is_some_and(|voter| voter.zone == self.new.zone)
             };
-            let has_seat = view.member(self.new.id).is_some() && !status.replicas.iter().any(is_rival);
-            return has_seat.then_some(Step::Done(())).ok_or(Error::Refused(format!("node {} is no member", self.old)));
+            let has_taken_over =
+                view.registry.access.revoked.contains(&self.old) || !status.replicas.iter().any(is_rival);
+            let is_done = view.member(self.new.id).is_some() && has_taken_over;
+            return is_done.then_some(Step::Done(())).ok_or(Error::Refused(format!("node {} is no member", self.old)));
         };
         if old.zone != self.new.zone {
             return Err(Error::Refused(format!("{} must be in {}, like {}", self.new.name, old.zone, old.name)));
         }
         // A replacement that is taken back needs no hand-over, and the node that stays may be dead.
         self.swapped |= self.new.id < self.old;
-        // A recovery may have given the old one its vote back.
+        // A recovery, or the silence of the new one, may have given the old one its vote back.
         self.swapped &= !status.replicas.iter().any(|replica| replica.node == self.old && replica.voter);
         if view.member(self.new.id) != Some(&self.new) {
             bank.propose(Command::Members(members::edited(view, new, &[])), cx);

@@ -27,7 +27,9 @@ pub struct Config {
     pub recent_bytes: usize,
     /// Past this much uncommitted log the leader answers claims with `Busy`.
     pub uncommitted_bytes_max: usize,
-    /// How long a voter is silent before the leader takes its vote away.
+    /// How long a voter is silent before spares take its place.
+    pub replace_after: Duration,
+    /// How long it is silent before the leader takes its vote away even though that leaves only two voters.
     pub demote_after: Duration,
     /// How long a store is silent before the leader gives its ranges to others, if it ever does.
     pub heal_after: Option<Duration>,
@@ -54,6 +56,7 @@ impl Config {
             budget_bytes: Self::BUDGET_BYTES,
             recent_bytes: 32 << 20,
             uncommitted_bytes_max: 16 << 20,
+            replace_after: Duration::from_secs(2),
             demote_after: Duration::from_secs(60),
             heal_after: Some(Self::HEAL_AFTER),
             marker_created_at: 0,

@@ -79,6 +79,7 @@ impl Sequencer {
                 sequencer_admin::Standing::Rejoining(nodes.clone())
             }
             Standing::Waiting(_) | Standing::Fenced => sequencer_admin::Standing::Rejoining(Vec::new()),
+            Standing::Learner if group.is_spare() => sequencer_admin::Standing::Spare,
             Standing::CatchingUp(_) | Standing::Forked | Standing::Learner => sequencer_admin::Standing::CatchingUp,
             Standing::Leader => sequencer_admin::Standing::Leader,
             Standing::Follower => sequencer_admin::Standing::Follower,
@@ -97,7 +98,7 @@ impl Sequencer {
             held: group.held(),
             unheard: group.unheard_voters(now),
             log_bytes: group.log().bytes(),
-            replicas: membership::replicas(&state.membership).into_iter().map(replica).collect(),
+            replicas: group.replicas().into_iter().map(replica).collect(),
             stores: self.trimmer.stores(now),
             healing: self.healer.report(state.view()),
             ledger: state.ledger.clone(),
@@ -195,6 +196,7 @@ impl Sequencer {
             ("sequencer_has_leader", "Whether it leads or hears from a leader.", group.has_leader().into()),
             ("sequencer_generation", "The generation that it has entered.", group.generation().number.into()),
             ("sequencer_voters", "Sequencers that vote.", state.membership.voters.len() as u64),
+            ("sequencer_votes", "Whether it is one of them.", state.membership.voters.contains(&group.id()).into()),
             ("sequencer_term", "Its Raft term.", group.term()),
             ("sequencer_committed_position", "The committed position that it has applied.", state.position()),
             ("sequencer_last_position", "The end of its log.", group.last().position),
@@ -231,7 +233,7 @@ impl Sequencer {
         for (verdict, &count) in &self.outbox.counts {
             metrics.counter("sequencer_claims", "Claims, by verdict.", count).label("verdict", verdict);
         }
-        for node in membership::replicas(&state.membership) {
+        for node in group.replicas() {
             if let Some(matched) = group.matched(node) {
                 let lag = group.last().position.saturating_sub(matched) as f64;
                 metrics

@@ -194,15 +194,21 @@ fn check_members(members: &[Member], view: &View, membership: &Membership) -> Re
         }
     }
     view.registry.check_ids(members, &view.members)?;
-    let has_sequencer = |zone| members.iter().any(|member| member.role == Role::Sequencer && member.zone == zone);
     let stores = view.placement.ranges.iter().flat_map(|range| range.stores());
-    match membership::voters(membership).into_iter().chain(stores).find(|id| !ids.contains(id)) {
-        Some(id) => Err(format!("node {id} still votes or holds a range; replace it first")),
-        None => match membership::vacant_zone_members(membership, view).find(|old| !has_sequencer(old.zone.as_str())) {
-            Some(old) => Err(format!("node {} is the only sequencer of its zone; replace it first", old.id)),
-            None => Ok(()),
-        },
+    if let Some(id) = membership::voters(membership).into_iter().chain(stores).find(|id| !ids.contains(id)) {
+        return Err(format!("node {id} still votes or holds a range; replace it first"));
     }
+    let zones = |members: &[Member]| -> BTreeSet<String> {
+        members.iter().filter(|member| member.role == Role::Sequencer).map(|member| member.zone.clone()).collect()
+    };
+    let (before, after) = (zones(&view.members), zones(members));
+    if let Some(old) = view.members_with(Role::Sequencer).find(|old| !after.contains(&old.zone)) {
+        return Err(format!("node {} is the only sequencer of its zone; replace it first", old.id));
+    }
+    after
+        .difference(&before)
+        .next()
+        .map_or(Ok(()), |zone| Err(format!("the bank has no zone {zone:?} for a sequencer")))
 }
 
 fn check_placement(placement: &Placement, view: &View) -> Result<(), String> {

@@ -32,7 +32,7 @@ const STOP_WAIT: Duration = Duration::from_secs(1);
 /// A leader hands over when its followers have synced what it is still writing this long after.
 const WRITE_WAIT: Duration = Duration::from_secs(1);
 
-/// One voter of the bank's log.
+/// One holder of the bank's log: a voter or a spare.
 pub struct Sequencer {
     pub(crate) config: Config,
     pub(crate) group: Group,
@@ -373,7 +373,7 @@ impl Sequencer {
             (Action::HandOver, _) => Outcome::Pending("no other voter is in contact".into()),
             (_, None) => Outcome::NotLeader,
             (Action::ReplaceVoter { old, new }, Some(leader)) => {
-                voters::replace_voter(old, new, leader, &mut self.group, cx)
+                voters::replace(old, new, leader.view(), &mut self.group)
             }
             (Action::ConfirmTime(time), Some(leader)) => {
                 return orders::confirm_time(time, (from, id), leader, &mut self.group, cx);
@@ -408,6 +408,7 @@ impl Sequencer {
                     term,
                     leads,
                     is_crowded,
+                    is_spare: self.group.is_spare(),
                     stamp,
                     incarnations,
                     lineage: self.group.lineage().clone(),

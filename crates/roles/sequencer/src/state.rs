@@ -1,11 +1,12 @@
 //! What the committed entries add up to. Every log file begins with one of these, and a Raft snapshot is one.
 
 use crate::Error;
+use crate::group::membership;
 use crate::packed::{Unpacked, unpack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
 use tallow_protocol::message::peer::{LogEntry, LogId, Membership, Payload};
-use tallow_protocol::{Command, History, Ledger, Mark, NodeId, Position, Role, Source, Summary, View};
+use tallow_protocol::{Command, History, Ledger, Mark, NodeId, Position, Source, Summary, View};
 
 /// How many audits' books are remembered.
 const AUDITS_MAX: usize = 4;
@@ -37,13 +38,13 @@ pub(crate) struct Restart {
 
 impl State {
     pub fn genesis(view: &View) -> Self {
-        let voters = view.members_with(Role::Sequencer).map(|member| member.id).collect();
+        let voters = membership::founders(view);
         Self::new(LogId::default(), Summary { history: History::default(), ledger: Ledger::new(view.clone()) }, voters)
     }
 
     /// The state from which a log starts.
     pub fn new(id: LogId, Summary { history, ledger }: Summary, voters: Vec<NodeId>) -> Self {
-        let membership = Membership { voters, outgoing: Vec::new(), learner: None };
+        let membership = Membership::of(voters);
         Self { id, history, ledger, membership, membership_since: id.position, audits: VecDeque::new(), restart: None }
     }
 
@@ -87,7 +88,7 @@ impl State {
             }
             Payload::Recovery(recovery) => {
                 self.ledger.apply_recovery(position, recovery);
-                self.membership = Membership { voters: recovery.voters.clone(), outgoing: Vec::new(), learner: None };
+                self.membership = Membership::of(recovery.voters.clone());
                 self.membership_since = position;
                 if let Some(sources) = recovery.sources.clone() {
                     let origins = recovery.adoption.origins.clone();

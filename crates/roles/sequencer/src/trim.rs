@@ -3,7 +3,7 @@
 //! Until two zones of stores hold a record durably, the log is what keeps the promise that it is saved, so no
 //! budget ever trims it.
 
-use crate::group::{Group, membership};
+use crate::group::Group;
 use crate::{Config, Context};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -58,7 +58,7 @@ impl Trimmer {
             self.stores.retain(|&store, _| view.member(store).is_some());
             self.horizon = self.horizon(&view.placement, group.generation());
             // A follower that is catching up would otherwise be thrown back to a snapshot again and again.
-            let followers = membership::replicas(&group.state().membership).into_iter();
+            let followers = group.replicas().into_iter();
             let matched = followers.filter(|&node| group.is_in_contact(node)).filter_map(|node| group.matched(node));
             self.horizon.unneeded = matched.fold(self.horizon.unneeded, Position::min);
             let saved = (group.generation(), self.horizon.saved);

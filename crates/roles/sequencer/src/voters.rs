@@ -1,115 +1,140 @@
-//! The leader's changes to who votes: replacing a voter, demoting one that is silent, and seating one that is back.
+//! The leader's changes to who votes.
 //!
-//! While one of three voters is down, the other two cannot prove their disks to each other, since either may have
-//! committed something with the third. Once the third is demoted, every commit is on both, so either can restart on
-//! any disk. The price is that the third can no longer stand in for one of them until it has been seated again.
+//! Every listed sequencer is sent the log, and one that has no vote is a *spare*. The leader keeps moving the votes
+//! towards what the working sequencers allow:
 //!
-//! Every change of voters goes through a joint membership, and a node gets a vote only after catching up as a learner.
+//! | Working sequencers | Voters | The bank then survives |
+//! |---|---|---|
+//! | In three zones | One in each | Any zone |
+//! | Two in each of two zones | Those four | Any one of them |
+//! | Otherwise, in two zones | One in each | A restart of either on any disk, since every commit is on both |
+//!
+//! A zone that has lost its vote cannot stand in for another until it has been given it back. So the leader goes to a
+//! pair, which spares no machine, only after a long silence.
+//!
+//! Every change goes through a joint membership, and a spare gets a vote only once it has rejoined and caught up.
 
-use crate::group::{Group, check_zones, membership};
-use crate::leader::Leader;
+use crate::group::{Group, membership};
 use crate::{Config, Context};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
-use tallow_protocol::{NodeId, Position, View};
+use tallow_protocol::{NodeId, Position, Role, View};
 
-/// How many entries a learner may be behind when it gets its vote.
-const LEARNER_LAG_MAX: Position = 1024;
+/// How many entries a spare may be behind when it gets a vote.
+const SPARE_LAG_MAX: Position = 1024;
 
-/// Takes the next step in replacing a voter. The caller has checked [`Group::may_append`].
-pub(crate) fn replace_voter(old: NodeId, new: NodeId, leader: &Leader, group: &mut Group, cx: &Context) -> Outcome {
+/// Takes the next step in relieving `old` of its part, which `new` takes over. The caller has checked [`Group::may_append`].
+pub(crate) fn replace(old: NodeId, new: NodeId, view: &View, group: &mut Group) -> Outcome {
     let current = group.state().membership.clone();
     if !current.outgoing.is_empty() || !group.may_change_membership() || !group.is_membership_synced() {
         return Outcome::Pending("a change of voters is being committed".into());
     }
-    let is_vacant = |node| membership::vacant_zone_members(&current, leader.view()).any(|member| member.id == node);
-    if is_vacant(old) && is_vacant(new) {
-        return Outcome::Pending(format!("node {new} gets the vacant vote as soon as it runs and has caught up"));
+    let zone = |node| view.member(node).filter(|member| member.role == Role::Sequencer).map(|member| &member.zone);
+    let Some(new_zone) = zone(new) else { return Outcome::Refused(format!("node {new} is not listed as a sequencer")) };
+    if zone(old).is_some_and(|old_zone| old_zone != new_zone) {
+        return Outcome::Refused(format!("node {new} is in zone {new_zone:?}, and node {old} is not"));
     }
-    if !current.voters.contains(&old) {
-        let is_done = current.voters.contains(&new);
-        return if is_done { Outcome::Done } else { Outcome::Refused(format!("node {old} is not a voter")) };
-    }
-    if current.voters.contains(&new) {
-        return Outcome::Refused(format!("node {new} is a voter already"));
-    }
-    let voters: Vec<NodeId> = current.voters.iter().map(|&voter| if voter == old { new } else { voter }).collect();
-    let demoted = membership::vacant_zone_members(&current, leader.view()).map(|member| member.id).take(1);
-    if let Err(reason) = check_zones(&voters.iter().copied().chain(demoted).collect::<Vec<_>>(), leader.view()) {
-        return Outcome::Refused(reason);
+    match (current.voters.contains(&old), current.voters.contains(&new)) {
+        (false, true) => return Outcome::Done,
+        (true, true) => {
+            return Outcome::Pending(format!("nodes {old} and {new} both vote until the third zone is back"));
+        }
+        (false, false) if !membership::has_voter_in(new_zone, &current, view) => {
+            return Outcome::Pending(format!("node {new} gets the vacant vote as soon as it runs and has caught up"));
+        }
+        (false, false) if has_caught_up(new, group) => return Outcome::Done,
+        _ => {}
     }
     // This comes first, because the new node refuses the old one if it has seen that revoked in history that was lost.
     if old == group.id() {
         group.hand_over();
         return Outcome::Pending(format!("node {old} is handing over leadership"));
     }
-    // There is room for one learner, and a third voter matters more.
-    if let Some(returning) = next_for_vacancy(leader.view(), group, cx) {
-        return Outcome::Pending(format!("node {returning} is getting its zone's vote back first"));
-    }
-    if current.learner != Some(new) {
-        group.change_membership(&towards_learner(&current, new));
-        return Outcome::Pending(format!("node {new} is being added as a learner"));
-    }
     if !has_caught_up(new, group) {
         let (matched, committed) = (group.matched(new).unwrap_or(0), group.state().position());
         return Outcome::Pending(format!("node {new} has {matched} of {committed} entries"));
     }
-    group.change_membership(&Membership { voters, outgoing: current.voters, learner: None });
+    let voters = current.voters.iter().map(|&voter| if voter == old { new } else { voter }).collect();
+    group.change_membership(&Membership::joint(voters, current.voters));
     Outcome::Pending(format!("node {new} is taking over the vote"))
 }
 
-/// Takes the next step that needs no order, if there is one.
+/// Takes the next step that needs no order, if there is one. `view` is as of the end of the log.
 pub(crate) fn settle(config: &Config, view: &View, group: &mut Group, cx: &Context) {
     if !group.may_change_membership() {
         return;
     }
     let current = &group.state().membership;
-    let is_unlisted = current.learner.is_some_and(|learner| view.member(learner).is_none());
-    let next = if !current.outgoing.is_empty() || is_unlisted {
-        Some(Membership { voters: current.voters.clone(), outgoing: Vec::new(), learner: None })
-    } else if !group.is_membership_synced() {
-        None
-    } else if current.voters.len() == membership::VOTERS {
-        demote_silent(config, group, cx)
-    } else {
-        fill_vacancy(view, group, cx)
-    };
-    next.iter().for_each(|next| group.change_membership(next));
+    if !current.outgoing.is_empty() {
+        return group.change_membership(&Membership::of(current.voters.clone()));
+    }
+    if let Some(voters) = better_voters(config, view, group, cx).filter(|_| group.is_membership_synced()) {
+        tracing::warn!(from = ?current.voters, to = ?voters, "moving the votes to the sequencers that work");
+        group.change_membership(&Membership::joint(voters, current.voters.clone()));
+    }
 }
 
-fn demote_silent(config: &Config, group: &Group, cx: &Context) -> Option<Membership> {
-    let current = &group.state().membership;
-    let silent = *current.voters.iter().find(|&&voter| group.is_silent_for(voter, config.demote_after, cx.now))?;
-    let voters: Vec<NodeId> = current.voters.iter().copied().filter(|&voter| voter != silent).collect();
-    if !voters.iter().all(|&voter| group.is_in_contact(voter)) {
+/// The voters that the table above calls for, if they are not the present ones and the change is due.
+fn better_voters(config: &Config, view: &View, group: &Group, cx: &Context) -> Option<Vec<NodeId>> {
+    let current = &group.state().membership.voters;
+    let patience = config.replace_after.min(config.demote_after);
+    let (silent, mut working): (Vec<_>, Vec<_>) =
+        current.iter().partition(|&&voter| group.is_silent_for(voter, patience, cx.now));
+    if silent.is_empty() && current.len() == membership::ZONES {
         return None;
     }
-    tracing::warn!(voter = %silent, "demoting a voter that has been silent");
-    Some(Membership { voters, outgoing: current.voters.clone(), learner: None })
+    let listed = view.members_with(Role::Sequencer).map(|member| member.id);
+    working.extend(listed.filter(|node| !current.contains(node) && has_caught_up(*node, group)));
+    // Voters keep their votes, the leader first. Of two spares, the newer may be replacing the older.
+    working.sort_by_key(|&node| Reverse((node == group.id(), current.contains(&node), node)));
+
+    let voters = choose(working.into_iter().filter_map(|node| Some((&*view.member(node)?.zone, node))))?;
+    let is_due =
+        voters.len() > 2 || silent.iter().all(|&voter| group.is_silent_for(voter, config.demote_after, cx.now));
+    let is_change = voters.len() != current.len() || voters.iter().any(|voter| !current.contains(voter));
+    // A joint membership that needs an absent node could be neither finished nor undone.
+    (is_change && is_due && voters.iter().all(|&voter| group.is_in_contact(voter))).then_some(voters)
 }
 
-/// A running sequencer of the zone that has no voter. If there are two, the newer one is replacing the older.
-fn next_for_vacancy(view: &View, group: &Group, cx: &Context) -> Option<NodeId> {
-    let listed = membership::vacant_zone_members(&group.state().membership, view).map(|member| member.id);
-    listed.filter(|&node| group.hears(node, cx)).max()
+/// Chooses voters among the working sequencers, which come with their zones and the most preferred first.
+fn choose<'a>(working: impl Iterator<Item = (&'a str, NodeId)>) -> Option<Vec<NodeId>> {
+    let mut by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    working.for_each(|(zone, node)| by_zone.entry(zone).or_default().push(node));
+    let each = match by_zone.len() {
+        membership::ZONES => 1,
+        2 => by_zone.values().map(Vec::len).fold(2, usize::min),
+        _ => return None,
+    };
+    let mut voters = Vec::from_iter(by_zone.into_values().flat_map(|nodes| nodes.into_iter().take(each)));
+    voters.sort_unstable();
+    Some(voters)
 }
 
-fn fill_vacancy(view: &View, group: &Group, cx: &Context) -> Option<Membership> {
-    let (current, node) = (&group.state().membership, next_for_vacancy(view, group, cx)?);
-    if current.learner != Some(node) {
-        return Some(towards_learner(current, node));
+/// A sequencer acknowledges entries only after it has rejoined, and the leader forgets them whenever it starts again.
+fn has_caught_up(spare: NodeId, group: &Group) -> bool {
+    let needed = group.state().membership_since.max(group.state().position().saturating_sub(SPARE_LAG_MAX));
+    group.matched(spare).is_some_and(|matched| matched >= needed) && group.is_in_contact(spare)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_zone_ever_holds_a_majority_and_two_whole_zones_always_spare_a_machine() {
+        let zone = |node: NodeId| ["a", "b", "c"][node.0 as usize % 3];
+        for working in 0..1 << 9 {
+            let working = Vec::from_iter((0..9).filter(|node| working >> node & 1 == 1).map(NodeId));
+            let count = |nodes: &[NodeId]| ["a", "b", "c"].map(|of| nodes.iter().filter(|it| zone(**it) == of).count());
+            let zones_with = |least| count(&working).into_iter().filter(|&count| count >= least).count();
+            let Some(voters) = choose(working.iter().map(|&node| (zone(node), node))) else {
+                assert!(zones_with(1) < 2);
+                continue;
+            };
+            assert!(count(&voters).into_iter().all(|count| 2 * count <= voters.len()), "{voters:?}");
+            assert_eq!(voters.len() > 2, zones_with(1) == 3 || zones_with(2) == 2, "{voters:?} of {working:?}");
+        }
     }
-    let voters = current.voters.iter().copied().chain([node]).collect();
-    has_caught_up(node, group).then(|| Membership { voters, outgoing: current.voters.clone(), learner: None })
-}
-
-/// The library makes one change at a time, so another learner leaves first.
-fn towards_learner(current: &Membership, node: NodeId) -> Membership {
-    Membership { learner: current.learner.xor(Some(node)), ..current.clone() }
-}
-
-fn has_caught_up(learner: NodeId, group: &Group) -> bool {
-    let needed = group.state().membership_since.max(group.state().position().saturating_sub(LEARNER_LAG_MAX));
-    group.matched(learner).is_some_and(|matched| matched >= needed) && group.is_in_contact(learner)
 }

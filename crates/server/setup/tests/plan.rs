@@ -33,7 +33,7 @@ fn the_example_is_sound_and_its_comments_give_the_true_defaults() {
 
 #[test]
 fn a_zone_with_a_majority_of_the_voters_is_refused_with_the_reason() {
-    refuses("zone = \"c\"", "zone = \"a\"", LAST_NODES, "zone a would hold a majority of the voters");
+    refuses("zone = \"c\"", "zone = \"a\"", LAST_NODES, "needs 3 sequencers, one in each zone, and has 2 zones");
 }
 
 #[test]

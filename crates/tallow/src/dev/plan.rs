@@ -40,6 +40,9 @@ pub struct NewBank {
     /// How long a store is dead before others take its ranges [default: 10min]
     #[arg(long, value_parser = tallow_time::parse_duration)]
     heal_after: Option<Duration>,
+    /// Sequencers in each zone. With 2, the bank survives a zone and then any one more machine [default: 1]
+    #[arg(long, value_parser = clap::value_parser!(u16).range(1..=3))]
+    sequencers: Option<u16>,
     /// The fee for each coin spent, in thousandths of a sat [default: 0]
     #[arg(long)]
     fee_ppk: Option<u32>,
@@ -65,7 +68,8 @@ impl NewBank {
             let roles = [Role::Gateway, Role::Signer, Role::Sequencer, Role::Store].map(|role| (role, String::new()));
             let more_stores = (2..=self.stores.unwrap_or(1)).map(|number| (Role::Store, format!("-{number}")));
             let spares = (1..=self.spare_stores.unwrap_or(0)).map(|number| (Role::Store, format!("{SPARE}{number}")));
-            for (role, suffix) in roles.into_iter().chain(more_stores).chain(spares) {
+            let more_sequencers = (2..=self.sequencers.unwrap_or(1)).map(|it| (Role::Sequencer, format!("-{it}")));
+            for (role, suffix) in roles.into_iter().chain(more_stores).chain(spares).chain(more_sequencers) {
                 let mut next = || ports.next().expect("there are more ports than nodes");
                 let (port, metrics) = (if role == Role::Gateway { public_port } else { next() }, next());
                 let (role, ports) = (role.name(), format!("port = {port}, metrics_port = {metrics}"));
@@ -85,6 +89,7 @@ impl NewBank {
             plan.nodes.iter().filter(|it| it.role == Role::Store && it.is_spare == is_spare).count() as u64 / 3
         };
         let heal_after = plan.heal_after.map_or(Some(tallow_sequencer::Config::HEAL_AFTER), HealAfter::duration);
+        let sequencers = plan.nodes.iter().filter(|node| node.role == Role::Sequencer).count() as u64 / 3;
         let settings = [
             ("epoch", seconds(self.epoch), plan.terms.schedule.active),
             ("spendable", seconds(self.spendable), plan.terms.schedule.spendable),
@@ -92,6 +97,7 @@ impl NewBank {
             ("stores", self.stores.map(u64::from), stores(false)),
             ("spare-stores", self.spare_stores.map(u64::from), stores(true)),
             ("heal-after", seconds(self.heal_after), seconds(heal_after).unwrap_or(u64::MAX)),
+            ("sequencers", self.sequencers.map(u64::from), sequencers),
             ("fee-ppk", self.fee_ppk.map(u64::from), plan.terms.fee_ppk),
         ];
         for (flag, ..) in settings.iter().filter(|(_, asked, is)| asked.is_some_and(|asked| asked != *is)) {

@@ -3,7 +3,8 @@
 use super::shares::Shares;
 use super::{Operator, print, status};
 use anyhow::{Result, anyhow, ensure};
-use tallow_admin::{ChangeMembers, Enrol, Error, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport};
+use std::cmp::Reverse;
+use tallow_admin::{AddSpares, ChangeMembers, Enrol, Health, MoveSequencers, ReplaceSequencer, Status, StatusReport};
 use tallow_protocol::{Member, NodeId, Role, View};
 use tallow_setup::{Plan, PlannedNode, Vault, admin_settings};
 
@@ -13,8 +14,10 @@ pub struct Changes {
     add: Vec<Member>,
     remove: Vec<Member>,
     wanted: Vec<Member>,
-    /// Each old sequencer, and its zone's new one.
+    /// Each sequencer that leaves, and the one of its zone that takes its part.
     sequencers: Vec<(NodeId, Member)>,
+    /// The new sequencers that replace none.
+    spares: Vec<Member>,
     /// The sequencers that keep their ids at new addresses.
     moved: Vec<Member>,
 }
@@ -24,20 +27,27 @@ impl Changes {
         let mut add: Vec<_> = wanted.iter().filter(|member| !view.members.contains(member)).cloned().collect();
         let remove = view.members.iter().filter(|member| wanted.iter().all(|kept| kept.id != member.id));
         let remove: Vec<_> = remove.cloned().collect();
-        let mut sequencers = Vec::new();
-        for old in with(&remove, &[Role::Sequencer]) {
-            let new = with(wanted, &[Role::Sequencer]).into_iter().find(|new| new.zone == old.zone);
+        let (mut sequencers, leaving) = (Vec::new(), with(&remove, &[Role::Sequencer]));
+        for old in &leaving {
+            // A zone's last sequencer to leave gets its newest as the heir, the one before it the next, and so on.
+            let mut heirs = with(wanted, &[Role::Sequencer]);
+            heirs.retain(|new| new.zone == old.zone);
+            heirs.sort_by_key(|new| Reverse(new.id));
+            let later = leaving.iter().filter(|other| other.zone == old.zone && other.id > old.id).count();
+            let new = heirs.get(later).or(heirs.last());
             ensure!(new.is_some(), "{} must be replaced by a sequencer in its own zone, {}", old.name, old.zone);
-            sequencers.extend(new.map(|new| (old.id, new)));
+            sequencers.extend(new.map(|new| (old.id, new.clone())));
         }
-        let mut moved = with(&add, &[Role::Sequencer]);
+        let mut others = with(&add, &[Role::Sequencer]);
+        others.retain(|node| view.member(node.id).is_some() || sequencers.iter().all(|(_, new)| new.id != node.id));
+        let (mut moved, spares): (Vec<_>, Vec<_>) = others.into_iter().partition(|it| view.member(it.id).is_some());
         moved.retain(|node| sequencers.iter().all(|(_, new)| new.id != node.id));
         // `tallow dev --port` moves every node, and the bundles' routes go on covering that.
         if is_dev {
             add.retain(|node| !moved.contains(node));
             moved.clear();
         }
-        Ok(Self { add, remove, wanted: wanted.into(), sequencers, moved })
+        Ok(Self { add, remove, wanted: wanted.into(), sequencers, spares, moved })
     }
 
     /// Refuses the changes that can never be made. It asks no node, so the view may be one from the folder.
@@ -151,15 +161,12 @@ impl Changes {
         let ids = |roles| with(&self.remove, roles).iter().map(|member| member.id).collect();
         let stateless = &[Role::Signer, Role::Gateway];
         operator.run(MoveSequencers(self.moved.clone()))?;
-        // An interrupted run can leave two to remove from one zone, and the one with the vote must go first.
-        let mut later = Vec::new();
-        for (old, new) in self.sequencers.iter().cloned() {
-            match operator.run(ReplaceSequencer::new(old, new.clone())) {
-                Err(error) if matches!(error.downcast_ref(), Some(Error::Refused(_))) => later.push((old, new)),
-                outcome => outcome?,
-            }
+        if !self.spares.is_empty() {
+            operator.run(AddSpares(self.spares.clone()))?;
         }
-        later.into_iter().try_for_each(|(old, new)| operator.run(ReplaceSequencer::new(old, new)))?;
+        for (old, new) in self.sequencers.iter().cloned() {
+            operator.run(ReplaceSequencer::new(old, new))?;
+        }
         operator.run(ChangeMembers { add: with(&self.add, stateless), remove: Vec::new() })?;
         operator.run(shares.into_procedure(ids(&[Role::Store])))?;
         let old = with(&self.remove, stateless);

@@ -48,6 +48,7 @@ mod restarts;
 mod rig;
 mod rollbacks;
 mod rotations;
+mod spares;
 mod stale_folders;
 mod statements;
 mod status;

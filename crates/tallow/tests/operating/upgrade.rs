@@ -87,6 +87,19 @@ fn an_upgrade_fails_no_request() {
     run(&next, &bank, &["audit"]);
 }
 
+#[test]
+fn a_bank_with_spares_is_upgraded_while_a_zone_is_down() {
+    let bank = Bank::start(&["--no-restart", "--sequencers=2"]);
+    let (paid, next) = (Paid::new(&bank.client(), bank.issue(1)), release(&bank, "next", 1));
+    bank.nodes().iter().filter(|node| node.name.starts_with("c-")).for_each(|node| bank.end(&node.name, Signal::KILL));
+    let has_four = |page: String| page.contains("\ntallow_sequencer_voters 4\n");
+    until("the spares to vote", || page(&bank.node("a-sequencer"), "/metrics").is_some_and(has_four));
+    let said = run(TALLOW.as_ref(), &bank, &["upgrade", "--patience=2min", "next"]);
+    assert!(said.contains("10 nodes run the new program"), "{said}");
+    paid.still_stands(&bank.gateways()[..2]);
+    run(&next, &bank, &["issue", "1"]);
+}
+
 /// switch-1: its callers hung up, it took them for gone, and its new program could not finish their requests.
 #[test]
 #[ignore = "needs a quiet machine"]

@@ -26,7 +26,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 use strike::Fault;
 use tallow_disk::SimDisk;
-use tallow_protocol::{NodeId, Role};
+use tallow_protocol::{Member, NodeId, Role};
 
 /// Far enough away to mean "until it is healed".
 const INDEFINITELY: Duration = Duration::from_secs(1 << 20);
@@ -273,6 +273,39 @@ impl Nemesis {
             world.coverage.hit("run: a reboot while a zone was lost");
         } else {
             world.end(victim, Death::Kill);
+        }
+    }
+
+    /// Whether the bank claims to survive the lost zone and any one more machine, once its voters have changed.
+    pub fn has_spares_left(&self, world: &World) -> bool {
+        let Some(outcast) = self.outcast.as_ref().filter(|_| world.setup.disaster.is_none()) else { return false };
+        let is_left = |it: &&Member| it.zone != *outcast && !world.nodes[&it.id].retired;
+        let left = Vec::from_iter(world.log().view().members_with(Role::Sequencer).filter(is_left));
+        let has_two = |one: &&Member| left.iter().filter(|other| other.zone == one.zone).count() > 1;
+        world.setup.has_spares() && left.iter().all(has_two)
+    }
+
+    /// The voters, once four outside the lost zone have settled and none of them is recovering.
+    pub fn four_voters(&self, world: &World) -> Option<Vec<NodeId>> {
+        let is_left = |id: &NodeId| Some(&world.nodes[id].member.zone) != self.outcast.as_ref();
+        let is_fit = |id: &NodeId| is_left(id) && world.observer.is_whole(*id) && world.is_ready(*id);
+        let voters = world.log().settled_voters().filter(|voters| voters.len() == 4 && voters.iter().all(is_fit))?;
+        (!self.operator.is_changing_nodes() && self.rescuer.unfinished().is_none()).then(|| voters.into())
+    }
+
+    /// One of these dies until the next [`Nemesis::heal`], reboots, or comes back with an empty disk.
+    pub fn strike_one_more(&mut self, voters: &[NodeId], world: &mut World) {
+        let leader = world.observer.leader().filter(|leader| voters.contains(leader) && world.random.bool());
+        let victim = leader.unwrap_or_else(|| world.random.pick(voters));
+        tracing::info!("node {victim} is lost too at {:?}", world.now());
+        world.coverage.hit("run: a zone and one more voter are lost");
+        match world.random.u8(..4) {
+            0 => world.end(victim, Death::PowerLoss),
+            1 => self.lose_disk(victim, world.empty_disk(), world),
+            _ => {
+                world.end(victim, Death::PowerLoss);
+                world.node(victim).down_until = world.now() + INDEFINITELY;
+            }
         }
     }
 }

@@ -289,11 +289,15 @@ impl Nemesis {
     }
 }
 
-/// The leader, and then two followers in any order.
+/// The leader, and then two followers in any order. They are most often voters.
 pub(super) fn cast(world: &mut World) -> Option<[NodeId; 3]> {
     let leader = world.nodes[&world.observer.leader()?].member.id;
     let mut followers = world.ids(|member| member.role == Role::Sequencer && member.id != leader);
     world.random.shuffle(&mut followers);
+    if world.setup.has_spares() && world.random.percent(80) {
+        let voters = world.log().settled_voters().unwrap_or(&[NodeId(1), NodeId(2), NodeId(3)]);
+        followers.sort_by_key(|follower| voters.contains(follower));
+    }
     Some([leader, followers.pop()?, followers.pop()?])
 }
 

@@ -59,7 +59,9 @@ impl World {
             [Role::Sequencer, Role::Store].iter().any(|role| self.log().view().members_with(*role).any(is_gone));
         // A sequencer that is taking over a vote may not know that it can stand yet.
         let zone = |node: NodeId| &self.nodes[&node].member.zone;
-        let is_newcomer = |node: NodeId| present.iter().any(|&other| other < node && zone(other) == zone(node));
+        let is_newcomer = |node: NodeId| {
+            !self.setup.has_spares() && present.iter().any(|&other| other < node && zone(other) == zone(node))
+        };
         // A sequencer may learn only later that a recovery has superseded it.
         let lacks_proof = |(node, report): &(NodeId, &Report)| {
             !observer.is_whole(*node)
@@ -105,7 +107,7 @@ impl World {
             Some("two disks have lost entries")
         } else if outcast.is_some() && reports.iter().any(lacks_proof) {
             Some("a zone is lost, and another sequencer has no proof")
-        } else if self.needs_both_of_a_pair(&reports, outcast) {
+        } else if self.needs_lost_zone(&reports, outcast) {
             Some("a zone is lost before a demoted voter was seated again")
         } else if has_ghost && reports.iter().any(|(_, report)| !report.is_proven) {
             Some("a sequencer waits for a node whose replacement was lost")
@@ -114,13 +116,13 @@ impl World {
         }
     }
 
-    /// Whether the newest voters that these sequencers know to be committed are, or were just now, only two, of which
-    /// one is in the lost zone.
-    fn needs_both_of_a_pair(&self, reports: &[(NodeId, &Report)], outcast: Option<&str>) -> bool {
+    /// Whether the newest voters that these sequencers know to be committed are, or were just now, in only two zones,
+    /// of which one is the lost one.
+    fn needs_lost_zone(&self, reports: &[(NodeId, &Report)], outcast: Option<&str>) -> bool {
         let since = reports.iter().map(|(_, it)| (it.lineage.generation, it.voters_since)).max().unwrap_or_default();
         let is_lost = |voter: &NodeId| Some(&*self.nodes[voter].member.zone) == outcast;
         self.log().membership_set_at(since.1).is_some_and(|membership| {
-            [&membership.voters, &membership.outgoing].iter().any(|list| list.len() == 2 && list.iter().any(is_lost))
+            [&membership.voters, &membership.outgoing].iter().any(|list| list.len() != 3 && list.iter().any(is_lost))
         })
     }
 

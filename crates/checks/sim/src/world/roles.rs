@@ -83,6 +83,9 @@ impl World {
             // No fault lasts the minute that a real bank waits.
             config.demote_after = self.random.millis(200, 2000);
         }
+        if self.setup.has_spares() && self.random.bool() {
+            config.replace_after = self.random.millis(100, 1000);
+        }
         config
     }
 

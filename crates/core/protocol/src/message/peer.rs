@@ -323,13 +323,25 @@ impl BorshDeserialize for Payload {
     }
 }
 
-/// Who holds the log.
+/// Who votes. Every other sequencer that the view lists is a spare, and is sent the log too.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Membership {
-    /// Three, or two while one is demoted.
+    /// One in each of three zones. While a zone is away, one or two in each of the others.
     pub voters: Vec<NodeId>,
     /// While the voters change, the voters from before. A quorum then needs a majority of each list.
     pub outgoing: Vec<NodeId>,
-    /// A sequencer that is catching up to become a voter.
-    pub learner: Option<NodeId>,
+    /// Releases before 0.7.0 named here the one sequencer without a vote that was sent the log. Nothing reads it.
+    learner: Option<NodeId>,
+}
+
+impl Membership {
+    /// These voters, with no change under way.
+    pub fn of(voters: Vec<NodeId>) -> Self {
+        Self::joint(voters, Vec::new())
+    }
+
+    /// The step from the `outgoing` voters to these.
+    pub fn joint(voters: Vec<NodeId>, outgoing: Vec<NodeId>) -> Self {
+        Self { voters, outgoing, learner: None }
+    }
 }

@@ -59,6 +59,8 @@ pub struct ViewReply {
     pub leads: bool,
     /// Whether it leads under such a load that even the stores of its own zone should follow another sequencer.
     pub is_crowded: bool,
+    /// Whether another sequencer holds its zone's vote.
+    pub is_spare: bool,
     /// Its mark is the last committed entry that the sequencer has applied.
     pub stamp: Stamp,
     /// The incarnations that it knows of.

@@ -224,6 +224,7 @@ impl Look<'_> {
                 let (works, standing) = match &status.standing {
                     Standing::Leader => (true, "leader".into()),
                     Standing::Follower => (true, "follower".into()),
+                    Standing::Spare => (true, "spare".into()),
                     Standing::CatchingUp => (false, "catching up".into()),
                     Standing::Rejoining(peers) if peers.is_empty() => (false, "stopped".into()),
                     Standing::Rejoining(peers) => {

@@ -1,15 +1,14 @@
-//! Who holds the log, and how one voter is replaced by another.
+//! Who votes and who holds the log, and how the library is told. The leader's policy is in [`crate::voters`].
 //!
-//! The new node first catches up as a learner. Then one joint configuration swaps it for the old one, in the same
-//! zone. Adding first would give that zone half of the votes, and removing first would leave no voter to spare.
+//! The log records only the voters. The library's learners are the other sequencers that the committed view lists.
 
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use std::collections::BTreeSet;
 use tallow_protocol::message::peer::Membership;
-use tallow_protocol::{Member, NodeId, Role, View};
+use tallow_protocol::{NodeId, Role, View};
 
-/// How many voters a bank has while none is demoted.
-pub(crate) const VOTERS: usize = 3;
+/// How many zones have sequencers. While they all work, each has one voter.
+pub(crate) const ZONES: usize = 3;
 
 /// Everyone whose vote counts.
 pub(crate) fn voters(membership: &Membership) -> BTreeSet<NodeId> {
@@ -21,16 +20,19 @@ pub(crate) fn is_voter(membership: &Membership, node: NodeId) -> bool {
 }
 
 /// Everyone who is sent the log.
-pub(crate) fn replicas(membership: &Membership) -> BTreeSet<NodeId> {
-    voters(membership).into_iter().chain(membership.learner).collect()
+pub(crate) fn replicas(membership: &Membership, view: &View) -> BTreeSet<NodeId> {
+    voters(membership).into_iter().chain(view.members_with(Role::Sequencer).map(|member| member.id)).collect()
 }
 
-/// The sequencers of the zone whose voter has been demoted, if there is one.
-pub(crate) fn vacant_zone_members<'a>(membership: &'a Membership, view: &'a View) -> impl Iterator<Item = &'a Member> {
-    let has_voter =
-        |zone: &str| membership.voters.iter().any(|&voter| view.member(voter).is_some_and(|it| it.zone == zone));
-    let is_short = membership.voters.len() < VOTERS;
-    view.members_with(Role::Sequencer).filter(move |member| is_short && !has_voter(&member.zone))
+/// Whether the zone has a voter that will stay one when any change that is under way has ended.
+pub(crate) fn has_voter_in(zone: &str, membership: &Membership, view: &View) -> bool {
+    membership.voters.iter().any(|&voter| view.member(voter).is_some_and(|member| member.zone == zone))
+}
+
+/// The voters of a new bank: the first sequencer of each zone.
+pub(crate) fn founders(view: &View) -> Vec<NodeId> {
+    let mut zones = BTreeSet::new();
+    view.members_with(Role::Sequencer).filter(|member| zones.insert(&member.zone)).map(|member| member.id).collect()
 }
 
 /// Whether it has voters, and names no node twice in one part. The library panics on any other.
@@ -39,8 +41,7 @@ pub(crate) fn is_well_formed(membership: &Membership) -> bool {
     !membership.voters.is_empty()
         && is_distinct(&membership.voters)
         && is_distinct(&membership.outgoing)
-        && membership.learner.is_none_or(|learner| !voters(membership).contains(&learner))
-        && !replicas(membership).contains(&NodeId(0))
+        && !voters(membership).contains(&NodeId(0))
 }
 
 /// The highest value that a quorum has reached.
@@ -54,7 +55,7 @@ pub(crate) fn quorum_value<T: Ord>(membership: &Membership, value: impl Fn(NodeI
     lists.map(majority_value).min().expect("there is always a voter")
 }
 
-/// Checks that the voters are three sequencers in three zones. The rules for rejoining are made for three.
+/// Checks that the voters are three sequencers in three zones, as those of a new bank or generation must be.
 pub(crate) fn check_zones(voters: &[NodeId], view: &View) -> Result<(), String> {
     let mut zones = BTreeSet::new();
     for &voter in voters {
@@ -64,17 +65,12 @@ pub(crate) fn check_zones(voters: &[NodeId], view: &View) -> Result<(), String> 
             return Err(format!("zone {zone:?} would have two voters, so it could commit a spend by itself"));
         }
     }
-    if voters.len() == VOTERS { Ok(()) } else { Err(format!("a bank has three voters, not {}", voters.len())) }
+    if voters.len() == ZONES { Ok(()) } else { Err(format!("a bank has three voters, not {}", voters.len())) }
 }
 
 pub(super) fn conf_state(membership: &Membership) -> ConfState {
     let ids = |nodes: &[NodeId]| nodes.iter().map(|node| node.0.into()).collect();
-    ConfState {
-        voters: ids(&membership.voters),
-        voters_outgoing: ids(&membership.outgoing),
-        learners: ids(membership.learner.as_slice()),
-        ..ConfState::default()
-    }
+    ConfState { voters: ids(&membership.voters), voters_outgoing: ids(&membership.outgoing), ..ConfState::default() }
 }
 
 /// The change that takes the library from its configuration to the next membership, if they differ.
@@ -85,16 +81,29 @@ pub(super) fn change(from: &ConfState, to: &Membership) -> Option<ConfChangeV2> 
     }
     let to = conf_state(to);
     let mut changes = Vec::new();
-    let mut add = |change_type, nodes: &[u64], unless: &[&[u64]]| {
-        let nodes = nodes.iter().filter(|node| !unless.iter().any(|list| list.contains(node)));
+    let mut add = |change_type, nodes: &[u64], unless: &[u64]| {
+        let nodes = nodes.iter().filter(|node| !unless.contains(node));
         changes.extend(nodes.map(|&node_id| ConfChangeSingle { change_type, node_id, ..Default::default() }));
     };
-    add(ConfChangeType::AddNode, &to.voters, &[&from.voters]);
-    add(ConfChangeType::AddLearnerNode, &to.learners, &[&from.learners]);
-    add(ConfChangeType::RemoveNode, &from.voters, &[&to.voters]);
-    add(ConfChangeType::RemoveNode, &from.learners, &[&to.voters, &to.learners]);
+    add(ConfChangeType::AddNode, &to.voters, &from.voters);
+    // As a learner, a former voter is sent the log without a break, and so hears that it has lost its vote.
+    add(ConfChangeType::AddLearnerNode, &from.voters, &to.voters);
     // Left to itself, the library would make several changes joint, and later append an entry of its own to end that.
     let is_joint = !to.voters_outgoing.is_empty() || changes.len() > 1;
     let transition = if is_joint { ConfChangeTransition::Explicit } else { ConfChangeTransition::Auto };
     (!changes.is_empty()).then(|| ConfChangeV2 { transition, changes: changes.into(), ..Default::default() })
+}
+
+/// The changes that make these the library's replicas, one at a time. It takes none during a joint configuration.
+pub(super) fn changes_of_learners(from: &ConfState, replicas: &BTreeSet<NodeId>) -> Vec<ConfChangeV2> {
+    let wanted = Vec::from_iter(replicas.iter().map(|node| u64::from(node.0)));
+    let new = wanted.iter().filter(|node| !from.voters.contains(node) && !from.learners.contains(node));
+    let gone = from.learners.iter().filter(|node| !wanted.contains(node));
+    let new = new.map(|node| (ConfChangeType::AddLearnerNode, *node));
+    let changes = new.chain(gone.map(|node| (ConfChangeType::RemoveNode, *node)));
+    let change = |(change_type, node_id)| {
+        let changes = vec![ConfChangeSingle { change_type, node_id, ..Default::default() }].into();
+        ConfChangeV2 { changes, ..Default::default() }
+    };
+    changes.filter(|_| from.voters_outgoing.is_empty()).map(change).collect()
 }

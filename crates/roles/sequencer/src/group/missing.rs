@@ -110,9 +110,10 @@ impl Group {
         self.missing.review(marks, self.has_leader(), self.clock.awake());
     }
 
-    /// A committed entry that no log in reach holds.
+    /// A committed entry that no voter in reach holds. A spare may, but cannot be elected to pass it on.
     pub fn lost_mark(&self) -> Option<Mark> {
-        let is_held = |mark: &Mark| self.sessions.reports().any(|(_, report)| report.history.covers(mark));
+        let voters = || self.sessions.reports().filter(|(node, report)| report.voters.contains(node));
+        let is_held = |mark: &Mark| voters().any(|(_, report)| report.history.covers(mark));
         let is_sure = self.missing.aged().iter().any(|mark| !self.holds(mark) && !is_held(mark));
         self.missing.lasting().into_iter().rfind(|mark| is_sure && !is_held(mark))
     }

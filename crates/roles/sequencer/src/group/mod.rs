@@ -47,6 +47,7 @@ use parts::replication::Replication;
 use parts::sessions::Sessions;
 use parts::tenure::Tenure;
 use raft::StateRole;
+use std::collections::BTreeSet;
 use std::time::Duration;
 use tallow_protocol::message::peer::{ArchiveEnd, LogId, Membership};
 use tallow_protocol::message::view::Stamp;
@@ -85,6 +86,8 @@ pub(crate) struct Group {
     term_nonce: u64,
     /// Whether a peer has begun a new incarnation since the leader last appended.
     has_new_peer: bool,
+    /// The term, the view's version and the position of the membership for which it last chose learners as the leader.
+    learners_of: (u64, Position, Position),
 }
 
 impl Group {
@@ -112,6 +115,7 @@ impl Group {
             forked_from: None,
             term_nonce: 0,
             has_new_peer: false,
+            learners_of: Default::default(),
             output: Output::new(state.position(), promises),
             state,
             writer,
@@ -170,6 +174,11 @@ impl Group {
 
     pub fn is_disk_behind(&self) -> bool {
         self.log().unwritten_bytes() > UNWRITTEN_BYTES_MAX
+    }
+
+    /// Everyone who is sent the log: the voters and the spares.
+    pub fn replicas(&self) -> BTreeSet<NodeId> {
+        membership::replicas(&self.state.membership, self.state.view())
     }
 
     /// How much of the log a replica has synced. Only the leader knows.

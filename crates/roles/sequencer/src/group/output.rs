@@ -37,6 +37,7 @@ impl Group {
     pub fn flush(&mut self, cx: &mut Context) -> Result<(), Error> {
         self.advance()?;
         if self.is_elected() {
+            self.choose_learners()?;
             self.fill_windows(cx.now);
         }
         if !self.writer.is_busy() && self.is_unwritten() {

@@ -1,6 +1,7 @@
 //! Keeps each follower's [window](super::parts::replication) full, and confirms the lead.
 
 use super::{Group, membership};
+use crate::Error;
 use std::time::Duration;
 use tallow_protocol::NodeId;
 
@@ -31,6 +32,16 @@ impl Group {
         if follower.take_resend(self.node.awaits_snapshot(from), now) {
             self.node.send_append(from);
         }
+    }
+
+    /// Has the library send the log to every listed sequencer. Only a leader needs to know them.
+    pub(super) fn choose_learners(&mut self) -> Result<(), Error> {
+        let now = (self.term(), self.state.view().version, self.state.membership_since);
+        if std::mem::replace(&mut self.learners_of, now) == now {
+            return Ok(());
+        }
+        self.node.set_replicas(&self.replicas());
+        self.advance()
     }
 
     /// Sends each follower the entries and the commit that it lacks, as far as its window has room.

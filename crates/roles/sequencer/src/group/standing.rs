@@ -5,7 +5,7 @@
 
 use super::parts::rejoin::{Obstacle, Phase};
 use super::{Group, membership};
-use tallow_protocol::message::peer::LogId;
+use tallow_protocol::message::peer::{LogId, Membership};
 use tallow_protocol::{Mark, NodeId};
 
 /// A sequencer has the first of these that applies to it.
@@ -106,9 +106,23 @@ impl Group {
         holds_every_commit && self.has_reached_generation() && self.node.can_campaign()
     }
 
-    /// Whether it is caught up, and leads or follows a leader.
+    /// Whether it has no vote, and needs none since another sequencer holds its zone's.
+    pub fn is_spare(&self) -> bool {
+        self.standing() == Standing::Learner && self.is_serving() && self.is_zone_seated()
+    }
+
+    /// Whether its zone has a voter, and had one before any change that is under way.
+    fn is_zone_seated(&self) -> bool {
+        let (Membership { voters, outgoing, .. }, view) = (&self.state.membership, self.state.view());
+        let zone = |node| view.member(node).map(|member| &member.zone);
+        let is_in = |list: &[NodeId]| list.is_empty() || list.iter().any(|&voter| zone(voter) == zone(self.id));
+        is_in(voters) && is_in(outgoing)
+    }
+
+    /// Whether it is caught up, leads or follows a leader, and its zone has a vote. Another zone may then be stopped.
     pub fn is_ready(&self) -> bool {
-        self.standing().is_caught_up() && self.forked_from.is_none() && self.has_leader()
+        let is_seated = self.is_zone_seated() || self.state.view().member(self.id).is_none();
+        self.standing().is_caught_up() && self.forked_from.is_none() && self.has_leader() && is_seated
     }
 
     /// Whether it stays out only because nothing vouches for the bank.

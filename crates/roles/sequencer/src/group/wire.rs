@@ -45,11 +45,11 @@ pub(super) fn entry_from_raft(entry: Entry) -> (Payload, Option<ChainHash>) {
 /// The snapshot of an encoded state, for the node `to`.
 ///
 /// The library ignores a snapshot that does not list its receiver, and ours are old on purpose. So a receiver that
-/// joined later is listed as a learner, until it reaches the entries that say what it is.
+/// had no vote then is listed as a learner, until it reaches the entries that say what it is.
 pub(super) fn snapshot(data: Bytes, to: u64) -> Option<Snapshot> {
     let state: State = borsh::from_slice(&data).ok()?;
     let mut roles = membership::conf_state(&state.membership);
-    if !membership::replicas(&state.membership).contains(&node(to)) {
+    if !membership::is_voter(&state.membership, node(to)) {
         roles.learners.push(to);
     }
     let mut snapshot = Snapshot { data, ..Snapshot::default() };

@@ -26,7 +26,7 @@ use tallow_protocol::{Fingerprint, Generation, NodeId, Role, View, admits};
 pub fn create(disk: &dyn Disk, id: NodeId, genesis: &View) -> Result<(), Error> {
     let state = State::genesis(genesis);
     check_zones(&state.membership.voters, genesis).map_err(Error::Zones)?;
-    if !state.membership.voters.contains(&id) {
+    if !membership::replicas(&state.membership, genesis).contains(&id) {
         return Err(Error::NotFounder(id));
     }
     if !sequences(disk)?.is_empty() {

@@ -27,5 +27,6 @@ mod random;
 mod rejoin;
 mod rig;
 mod rivals;
+mod spares;
 mod stoppages;
 mod treasury_marks;

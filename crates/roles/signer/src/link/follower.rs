@@ -59,6 +59,8 @@ pub(crate) struct Follower {
     /// How long a claim takes to commit even with no other.
     pub floor: Duration,
     leader: Option<NodeId>,
+    /// The sequencers that are no spares, the one that said so last at the end.
+    voters: Vec<NodeId>,
     /// Whether the last leader that it heard of was one of a rival generation.
     is_outvoted: bool,
     term: u64,
@@ -87,6 +89,7 @@ impl Follower {
             commits: Waits::new(HALF_LIFE),
             floor: Duration::ZERO,
             leader: None,
+            voters: Vec::new(),
             is_outvoted: false,
             term: 0,
             leads_from: 0,
@@ -103,11 +106,11 @@ impl Follower {
         Some(Leader { node, term: self.term, via: self.route.via() })
     }
 
-    /// The sequencer of this signer's zone, if it should [answer for the leader](tallow_protocol::message::local_follower).
+    /// The voter of this signer's zone, if it should [answer for the leader](tallow_protocol::message::local_follower).
     pub fn local_follower(&self, signer: NodeId) -> Option<NodeId> {
         let leader = self.leader.filter(|leader| self.distances.is_far(*leader))?;
         let zone = &self.view.member(signer)?.zone;
-        let near = self.view.members_with(Role::Sequencer).find(|member| member.zone == *zone)?;
+        let near = self.voters.iter().rev().filter_map(|node| self.view.member(*node)).find(|it| it.zone == *zone)?;
         (self.view.member(leader)?.zone != *zone).then_some(near.id)
     }
 
@@ -225,6 +228,8 @@ impl Follower {
             self.has_met_laggard |= !reply.is_reliable && position > 0 && term.generation == self.marks.generation();
             return !reply.is_reliable && self.borrow(reply.view);
         }
+        self.voters.retain(|node| *node != from);
+        self.voters.extend((!reply.is_spare).then_some(from));
         // An answer to an earlier process of this signer has no age.
         let age =
             self.poll_id(now).checked_sub(reply.id).filter(|_| reply.id >= self.first_poll).map(Duration::from_millis);

@@ -141,6 +141,7 @@ impl Log {
                         term: 1,
                         leads,
                         is_crowded,
+                        is_spare: false,
                         stamp,
                         incarnations,
                         lineage: Default::default(),

@@ -1,11 +1,12 @@
 //! Checks that the nodes together make a bank that keeps its promises.
 
 use super::{Checker, PlannedNode};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::Role;
 
-/// The rules by which a sequencer rejoins are worked out for this many.
-const VOTERS: usize = 3;
+/// The rules by which the leader chooses voters are worked out for this many.
+const ZONES: usize = 3;
+const SEQUENCERS_MAX: usize = 4 * ZONES;
 const NODES_MAX: usize = 1000;
 
 impl Checker<'_> {
@@ -21,21 +22,20 @@ impl Checker<'_> {
         }
         self.lone_spares(nodes);
 
-        let voters: Vec<_> = with(Role::Sequencer).collect();
-        if voters.len() != VOTERS {
-            let span = voters.get(VOTERS).map_or(end, |extra| extra.span.clone());
+        let sequencers: Vec<_> = with(Role::Sequencer).collect();
+        let mut zones = BTreeSet::new();
+        // The first sequencer of each zone. Any others there are spares.
+        let voters: Vec<_> = sequencers.iter().filter(|node| zones.insert(&node.zone)).collect();
+        if voters.len() != ZONES {
+            let span = voters.get(ZONES).copied().or(sequencers.get(ZONES - 1)).map_or(end, |it| it.span.clone());
             let count = voters.len();
-            return self.refuse(span, format!("the bank needs {VOTERS} sequencers, one in each zone, and has {count}"));
+            let cause = format!("the bank needs {ZONES} sequencers, one in each zone, and has {count} zones with any");
+            return self.refuse(span, cause);
         }
-        for (index, voter) in voters.iter().enumerate() {
-            if let Some(other) = voters[..index].iter().find(|other| other.zone == voter.zone) {
-                let (zone, first, second) = (&voter.zone, &other.name, &voter.name);
-                let cause = format!(
-                    "zone {zone} would hold a majority of the voters ({first} and {second}), so a spend could count \
-                     as saved while only one zone has it; put each sequencer in a zone of its own"
-                );
-                return self.refuse(voter.span.clone(), cause);
-            }
+        if let Some(extra) = sequencers.get(SEQUENCERS_MAX) {
+            let cause =
+                format!("a bank has at most {SEQUENCERS_MAX} sequencers, since the leader sends each the whole log");
+            self.refuse(extra.span.clone(), cause);
         }
         for voter in voters.iter().filter(|voter| with(Role::Store).all(|store| store.zone != voter.zone)) {
             let cause = format!("zone {} has no store, and each zone must hold a copy of every record", voter.zone);

@@ -61,9 +61,18 @@ impl Nemesis {
         for &id in empty {
             self.lose_disk(id, world.empty_disk(), world);
         }
+        // What befalls all three voters befalls the spares too, unless they are what is left.
+        let mut all = course.cast.to_vec();
+        if world.setup.has_spares() && old.len() + empty.len() == 3 && world.random.percent(70) {
+            for id in world.ids(|member| member.role == Role::Sequencer && !course.cast.contains(&member.id)) {
+                let backup = course.backups.get(&id).filter(|_| empty.is_empty());
+                self.lose_disk(id, backup.map_or_else(|| world.empty_disk(), |it| it.disk.clone()), world);
+                all.push(id);
+            }
+        }
         match kind {
             CreatedAgain => {
-                for id in course.cast.into_iter().filter(|id| world.genesis.member(*id).is_some()).collect::<Vec<_>>() {
+                for id in all.into_iter().filter(|id| world.genesis.member(*id).is_some()).collect::<Vec<_>>() {
                     world.end(id, Death::PowerLoss);
                     world.create(id);
                 }
@@ -139,7 +148,7 @@ impl Nemesis {
         }
     }
 
-    pub(super) fn lose_disk(&mut self, id: NodeId, disk: SimDisk, world: &mut World) {
+    pub(in crate::faults) fn lose_disk(&mut self, id: NodeId, disk: SimDisk, world: &mut World) {
         self.damaged.entry(id).or_insert(Damage::Loss);
         world.swap_disk(id, disk);
     }

@@ -31,7 +31,9 @@ impl Nemesis {
         let Some(course) = self.disaster.as_mut() else { return };
         let view = world.log().view();
         let has_come = match course.kind {
-            Disaster::Newcomer => view.members_with(Role::Sequencer).count() > 3,
+            Disaster::Newcomer => {
+                view.members_with(Role::Sequencer).count() > world.genesis.members_with(Role::Sequencer).count()
+            }
             Disaster::SecondLoss => view.generation.number > course.generation_before,
             Disaster::SleepingZone => {
                 let mut shown = world.observer.shown.iter();

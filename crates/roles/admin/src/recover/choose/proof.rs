@@ -6,7 +6,7 @@
 
 use crate::recover::survey::{Holder, Inventory};
 use tallow_protocol::message::recover::LogHoldings;
-use tallow_protocol::{Lineage, Mark, Position};
+use tallow_protocol::{Lineage, Mark, NodeId, Position};
 
 /// What shows that no commit is missing.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,9 +31,9 @@ pub(in crate::recover) fn proof<'a>(
         let logs = inventory.logs().filter(|(node, log)| {
             voters.contains(node) && chosen.includes(log.report.lineage.generation) && is_current(log)
         });
-        let logs: Vec<_> = logs.map(|(_, log)| &log.report.history).collect();
-        // Every quorum has two voters. A commit that all of these lack shows that one has gone back after all.
-        logs.len() + 1 >= voters.len() && logs.iter().any(|log| marks.iter().all(|mark| log.covers(mark)))
+        let (nodes, logs): (Vec<_>, Vec<_>) = logs.map(|(node, log)| (node, &log.report.history)).unzip();
+        // A commit that all of these lack shows that one has gone back after all.
+        meet_every_quorum(&nodes, voters, inventory) && logs.iter().any(|log| marks.iter().all(|mark| log.covers(mark)))
     };
     let is_proven = |log: &LogHoldings| log.report.is_proven || log.has_marker;
     if suffice(&is_proven) {
@@ -51,7 +51,15 @@ pub(in crate::recover) fn seconded(inventory: &Inventory, lead: Holder, chosen: 
     let whole = inventory.logs().filter(|(node, log)| {
         voters.contains(node) && chosen.includes(log.report.lineage.generation) && log.report.lost.is_none()
     });
-    let mut reaches = Vec::from_iter(whole.map(|(_, log)| log.report.history.shared_with(lead.history)));
-    reaches.sort_unstable();
-    reaches.into_iter().nth_back(voters.len().checked_sub(2)?)
+    let reaches = Vec::from_iter(whole.map(|(node, log)| (node, log.report.history.shared_with(lead.history))));
+    let holders = |position| Vec::from_iter(reaches.iter().filter(|it| it.1 >= position).map(|(node, _)| *node));
+    let positions = reaches.iter().map(|(_, position)| *position);
+    positions.filter(|position| meet_every_quorum(&holders(*position), voters, inventory)).max()
+}
+
+/// Every quorum spans two zones, so these nodes meet each one if the other voters are all in one zone.
+fn meet_every_quorum(nodes: &[NodeId], voters: &[NodeId], inventory: &Inventory) -> bool {
+    let others = Vec::from_iter(voters.iter().filter(|voter| !nodes.contains(voter)));
+    let zone = |node: &NodeId| inventory.known.nodes().find(|member| member.id == *node).map(|member| &member.zone);
+    others.windows(2).all(|pair| zone(pair[0]).is_some() && zone(pair[0]) == zone(pair[1]))
 }

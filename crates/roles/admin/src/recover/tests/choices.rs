@@ -89,6 +89,24 @@ fn two_voters_with_proof_need_not_hear_a_sequencer_that_was_never_started() {
     assert_eq!(bank.plan_for(&roster).unwrap().exposure(), Exposure::Nothing);
 }
 
+#[test]
+fn one_zone_of_four_voters_is_proof_but_every_sequencer_of_two_zones_must_answer() {
+    let mut bank = Bank::new(20, 10);
+    let spares = [1, 2, 3].map(|voter| heir_of(voter, 15 + voter));
+    for id in [1, 16, 3, 18] {
+        let log = bank.log(id, 10, 10);
+        log.ledger.view.members.extend(spares.clone());
+        (log.report.is_proven, log.report.voters) = (true, [1, 2, 16, 17].map(NodeId).into());
+    }
+    bank.silence(&[2]);
+    assert_eq!(bank.plan().unwrap().exposure(), Exposure::Nothing);
+    bank.log_of(16).report.is_proven = false;
+    assert_eq!(bank.plan().unwrap().exposure(), Exposure::Unknown, "a quorum may have done without node 1");
+    bank.log_of(16).report.is_proven = true;
+    bank.silence(&[18]);
+    assert!(matches!(bank.plan(), Err(Blocker::Quorum(_))), "a recovery may have made voters of nodes 2 and 18");
+}
+
 fn applicant(Member { name, role, zone, address, .. }: Member) -> Applicant {
     Applicant { name, role, zone, address }
 }

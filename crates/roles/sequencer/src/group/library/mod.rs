@@ -12,6 +12,7 @@ use crate::log::Log;
 use crate::state::State;
 use raft::eraftpb::{ConfChangeV2, HardState, Message, MessageType};
 use raft::{Progress, ProgressState, RaftState, RawNode, Ready, SnapshotStatus, StateRole};
+use std::collections::BTreeSet;
 use storage::Storage;
 use tallow_protocol::message::peer::{LogId, Membership};
 use tallow_protocol::{NodeId, Position};
@@ -355,6 +356,14 @@ impl<S: raft::Storage> RaftNode<S> {
         }
         if next.outgoing.is_empty() {
             self.leave_joint();
+        }
+        self.enforce_limit();
+    }
+
+    /// Makes learners of those among the replicas that have no vote, and drops all other learners.
+    pub fn set_replicas(&mut self, replicas: &BTreeSet<NodeId>) {
+        for change in membership::changes_of_learners(&self.0.raft.prs().conf().to_conf_state(), replicas) {
+            self.0.apply_conf_change(&change).expect("a learner may come or go outside a joint membership");
         }
         self.enforce_limit();
     }

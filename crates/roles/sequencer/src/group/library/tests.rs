@@ -194,27 +194,48 @@ fn a_batch_whose_end_was_overwritten_counts_only_when_told() {
     assert_eq!(node.durable(), 6);
 }
 
+fn nodes<T: FromIterator<NodeId>>(ids: &[u32]) -> T {
+    ids.iter().copied().map(NodeId).collect()
+}
+
+/// The voters, the outgoing voters and the learners.
+fn roles(node: &Node) -> [Vec<u64>; 3] {
+    let ConfState { voters, voters_outgoing, learners, .. } = node.0.raft.prs().conf().to_conf_state();
+    [voters, voters_outgoing, learners].map(|ids| BTreeSet::from_iter(ids).into_iter().collect())
+}
+
 #[test]
 fn a_node_that_a_snapshot_made_a_learner_still_follows_every_membership() {
-    let nodes = |ids: &[u32]| ids.iter().copied().map(NodeId).collect::<Vec<_>>();
     let mut node = follower();
-    let pair = Membership { voters: nodes(&[2, 3]), outgoing: Vec::new(), learner: Some(NodeId(1)) };
-    node.configure(&pair);
-    for learner in [Some(NodeId(4)), None, Some(NodeId(1))] {
-        let next = Membership { learner, ..pair.clone() };
-        node.configure(&next);
-        let mut found = node.0.raft.prs().conf().to_conf_state();
-        found.voters.sort_unstable();
-        assert_eq!(found, membership::conf_state(&next));
+    node.configure(&Membership::of(nodes(&[2, 3])));
+    for learners in [&[4][..], &[], &[1], &[4, 5, 6]] {
+        node.set_replicas(&nodes(&[&[2, 3], learners].concat()));
+        assert_eq!(roles(&node), [vec![2, 3], vec![], learners.iter().map(|&id| id.into()).collect()]);
     }
 }
 
 #[test]
-fn a_recovery_reaches_any_voters_even_from_a_joint_membership() {
-    let nodes = |ids: &[u32]| ids.iter().copied().map(NodeId).collect::<Vec<_>>();
+fn a_change_of_learners_leaves_a_joint_membership_as_it_is() {
     let mut node = follower();
-    node.configure(&Membership { voters: nodes(&[1, 2, 4]), outgoing: nodes(&[1, 2, 3]), learner: None });
-    node.configure(&Membership { voters: nodes(&[5, 6, 7]), outgoing: Vec::new(), learner: None });
+    node.configure(&Membership::joint(nodes(&[1, 2, 4, 5]), nodes(&[1, 2, 3])));
+    node.set_replicas(&nodes(&[1, 2, 3, 4, 5, 6]));
+    assert_eq!(roles(&node), [vec![1, 2, 4, 5], vec![1, 2, 3], vec![]]);
+}
+
+#[test]
+fn a_voter_that_becomes_a_learner_keeps_its_progress() {
+    let mut node = leader();
+    node.configure(&Membership::joint(nodes(&[1, 3, 4]), nodes(&[1, 2, 3])));
+    node.configure(&Membership::of(nodes(&[1, 3, 4])));
+    assert_eq!((roles(&node), node.matched(PEER)), ([vec![1, 3, 4], vec![], vec![2]], Some(6)));
+}
+
+#[test]
+fn a_recovery_reaches_any_voters_even_from_a_joint_membership() {
+    let mut node = follower();
+    node.configure(&Membership::joint(nodes(&[1, 2, 4]), nodes(&[1, 2, 3])));
+    node.configure(&Membership::of(nodes(&[5, 6, 7])));
+    node.set_replicas(&nodes(&[5, 6, 7]));
     assert_eq!((node.followers(), node.is_voter()), (nodes(&[5, 6, 7]), false));
 }
 

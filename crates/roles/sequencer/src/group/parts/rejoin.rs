@@ -3,8 +3,8 @@
 //! An old disk has valid checksums, and Raft would let it vote as if it had never promised anything. So a starting
 //! sequencer stays out of Raft until one of these holds:
 //!
-//! - **Every other voter is proven.** Whatever it helped to commit is then on one of them. While a silent voter is
-//!   [demoted](crate::voters), there is only one other.
+//! - **All of the voters but one are proven,** and it does not count itself. Whatever it helped to commit is then on
+//!   one of them. While the [voters](crate::voters) are a pair, that is only the other.
 //! - **Every other voter has reported,** at most one knows that it lost entries, and the furthest log holds every
 //!   commit that the [roll call](super::roll) turns up.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
@@ -14,6 +14,8 @@
 //! operator says which it was. Nothing is written to a log meanwhile, so a node that knows more can still repair them.
 //! In a bank with an archive, a node without a marker takes a peer's word only once it has read the archive's end.
 //! With `at_risk` set, an archive that is not ahead of the logs vouches too.
+//!
+//! A spare rejoins by the same rules, since an old disk may have forgotten that it was given a vote.
 //!
 //! Without the marker it takes the highest term reported, and counts its vote in that term as spent. It also takes
 //! the furthest log reported as its *floor*. Until its own log reaches the floor it does not stand for election, and
@@ -111,7 +113,11 @@ pub(in crate::group) fn assess(
         return Err(if silent.is_empty() { Obstacle::HistoryLost(mark) } else { Obstacle::Unreported(silent) });
     }
     let is_new_bank = reports.values().all(|report| report.last.position == 0);
-    if is_vouched_for || is_new_bank { Ok(admission) } else { Err(Obstacle::Unvouched) }
+    if is_vouched_for || is_new_bank {
+        return Ok(admission);
+    }
+    // A spare's own marker vouches for nothing, so until it hears the voters it cannot tell that the bank is held.
+    Err(if voters.contains(&id) || silent.is_empty() { Obstacle::Unvouched } else { Obstacle::Silent(silent) })
 }
 
 #[cfg(test)]

@@ -99,8 +99,14 @@ impl Sessions {
         end.filter(|end| end.mark > first)
     }
 
-    pub fn hears_a_peer(&self, now: Duration) -> bool {
-        self.peers.keys().any(|node| self.hears(*node, now))
+    /// Whether these are two nodes that are not known to share a zone.
+    pub fn are_apart(&self, one: NodeId, other: NodeId) -> bool {
+        let members = self.directory.member(one).zip(self.directory.member(other));
+        one != other && members.is_none_or(|(one, other)| one.zone != other.zone)
+    }
+
+    pub fn hears_another_zone(&self, now: Duration) -> bool {
+        self.peers.keys().any(|node| self.hears(*node, now) && self.are_apart(*node, self.id))
     }
 
     pub fn hears(&self, node: NodeId, now: Duration) -> bool {

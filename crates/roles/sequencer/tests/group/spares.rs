@@ -1,0 +1,192 @@
+//! With two sequencers in each zone, the leader moves the votes so that the bank survives a zone and one more machine.
+
+use crate::demotion::voters;
+use crate::membership::{NEW, enlist, replace};
+use crate::rig::*;
+use tallow_protocol::message::sequencer_admin::{Outcome, Standing};
+use tallow_protocol::{Command, NodeId};
+
+/// A voter's spare has this much higher an id.
+const SPARE: u32 = 12;
+
+fn with_spares(seed: u64) -> Rig {
+    let mut rig = Rig::with_spares(seed);
+    rig.commit(0..1);
+    rig.run(ms(500));
+    rig
+}
+
+/// The sequencers in the zone of one of the first voters.
+fn zone(voter: u32) -> [u32; 2] {
+    [voter, voter + SPARE]
+}
+
+fn lose_zone(rig: &mut Rig, voter: u32) {
+    zone(voter).into_iter().for_each(|id| rig.cut_power(id));
+    rig.observers.retain(|id, _| ![3 + voter, 9 + voter].contains(id));
+}
+
+/// A bank whose leader's zone was lost 5 s ago. Returns that zone's first voter.
+fn without_a_zone(seed: u64) -> (Rig, u32) {
+    let mut rig = with_spares(seed);
+    let lost = rig.leader();
+    lose_zone(&mut rig, lost);
+    rig.run(ms(5000));
+    (rig, lost)
+}
+
+fn sorted(ids: impl IntoIterator<Item = u32>) -> Vec<u32> {
+    std::collections::BTreeSet::from_iter(ids).into_iter().collect()
+}
+
+#[test]
+fn a_spare_follows_the_log_and_completes_no_majority() {
+    let mut rig = with_spares(1);
+    let [leader, one, two] = rig.roles();
+    assert_eq!(voters(&mut rig), VOTERS);
+    assert_eq!((rig.status(leader + SPARE).standing, rig.keys(leader + SPARE)), (Standing::Spare, keys_of(0..1)));
+    [one, two].into_iter().for_each(|id| rig.isolate(id));
+    let tag = rig.send_claim(leader, rig.status(leader).committed, deposit(1, 1));
+    assert_ne!(rig.verdict(tag, ms(10_000)), Some(tallow_protocol::message::claim::Verdict::Committed));
+    assert_eq!(rig.find_leader(), None);
+}
+
+#[test]
+fn five_seconds_after_a_zone_any_one_machine_may_die_reboot_or_come_back_empty() {
+    for (victim, fate) in (0..4).flat_map(|victim| (0..3).map(move |fate| (victim, fate))) {
+        let (mut rig, lost) = without_a_zone(10 * victim as u64 + fate);
+        let four = sorted(VOTERS.into_iter().filter(|&voter| voter != lost).flat_map(zone));
+        assert_eq!(voters(&mut rig), four);
+        rig.commit(1..2);
+        let (victim, start) = (four[victim], rig.now);
+        rig.cut_power(victim);
+        if fate == 2 {
+            rig.add(victim);
+        }
+        if fate > 0 {
+            rig.start(victim);
+        }
+        rig.commit(2..3);
+        assert!(rig.now - start < ms(500), "it took {:?} without node {victim}", rig.now - start);
+        rig.settle();
+        four.iter().filter(|&&id| fate > 0 || id != victim).for_each(|&id| assert_eq!(rig.keys(id), keys_of(0..3)));
+    }
+}
+
+#[test]
+fn one_zone_of_the_four_voters_commits_nothing() {
+    let (mut rig, lost) = without_a_zone(2);
+    let leader = rig.leader();
+    let other = VOTERS.into_iter().find(|&voter| voter != lost && !zone(voter).contains(&leader)).unwrap();
+    let committed = rig.status(leader).committed;
+    lose_zone(&mut rig, other);
+    rig.send_claim(leader, committed, deposit(1, 1));
+    rig.run(ms(70_000));
+    assert_eq!((rig.find_leader(), rig.keys(leader)), (None, keys_of(0..1)));
+}
+
+#[test]
+fn a_zone_that_is_back_is_ready_only_once_another_may_go() {
+    let (mut rig, lost) = without_a_zone(3);
+    rig.commit(1..50);
+    zone(lost).into_iter().for_each(|id| rig.start(id));
+    rig.until(ms(5000), |rig| zone(lost).into_iter().find(|&id| rig.node(id).is_ready())).expect("it is ready");
+    let other = lost % 3 + 1;
+    lose_zone(&mut rig, other);
+    rig.commit(50..51);
+}
+
+#[test]
+fn a_lost_voters_spare_takes_its_place_and_keeps_it() {
+    let mut rig = with_spares(4);
+    let [lost, one, two] = rig.roles();
+    rig.cut_power(lost);
+    rig.run(ms(3000));
+    let healed = sorted([one, two, lost + SPARE]);
+    assert_eq!(voters(&mut rig), healed);
+    rig.start(lost);
+    rig.run(ms(3000));
+    assert_eq!((voters(&mut rig), rig.status(lost).standing), (healed, Standing::Spare));
+    lose_zone(&mut rig, one);
+    rig.commit(1..2);
+}
+
+#[test]
+fn machines_die_one_after_another_until_two_are_left() {
+    let mut rig = with_spares(5);
+    for n in 1..5 {
+        let is_last_of_zone = |rig: &Rig, id: u32| !rig.is_up(if id > SPARE { id - SPARE } else { id + SPARE });
+        let voters = voters(&mut rig);
+        let victim = voters.iter().find(|&&id| !is_last_of_zone(&rig, id)).unwrap_or(&voters[0]);
+        rig.cut_power(*victim);
+        rig.run(ms(3000));
+        rig.commit(n..n + 1);
+    }
+    let leader = rig.leader();
+    assert_eq!(rig.keys(leader), keys_of(0..5));
+}
+
+#[test]
+fn a_spare_that_cannot_rejoin_or_catch_up_gets_no_vote() {
+    let mut rig = with_spares(6);
+    let [leader, other, lost] = rig.roles();
+    let spare = lost + SPARE;
+    [lost, spare].into_iter().for_each(|id| rig.cut_power(id));
+    rig.cut_power(leader + SPARE);
+    // It hears the leader, but one voter's word is no proof.
+    rig.add(spare);
+    rig.cuts.extend([(spare, other), (other, spare)]);
+    rig.start(spare);
+    rig.run(ms(10_000));
+    assert_eq!(voters(&mut rig), VOTERS);
+    rig.cuts.clear();
+    rig.run(ms(1000));
+    assert_eq!(voters(&mut rig), sorted([leader, other, spare]));
+}
+
+#[test]
+fn a_spare_that_restarts_out_of_the_voters_reach_does_not_call_the_bank_held() {
+    let mut rig = with_spares(9);
+    let spare = rig.leader() + SPARE;
+    rig.isolate(spare);
+    rig.kill(spare);
+    rig.start(spare);
+    rig.run(ms(2000));
+    assert_eq!(rig.held(), [0; 0]);
+    assert_eq!(rig.status(spare).standing, Standing::Rejoining(VOTERS.map(NodeId).into()));
+}
+
+#[test]
+fn disks_from_before_the_change_make_no_quorum_with_the_zone_that_missed_it() {
+    let mut rig = with_spares(7);
+    let [leader, follower, lost] = rig.roles();
+    let backups = zone(follower).map(|id| rig.node(id).disk.copy());
+    zone(lost).into_iter().for_each(|id| rig.isolate(id));
+    rig.run(ms(5000));
+    rig.commit(1..2);
+    zone(leader).into_iter().chain(zone(follower)).for_each(|id| rig.cut_power(id));
+    rig.cuts.clear();
+    for (id, backup) in zone(follower).into_iter().zip(backups) {
+        rig.node(id).disk = backup;
+        rig.start(id);
+    }
+    assert_eq!(rig.until(ms(10_000), |rig| rig.find_leader()), None);
+    zone(leader).into_iter().for_each(|id| rig.start(id));
+    rig.confirm_disks();
+    rig.run(ms(2000));
+    assert_eq!(rig.keys(lost), keys_of(0..2));
+}
+
+#[test]
+fn a_spare_is_replaced_or_unlisted_without_a_change_of_voters() {
+    let mut rig = with_spares(8);
+    let [leader, follower, _] = rig.roles();
+    enlist(&mut rig, NEW, follower);
+    replace(&mut rig, follower + SPARE, NEW);
+    let mut members = rig.status(leader).ledger.view.members;
+    members.retain(|member| ![follower + SPARE, leader + SPARE].contains(&member.id.0));
+    assert!(matches!(rig.propose(Command::Members(members.clone())), Outcome::Committed(_)));
+    assert_eq!((voters(&mut rig), rig.status(leader).replicas.len()), (VOTERS.into(), 5));
+    members.iter_mut().filter(|it| it.id == NodeId(NEW)).for_each(|it| (it.id, it.zone) = (NodeId(30), "moon".into()));
+    assert!(matches!(rig.propose(Command::Members(members)), Outcome::Refused(reason) if reason.contains("no zone")));
+}
