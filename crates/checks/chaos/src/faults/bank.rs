@@ -192,12 +192,16 @@ impl Bank {
         page.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok())
     }
 
+    /// The name of the sequencer that leads.
+    pub fn leader(&self) -> Result<String> {
+        let leads = |node: &Node| node.role == "sequencer" && self.metric(node, "tallow_sequencer_leads") == Some(1.0);
+        wait_for("one leader", || Ok(<[String; 1]>::try_from(self.names(leads)).ok().map(|[leader]| leader)))
+    }
+
     /// The sequencers' names, the leader's first and the others in random order.
     pub fn sequencers(&self) -> Result<[String; 3]> {
-        let leads = |node: &Node| node.role == "sequencer" && self.metric(node, "tallow_sequencer_leads") == Some(1.0);
-        let leader = wait_for("one leader", || Ok(<[String; 1]>::try_from(self.names(leads)).ok()))?;
-        let mut names = self.shuffled_sequencers()?;
-        names.sort_by_key(|name| *name != leader[0]);
+        let (leader, mut names) = (self.leader()?, self.shuffled_sequencers()?);
+        names.sort_by_key(|name| *name != leader);
         Ok(names)
     }
 

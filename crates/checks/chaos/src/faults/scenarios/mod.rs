@@ -11,6 +11,7 @@ mod processes;
 mod recovery;
 mod rollback;
 mod silent_zone;
+mod spares;
 mod steps;
 mod upgrade;
 mod zones;
@@ -57,6 +58,10 @@ const fn plain(name: &'static str, about: &'static str, play: fn(&mut Stage) -> 
 
 const fn proxied(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
     Scenario { has_proxies: true, ..plain(name, about, play) }
+}
+
+const fn spared(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
+    Scenario { flags: &["--sequencers=2"], ..plain(name, about, play) }
 }
 
 const fn upgrading(name: &'static str, about: &'static str, play: fn(&mut Stage) -> Result<()>) -> Scenario {
@@ -155,6 +160,8 @@ pub const SCENARIOS: &[Scenario] = &[
         ..plain("saturate", "Offers more than the bank can clear, which must cause no election", processes::saturate)
     },
     proxied("lose-zone", "Destroys the leader's zone, disks and all", zones::lose_zone),
+    spared("zone-then-one", "With spares, kills a zone, and 5 s later one more machine", spares::zone_then_one),
+    spared("lost-sequencer", "With spares, destroys the leader, and 5 s later another zone", spares::lost_sequencer),
     proxied("no-leader", "Asks about past spends while no two zones can talk", zones::no_leader),
     plain("rolling-restart", "Reboots one zone at a time", zones::rolling_restart),
     plain("rotate-keys", "Replaces the seed and the certificates", members::rotate_keys),
