@@ -32,13 +32,7 @@ from typing import Any
 from slow_bank import sleep_until
 
 ZONES = "abc"
-NODES = [f"{zone}-{role}" for zone in ZONES for role in ("gateway", "signer", "sequencer", "store")]
-# Who dials whom through a relay. A signer can also be cut off from its own zone's sequencer.
-LINKS = [
-    (one, other)
-    for one, other in itertools.permutations(NODES, 2)
-    if other[2:] != "gateway" and (one[0] != other[0] or (one[2:], other[2:]) == ("signer", "sequencer"))
-]
+ROLES = ["gateway", "signer", "sequencer", "store"]
 PORTS_PER_BANK = 200
 FAULTS = [f"{blow}-{victim}" for victim in ("leader", "zone") for blow in ("kill", "pause", "cut")]
 FAULTS += ["cut-signer", "cut-store", "cut-sequencer"]
@@ -48,28 +42,36 @@ PROCESSES = multiprocessing.get_context("fork")
 
 
 class Bank:
-    """Twelve nodes and their relays. Leaving the stack ends them."""
+    """Twelve nodes, any spare sequencers, and their relays. Leaving the stack ends them."""
 
-    def __init__(self, args: argparse.Namespace, index: int, stack: contextlib.ExitStack) -> None:
+    def __init__(self, args: argparse.Namespace, index: int, stack: contextlib.ExitStack, sequencers: int = 1) -> None:
+        spares = [f"sequencer-{number}" for number in range(2, sequencers + 1)]
+        self.names = [f"{zone}-{role}" for zone in ZONES for role in ROLES + spares]
+        # Who dials whom through a relay. A signer can also be cut off from its own zone's sequencer.
+        self.links = [
+            (one, other)
+            for one, other in itertools.permutations(self.names, 2)
+            if other[2:] != "gateway" and (one[0] != other[0] or (one[2:], other[2:]) == ("signer", "sequencer"))
+        ]
         self.tallow, self.round_trip, self.stack = args.tallow, args.round_trip[index], stack
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
         self.memory = stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm"))
         first_port = args.port + index * PORTS_PER_BANK
-        self.ports = {name: first_port + 2 * at for at, name in enumerate(NODES)}
-        self.first_relay = first_port + 2 * len(NODES)
-        self.held = PROCESSES.RawArray("b", len(LINKS))
+        self.ports = {name: first_port + 2 * at for at, name in enumerate(self.names)}
+        self.first_relay = first_port + 2 * len(self.names)
+        self.held = PROCESSES.RawArray("b", len(self.links))
         self.nodes: dict[str, subprocess.Popen[bytes]] = {}
         cores = sorted(os.sched_getaffinity(0))
         # Near the ceiling, sequencers have cores of their own, as they have machines of their own in a large bank.
         self.sequencer_cores, self.node_cores, self.other_cores = (
             (cores[:3], cores[3:9], cores[9:]) if args.peak else (cores, cores, cores)
         )
-        for name in NODES:
+        for name in self.names:
             relay = PROCESSES.Process(target=self.run_relays, args=(name,))
             relay.start()
             stack.callback(relay.kill)
         self.create()
-        for name in NODES:
+        for name in self.names:
             self.start(name)
         self.run("status", "--wait=1min", f"--dir={self.folder}")
 
@@ -81,9 +83,9 @@ class Bank:
         for zone in ZONES:
             plan += f'[[machine]]\nname = "{zone}"\nzone = "{zone}"\naddress = "127.0.0.1"\n'
             plan += f'data = "{self.folder}/data"\n'
-            for name in in_zone(zone):
-                plan += f'[[machine.node]]\nrole = "{name[2:]}"\nport = {self.ports[name]}\n'
-                plan += f"metrics_port = {self.ports[name] + 1}\n"
+            for name in self.in_zone(zone):
+                plan += f'[[machine.node]]\nname = "{name}"\nrole = "{name.split("-")[1]}"\n'
+                plan += f"port = {self.ports[name]}\nmetrics_port = {self.ports[name] + 1}\n"
         (self.folder / "bank.toml").write_text(plan)
         self.run("init", f"--dir={self.folder}")
         for zone in ZONES:
@@ -91,7 +93,7 @@ class Bank:
 
     def start(self, name: str) -> None:
         command = [self.tallow, "node", f"{self.folder}/machines/{name[0]}/{name}", "--threads=2"]
-        dialled = [(at, other) for at, (one, other) in enumerate(LINKS) if one == name]
+        dialled = [(at, other) for at, (one, other) in enumerate(self.links) if one == name]
         command += [f"--route={other}=127.0.0.1:{self.first_relay + at}" for at, other in dialled]
         command += [f"--memory-dir={self.memory}/{name}"] if "sequencer" in name else []
         cores = self.sequencer_cores if "sequencer" in name else self.node_cores
@@ -99,8 +101,15 @@ class Bank:
             self.nodes[name] = self.stack.enter_context(subprocess.Popen(on_cores(cores, command), stderr=log))
         self.stack.callback(self.nodes[name].kill)
 
+    def in_zone(self, zone: str) -> list[str]:
+        return [name for name in self.names if name[0] == zone]
+
+    def sequencers(self) -> list[str]:
+        """Those that run."""
+        return [name for name in self.names if "sequencer" in name and self.nodes[name].poll() is None]
+
     def leader(self) -> str:
-        for name in (name for name in NODES if "sequencer" in name):
+        for name in self.sequencers():
             with urllib.request.urlopen(f"http://127.0.0.1:{self.ports[name] + 1}/metrics") as page:
                 if b"\ntallow_sequencer_leads 1\n" in page.read():
                     return name
@@ -110,19 +119,19 @@ class Bank:
         async def listen(link: int) -> None:
             async def serve(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
                 with contextlib.suppress(OSError), contextlib.closing(writer):
-                    far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.ports[LINKS[link][1]])
+                    far_reader, far_writer = await asyncio.open_connection("127.0.0.1", self.ports[self.links[link][1]])
                     await asyncio.gather(self.carry(link, reader, far_writer), self.carry(link, far_reader, writer))
 
             await (await asyncio.start_server(serve, "127.0.0.1", self.first_relay + link)).serve_forever()
 
         async def listen_to_all() -> None:
-            await asyncio.gather(*(listen(link) for link, (one, _) in enumerate(LINKS) if one == dialler))
+            await asyncio.gather(*(listen(link) for link, (one, _) in enumerate(self.links) if one == dialler))
 
         os.sched_setaffinity(0, self.other_cores)
         asyncio.run(listen_to_all())
 
     async def carry(self, link: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        one, other = LINKS[link]
+        one, other = self.links[link]
         delay = 0 if one[0] == other[0] else self.round_trip / 2000
         queue: asyncio.Queue[tuple[float, bytes]] = asyncio.Queue()
 
@@ -146,7 +155,7 @@ class Bank:
         await delivery
 
     def cut(self, is_cut: Callable[[str, str], bool]) -> None:
-        self.held[:] = [is_cut(one, other) or is_cut(other, one) for one, other in LINKS]
+        self.held[:] = [is_cut(one, other) or is_cut(other, one) for one, other in self.links]
 
     def signal(self, names: list[str], number: int) -> None:
         for name in names:
@@ -164,7 +173,7 @@ class Bank:
     @contextlib.contextmanager
     def struck(self, fault: str, leader: str) -> Iterator[None]:
         blow, victim = fault.split("-")
-        names = in_zone(leader[0]) if victim == "zone" else [leader]
+        names = self.in_zone(leader[0]) if victim == "zone" else [leader]
         if blow == "kill":
             with self.down(names, signal.SIGKILL):
                 yield
@@ -176,10 +185,6 @@ class Bank:
             self.cut(lambda one, other: one in names and other not in names and victim in ("leader", "zone", other[2:]))
             yield
             self.cut(lambda *_: False)
-
-
-def in_zone(zone: str) -> list[str]:
-    return [name for name in NODES if name[0] == zone]
 
 
 def on_cores(cores: list[int], command: list[str]) -> list[str]:
@@ -246,7 +251,7 @@ def measure(args: argparse.Namespace, index: int) -> tuple[list[str], bool]:
             leader = bank.leader()
             name, others = "restart" if step in ZONES else step, ZONES.replace(leader[0], "")
             tries.setdefault(name, []).append((second, others if step.endswith("zone") else ZONES))
-            with bank.down(in_zone(step), signal.SIGTERM) if step in ZONES else bank.struck(step, leader):
+            with bank.down(bank.in_zone(step), signal.SIGTERM) if step in ZONES else bank.struck(step, leader):
                 sleep_until(loads.start_at + second + (0 if step in ZONES else FAULT_SECONDS))
         tallies = loads.finish()
         if args.logs:

@@ -46,6 +46,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Trimming the log, and which snapshot to send](log-trimming.md)
 - [Replacing a voter](replacing-a-voter.md)
 - [Demoting a silent voter](demoting-a-voter.md)
+- [Spare sequencers](spare-sequencers.md)
 - [Failures at 50,000 payments a second](failures-at-peak.md)
 - [The ledger's own ceiling](ledger-ceiling.md)
 

@@ -1,0 +1,91 @@
+# Spare sequencers
+
+## The problem
+
+The bank survived one failure. With a zone down, the death of a second sequencer stopped it, and a reboot in [the first minute](demoting-a-voter.md) stopped it until the zone came back.
+A dead sequencer was never replaced without a person. The aim was to survive a zone and then any one more machine, unaided, and still to save each spend in two zones.
+
+## The arithmetic
+
+**One spare is not enough, and two sequencers in each zone are.** After a zone and a machine, each of the other two zones must still have a sequencer, whichever zone and machine they were.
+So every zone needs two.
+
+**With two in each zone, no fixed set of quorums works.** Call them A1, A2, B1, B2, C1 and C2. After losing C and B2, the bank must commit on A1, A2 and B1. After losing A and B1, it must commit on
+B2, C1 and C2. Those two sets share no node, and a partition looks like both cases at once. Weights, witnesses without data and flexible quorums do not help, since each side must also be able to elect a leader.
+So the voters have to change between the two failures, and a bank of six can survive them only one after the other.
+
+**With three in each zone, a fixed set works:** nine voters need five, and five are left. It costs three more machines and eight copies of the log on the leader's link, and was not built.
+
+| Working | Voters | Majority | Largest zone | Survives |
+|---|---|--:|--:|---|
+| Three zones | 1+1+1 | 2 | 1 | A zone |
+| Three zones | 2+2+2 | 4 | 2 | A zone, or any two machines |
+| Two zones | 2+2 | 3 | 2 | Any machine |
+| Two zones | 2+1 | 2 | **2** | Not allowed: one zone could commit alone |
+| Two zones | 1+1 | 2 | 1 | A restart on any disk |
+
+A joint membership needs a majority of both lists, so it spans two zones if either does.
+
+**The change has a price that no design avoids.** Once A and B commit without C, C cannot stand in for B, by the same argument. A bank without spares pays that after a minute, and one with spares after 2 s.
+
+## Two designs
+
+*Spares:* three voters, and three Raft learners. *All voting:* six voters ([the patch](../experiments/all-voting/README.md)). Both go to 2+2 when a zone is lost.
+
+These are from `bench/spares.py`, by turns, three runs each, on a 32-core AMD EPYC virtual machine without IFMA, with `--profile fast` builds. The load was 3,000 wallet-shaped payments a second.
+Disks were in memory, and relays in Python added the distance, and some milliseconds more. p99 is that of the worst second and zone.
+
+| | One in each zone, six runs | Spares | All voting |
+|---|---|---|---|
+| Bytes that the leader sends for a payment, 2 ms apart | 1,191 to 1,227 | 2,040, 2,074, 2,108 | 2,059, 2,574, 2,562 |
+| The same, 30 ms apart | 1,094 to 1,109 | 1,734, 2,179, 1,735 | 2,085, 2,091, 2,088 |
+| p99 in ms, 2 ms apart | 22 to 25, and once 65 | 26, 22, 22 | 40, 23, 22 |
+| Median in the leader's zone, 30 ms apart | 43 | 44, 43, 43 | 42, 42, 42 |
+| **Median in the other zones, 30 ms apart** | 42 to 43 | **43, 43, 43** | **75, 74, 74** |
+| p99, 30 ms apart | 52 to 68 | 56, 58, 56 | 114, 84, 85 |
+| Voters changed after a zone's loss, nine tries | Not for a minute | 2.02 to 2.07 s | 2.01 to 2.06 s |
+| Longest wait when the leader's zone is killed | | 63 to 91 ms | 56 to 81 ms |
+| 5 s later the leader dies | Stops | 70, 78, 71 ms | 88, 77, 67 ms |
+| It reboots instead | Stops | 79, 69, 66 ms | 72, 64, 74 ms |
+| It comes back empty instead | Stops | 77, 80, 74 ms | 71, 72, 71 ms |
+| Full strength after the leader is lost for good | Never | 2.02, 2.04, 2.06 s | 2.07, 2.05, 2.06 s |
+
+No payment failed, and no answer was wrong. The leader's bytes include its answers to signers and, when its zone's store follows it and not the spare, that store's feed. We take that for the cause of the two levels
+in each column, and did not check.
+
+**Spares won.** The designs tie on the link and on healing, which is all the 2 s of waiting. But with six voters the leader and one [local follower](deputies.md) are no majority, so two zones of three pay a second round trip.
+Spares also leave a healthy bank on the three voters for which timekeeping, the judging of a slow leader and recovery were worked out. What all voting has over spares is that two machines in different zones may fail
+within the same 2 s.
+
+**We had expected spares to be cheaper on the link,** and they are not: the leader sends each the whole log. That is about 1.7 times the bytes, or about 100 MB/s at 50,000 such payments a second if the cost of a payment stays the same.
+Smaller entries at this low rate make that an upper estimate. Where the leader's link is the limit, [the log's ceiling](../docs/sequencers.md#the-logs-ceiling) should fall to about two fifths, which was not measured.
+Two ways to send less were not built. A zone's voter could pass the log on to its spare, which is a second path of replication. Or a spare could get no log until it is needed, and would then be untested until the worst moment.
+
+## The rules
+
+The leader has one rule, in `voters.rs`: it works out the voters that the working sequencers allow, and moves there through a joint membership. That replaced separate code for demoting a voter, filling a vacancy and choosing a learner.
+
+**Learners left the log.** A learner has no part in safety, so the leader now takes every listed sequencer without a vote for one. No format changed, and the contest for the one learner's place, which once ran for ever, cannot happen.
+
+**The rule for rejoining did not change.** "All of the voters but one are proven" holds for four voters too, and after a zone and one machine the three others are. Two would do for four voters, but not for the five nodes of a joint membership, and a report does not say which it is.
+
+**The wait is 2 s.** It leaves room for an election within the 5 s that we allow, and outlasts the longest election time-out. A needless swap within a zone costs two entries. A needless move to 2+2 costs the price above until the zone is back.
+
+These had quietly assumed that a zone has one sequencer:
+
+| Where | The danger | Now |
+|---|---|---|
+| `/ready` | A zone that had just returned was ready before it voted, so a rolling restart could stop the next zone too soon. | A sequencer is ready only while its zone has a vote. |
+| `recover`'s proof | It counted all voters but one, so with 2+2 and one zone left it would have called a loss unknown. | The voters that are missing must be in one zone. |
+| `recover`'s quorum | With a proof, it did without silent sequencers in two zones. One run could then make voters of A1 and C1, and a second of A2 and B1, and neither would meet the other. We found this by reasoning, and no simulated run has shown it. | With spares, it needs every sequencer of two zones. A bank with one extra sequencer keeps the old rule, as a replacement always has. |
+| "History lost" | A commit that only a spare held counted as in reach, though a spare cannot be elected. | Only voters count, so `status` sends the operator to `recover`, which reads the spare. |
+| Rival generations | A sequencer took any peer for a sign that it was not alone. | The peer must be in another zone. |
+| A signer's local follower | It was the zone's first sequencer, which may now be the spare. | Each sequencer says whether it is a spare. |
+| The hold | A spare that restarted out of the voters' reach said that the bank was held. The random test of the group found it. | It says whom it waits for. |
+
+## Evidence
+
+**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 4, 4 to 2, and a swap with a power cut are safe in every state.
+It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if two proven voters are enough, or if a change skips the joint list.
+We expected it also to break if a node ignored lists that are not yet committed, and for a swap it does not. The code keeps that rule.
+Our first worlds let the leader change back and forth and append at any time, and ran out of memory.
