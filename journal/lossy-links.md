@@ -22,7 +22,7 @@ The cure had to work for an unprivileged process on an ordinary host.
 **QUIC was not measured.** It would bring its own congestion control, with no module. But every firewall between nodes would need UDP opened, relays and routes that forward TCP would stop working, and every ordinary link would pay for a
 transport in user space. Strands met the bound on rate without any of that.
 
-**Several connections** need nothing of the host. A link whose handshake took 10 ms, and that has been behind for a whole tick, asks for six times as many, up to 64. It stops once each carries under 40 KB a second, which is a narrow line and
+**Several connections** need nothing of the host. A link whose handshake took 10 ms ([since then](back-end.md), unless a probe shows it to be near), and that has been behind for a whole tick, asks for six times as many, up to 64. It stops once each carries under 40 KB a second, which is a narrow line and
 not a lossy one. Raft wants its appends in order, so bytes travel in numbered pieces.
 
 What the kernel has taken for one connection cannot move to another. With its usual buffer, seconds of the log would be stuck there when the loss began. So a distant link limits its unsent bytes, and asks the socket before it gives a strand a piece.
