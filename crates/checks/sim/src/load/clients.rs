@@ -37,6 +37,18 @@ pub(super) struct Load {
     pub polls: u64,
     /// A client gives a request up after 2 to 10 s, and this much more.
     pub more_patience: Duration,
+    /// If present, a client gives a single payment up after this long instead. Queries then wait as long, if they are repeated.
+    pub patience: Option<Duration>,
+    /// Whether status queries are sent again until they are answered, as steady payments are.
+    pub repeats_polls: bool,
+}
+
+impl Load {
+    /// So many steady payments and status queries a second.
+    pub const fn steady(steady: u64, polls: u64) -> Self {
+        let (more_patience, patience, repeats_polls) = (Duration::ZERO, None, false);
+        Self { steady, burst: 0, batch: 1, in_flight: 0, polls, more_patience, patience, repeats_polls }
+    }
 }
 
 pub(super) struct Clients {
@@ -60,6 +72,10 @@ pub(super) struct Clients {
     waits: Vec<(Duration, Duration)>,
     /// How many 503s steady payments have had.
     pub refusals: u64,
+    /// How many 503s all requests have had.
+    pub sheds: u64,
+    /// How many single payments and status queries have been sent, with their repeats.
+    pub calls: u32,
 }
 
 struct Payment {
@@ -98,6 +114,8 @@ impl Clients {
             cleared,
             waits,
             refusals,
+            sheds: 0,
+            calls: 0,
         }
     }
 
@@ -133,7 +151,8 @@ impl Clients {
             ClientEvent::Wake(NOTHING) => {}
             ClientEvent::Wake(TICK) => self.tick(world),
             ClientEvent::Wake(id) => {
-                self.open.remove(&CallId(id)).into_iter().for_each(|(_, payment)| self.send(payment, world))
+                self.open.remove(&CallId(id)).into_iter().for_each(|(_, payment)| self.send(payment, world));
+                self.polls.remove(&CallId(id)).into_iter().for_each(|y| self.poll(y, world));
             }
             ClientEvent::Reply(id, response) => return self.receive(id, response, world),
         }
@@ -159,16 +178,21 @@ impl Clients {
                 self.add_to_batch(swap, world);
             }
         }
-        for y in (0..polls).filter_map(|_| self.spent) {
-            let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
-            let gateway = world.random.pick(&self.gateways);
-            self.polls.insert(world.call(gateway, Call::post("/v1/checkstate", &query), millis(2000)), y);
-        }
+        self.spent.into_iter().cycle().take(polls as usize).for_each(|y| self.poll(y, world));
+    }
+
+    fn poll(&mut self, y: Point, world: &mut World) {
+        let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
+        let gateway = world.random.pick(&self.gateways);
+        let patience = self.load.patience.filter(|_| self.load.repeats_polls).unwrap_or(millis(2000));
+        self.calls += 1;
+        self.polls.insert(world.call(gateway, Call::post("/v1/checkstate", &query), patience), y);
     }
 
     fn send(&mut self, mut payment: Payment, world: &mut World) {
         let (gateway, patience) = (world.random.pick(&self.gateways), millis(world.random.u64(2000..10_000)));
-        let patience = patience + self.load.more_patience;
+        let patience = self.load.patience.unwrap_or(patience + self.load.more_patience);
+        self.calls += 1;
         payment.is_timed &= Some(gateway) != self.stranded;
         self.open.insert(world.call(gateway, payment.swap.call.clone(), patience), (gateway, payment));
     }
@@ -199,6 +223,7 @@ impl Clients {
         let status = response.as_ref().map_or(503, |response| response.status);
         require!([200, 503].contains(&status), WrongAnswer, "an honest request got {response:?}");
         let is_refusal = response.as_ref().is_some_and(|response| response.status == 503);
+        self.sheds += u64::from(is_refusal);
         let body = response.filter(|_| status == 200).map(|response| response.body);
         if let Some(swaps) = self.batches.remove(&id) {
             return body.map_or(Ok(()), |body| self.receive_batch(&swaps, &body, world));
@@ -215,6 +240,10 @@ impl Clients {
                 self.refusals += u64::from(is_refusal);
                 world.wake_after(RETRY_AFTER, id.0);
                 self.open.insert(id, open);
+            }
+            (_, Some(y), None) if self.load.repeats_polls => {
+                world.wake_after(RETRY_AFTER, id.0);
+                self.polls.insert(id, y);
             }
             (_, Some(y), Some(body)) => {
                 let states = &parse::<serde_json::Value>(&body)?["states"];

@@ -9,8 +9,7 @@ use crate::{Dice, Violation, Weather};
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role};
 
-pub(super) const PEAK: Load =
-    Load { steady: 600, burst: 0, batch: 1, in_flight: 0, polls: 200, more_patience: millis(0) };
+pub(super) const PEAK: Load = Load::steady(600, 200);
 const OUTAGE: Duration = millis(3000);
 /// Neither the failure nor its end may add more than this to the worst wait without a fault.
 const DELAY_MAX: Duration = millis(150);

@@ -8,7 +8,7 @@ use crate::{Dice, Distances, Violation};
 use tallow_protocol::Role;
 
 /// About a tenth of what the signers can do.
-const LOAD: Load = Load { steady: 2000, burst: 0, batch: 1, in_flight: 0, polls: 200, more_patience: millis(0) };
+const LOAD: Load = Load::steady(2000, 200);
 const SHARE_PERCENT_MIN: u64 = 90;
 /// No payment may wait for longer than so many commits.
 const COMMITS_MAX: u32 = 5;

@@ -5,6 +5,7 @@
 
 mod clients;
 mod failure;
+mod lasting;
 mod latency;
 mod lead;
 mod overload;
@@ -82,6 +83,12 @@ pub enum Trial {
     /// Signers, stores or sequencers are starved, and the overload comes in batches. Only its test runs it.
     #[value(hide = true)]
     OverloadInBatches,
+    /// One part is starved, and 3 or 10 times its limit is offered for a minute. 30 seeds cover every case.
+    #[value(hide = true)]
+    LastingOverload,
+    /// Gateways and signers share cores, which are slow for a few seconds. Clients send again at each 503.
+    #[value(hide = true)]
+    RudeClients,
 }
 
 impl Trial {
@@ -98,7 +105,7 @@ impl Trial {
         let mut bench = Bench { clients, world, figures: format!("{self:?}"), traced_at: Duration::ZERO };
         let violation = guard(|| {
             bench.start()?;
-            let timed = self.play(&mut bench);
+            let timed = self.play(seed, &mut bench);
             // A wrong answer is the more useful finding, if there was one.
             if timed.as_ref().err().is_none_or(|missed| missed.breach == Breach::Slow) {
                 bench.finish()?;
@@ -113,7 +120,7 @@ impl Trial {
         if is_spread { Distances::draw(&mut fastrand::Rng::with_seed(seed)) } else { Distances::default() }
     }
 
-    fn play(self, bench: &mut Bench) -> Result<(), Violation> {
+    fn play(self, seed: u64, bench: &mut Bench) -> Result<(), Violation> {
         use Trial::*;
         match self {
             StarvedSigners | StarvedStores | StarvedSequencers | StarvedDisks | StarvedLinks | CrawlingSequencers => {
@@ -126,6 +133,8 @@ impl Trial {
             UnequalGateways => overload::unequal_gateways(bench),
             OverloadOnLongSyncs => overload::on_long_syncs(bench),
             OverloadInBatches => overload::in_batches(bench),
+            LastingOverload => lasting::for_a_minute(seed, bench),
+            RudeClients => lasting::rude_clients(bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
             RollingRestart => lead::roll(bench),

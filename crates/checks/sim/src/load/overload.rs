@@ -9,11 +9,11 @@ use tallow_protocol::Role;
 
 const OVERLOAD_TIME: Duration = millis(6000);
 /// The bank must clear this share of its best meanwhile, and never pause for this long.
-const SHARE_PERCENT_MIN: u64 = 90;
+pub(super) const SHARE_PERCENT_MIN: u64 = 90;
 const PAUSE_MAX: Duration = millis(1000);
 /// This long after the overload, the steady load's p99 must be within 50 ms or twice what it was before.
 const RECOVERY_MAX: Duration = millis(2000);
-const P99_MAX: Duration = millis(50);
+pub(super) const P99_MAX: Duration = millis(50);
 /// Sequencers that are this many times as slow clear about 1,400 payments a second, in three zones or in two.
 pub(super) const SEQUENCER_SLOWNESS: u32 = 1500;
 
@@ -104,7 +104,7 @@ pub(super) fn on_long_syncs(bench: &mut Bench) -> Result<(), Violation> {
 }
 
 /// Each factor leaves room for about 1,000 payments a second.
-fn starve(trial: Trial, bench: &mut Bench) {
+pub(super) fn starve(trial: Trial, bench: &mut Bench) {
     for node in bench.world.nodes.values_mut() {
         match (trial, node.member.role) {
             (Trial::StarvedSigners, Role::Signer) => node.speed.cpu = 35,

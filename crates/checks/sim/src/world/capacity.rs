@@ -46,7 +46,7 @@ impl Speed {
         Self { cpu: times, disk: times, link: times, sync_delay: Duration::ZERO, send_delay: Duration::ZERO }
     }
 
-    pub(super) fn call_time(&self) -> Duration {
+    pub fn call_time(&self) -> Duration {
         CALL_TIME * self.cpu
     }
 
