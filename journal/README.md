@@ -66,7 +66,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 
 ## Clients and gateways
 
-- [Admission](admission.md)
+- [Admission](admission.md), and [holding requests instead of refusing them](holding-not-refusing.md)
 - [One client](one-client.md)
 - [A crowd of new connections](crowd.md)
 - [Telling subscribers of a spend](subscriptions.md)

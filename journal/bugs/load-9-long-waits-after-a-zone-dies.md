@@ -11,7 +11,7 @@
 2. Its excuse for an outage's backlog ended with the first pong, when it had read little. The rest passed for an overload, and was shed. Shedding shrinks the room to 0.3 s, and clients back off for up to 3.2 s each time.
    We take that for the waits of many seconds. Our one run of the old code shed in one pause of four, and did not collapse.
 
-**Fix.** A gateway that has not run for a second counts as stalled for one more. And once an outage's backlog is seen to be clearing, it is [set aside](../../crates/roles/gateway/src/dispatch/overdue.rs), and gets what new payments leave.
+**Fix.** A gateway that has not run for a second counts as stalled for one more. And once an outage's backlog is seen to be clearing, it is [set aside](../holding-not-refusing.md), and gets what new payments leave.
 An earlier attempt, whose code [was lost](../second-test-of-0.6.md), also gave overdue payments a line of their own, and had 253 to 504 ms.
 
 These are all the runs, on a quiet AMD EPYC VM of 32 cores, built with `--profile fast`. The benchmark is unchanged. The two changes were not timed apart.

@@ -96,6 +96,9 @@ The simulator's wallets repeat a request within 200 ms, while real ones back off
 | `a_payee_asks_for_no_receipt_of_an_unspent_token` | 12 units of work | 1 |
 | `searches_leave_most_of_a_slow_bank_to_a_scan`, with 14 searches | The scan gets 135 of 1,226 restores. | Over half |
 
+The first rule and its test have since been [replaced](../holding-not-refusing.md): new queries pass a backlog, which
+`an_overloaded_slow_bank_answers_status_queries_before_their_clients_leave` checks.
+
 In that last test the rest does it all: one keyset at a time, alone, changes nothing.
 
 The market was played once on each seed that has the slowest bank and expiring coins. Every change redraws the run, and the last rows of both tables also had other commits of the same hour.

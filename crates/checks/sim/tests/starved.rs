@@ -56,3 +56,10 @@ fn an_overload_that_comes_in_batches_keeps_to_the_same_bounds() {
         assert!(report.violation.is_none(), "seed {seed}: {:?}, {:?}", report.violation, report.figures);
     }
 }
+
+/// tail-2. With a short queue, p99 was still 5 s half a minute later, after 766,000 refusals.
+#[test]
+fn clients_that_repeat_each_refusal_cannot_keep_the_bank_collapsed() {
+    let report = Trial::RudeClients.run(0);
+    assert!(report.violation.is_none(), "{:?}, {:?}", report.violation, report.figures);
+}

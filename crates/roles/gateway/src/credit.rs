@@ -24,7 +24,7 @@ pub struct Credits(Map<u64, Record>);
 struct Record {
     credit: i32,
     payments: u8,
-    /// Whether a lane other than the payments' has turned it away since it last had an answer.
+    /// Whether a full lane has turned it away since it last had an answer.
     is_shed: bool,
 }
 
@@ -46,7 +46,7 @@ impl Credits {
         self.0.get(&caller.connection).is_some_and(|record| record.payments > 1)
     }
 
-    /// Whether it has no credit, and was last asking for bulk work for which there was no room.
+    /// Whether it has no credit, and was last asking for work for which there was no room.
     pub fn is_flooding(&self, caller: Caller) -> bool {
         self.0.get(&caller.connection).is_some_and(|record| record.is_shed && record.credit <= 0)
     }

@@ -97,9 +97,19 @@ impl<T> FairQueue<T> {
         Some(item)
     }
 
+    /// The item whose turn it is.
+    pub fn first(&self) -> Option<&T> {
+        self.items.first_key_value().map(|(_, (.., item))| item)
+    }
+
     /// The item whose turn is last.
     pub fn last(&self) -> Option<&T> {
         self.items.last_key_value().map(|(_, (.., item))| item)
+    }
+
+    /// Takes the item whose turn is last.
+    pub fn pop_last(&mut self) -> Option<T> {
+        self.remove(*self.items.last_key_value()?.0)
     }
 
     /// Takes an item out of its turn.

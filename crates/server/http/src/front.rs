@@ -116,6 +116,9 @@ impl Machine for Front {
 
     fn flush(&mut self, cx: &mut Context<NoJob>) -> Duration {
         let due = self.gateway.flush(cx);
+        if self.gateway.is_overloaded() {
+            self.strain.note_shed(Instant::now());
+        }
         while let Some((ticket, response)) = self.gateway.poll_response() {
             if let Some(task) = self.waiting.remove(ticket.number()) {
                 self.tasks.deliver(task, ticket, response);

@@ -30,7 +30,7 @@ impl Strain {
         self.door_level = level.min(2 * OVERLOAD_DELAY);
     }
 
-    /// Notes that a payment was turned away.
+    /// Notes that a payment was turned away, or waits in a backlog.
     pub(crate) fn note_shed(&mut self, now: Instant) {
         self.shed_at = Some(now);
     }
@@ -38,7 +38,7 @@ impl Strain {
     pub(crate) fn report(&self, now: Instant, metrics: &mut Metrics) {
         let causes = [
             ("connections", self.door_level >= OVERLOAD_DELAY, "new connections come faster than it can let them in"),
-            ("payments", self.shed_at.is_some_and(|at| now - at < OVERLOAD_DELAY), "it is turning payments away"),
+            ("payments", self.shed_at.is_some_and(|at| now - at < OVERLOAD_DELAY), "payments have a backlog"),
         ];
         for (cause, holds, words) in causes {
             let help = "Whether it is being offered more of these than it can take.";

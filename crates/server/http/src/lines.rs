@@ -31,7 +31,7 @@ pub(crate) enum Line {
     Door,
     /// Clients that have used up their credit. Networks take turns.
     Back,
-    /// Clients that flood a lane, or are in the middle of a long head. At the back they would hold up large swaps. Networks
+    /// Clients without credit that a full lane has refused, or are in the middle of a long head. At the back they would hold up large swaps. Networks
     /// take turns.
     Last,
 }

@@ -3,8 +3,8 @@
 use super::clients::Load;
 use super::overload::{P99_MAX, SHARE_PERCENT_MIN, find_best, starve};
 use super::{Bench, Trial, millis};
+use crate::Violation;
 use crate::report::require;
-use crate::{Dice, Violation};
 use std::ops::Range;
 use std::time::Duration;
 use tallow_protocol::{NodeId, Role};
@@ -46,7 +46,7 @@ pub(super) fn for_a_minute(seed: u64, bench: &mut Bench) -> Result<(), Violation
 
 /// Each zone's gateway and signer share a core, and a part of it is taken away for a few seconds. Clients send each payment
 /// and each status query until it is answered, with hardly a pause. So whatever is refused takes time from the signers.
-pub(super) fn rude_clients(bench: &mut Bench) -> Result<(), Violation> {
+pub(super) fn rude_clients(seed: u64, bench: &mut Bench) -> Result<(), Violation> {
     starve(Trial::StarvedSigners, bench);
     for gateway in bench.world.gateways() {
         bench.world.node(gateway).speed.cpu = GATEWAY_SLOWNESS;
@@ -54,7 +54,7 @@ pub(super) fn rude_clients(bench: &mut Bench) -> Result<(), Violation> {
     let signer = bench.any(Role::Signer);
     let slowness = bench.world.node(signer).speed.cpu;
     let best = find_best(bench)?;
-    let (percent, seconds) = (bench.world.random.pick(&[50, 60, 70]), bench.world.random.pick(&[5, 10]));
+    let (percent, seconds) = ([50, 60, 70][seed as usize % 3], [5, 10][seed as usize % 2]);
     let rate = best * percent / 100;
     let load = Load { steady: rate, polls: 2 * rate, repeats_polls: true, ..Load::default() };
     bench.clients.load = Load { patience: Some(millis(10_000)), ..load };
@@ -73,7 +73,8 @@ pub(super) fn rude_clients(bench: &mut Bench) -> Result<(), Violation> {
     bench.note(format_args!("{sheds} 503s; longest wait {longest:.1?}"));
     bench.note(format_args!("p99 {usual:.0?} before, {p99:.0?} after and {last:.0?} at the end"));
     require!(last <= millis(1000), Collapsed, "p99 was {last:.0?}, half a minute after the overload");
-    judge(cleared, p99, usual)
+    // After the longer overload, clients' time-outs send their payments again for ten seconds more, which is another overload.
+    judge(cleared, if seconds == 5 { p99 } else { last }, usual)
 }
 
 fn usual_p99(load: Load, bench: &mut Bench) -> Result<Duration, Violation> {

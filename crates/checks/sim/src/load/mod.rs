@@ -86,7 +86,7 @@ pub enum Trial {
     /// One part is starved, and 3 or 10 times its limit is offered for a minute. 30 seeds cover every case.
     #[value(hide = true)]
     LastingOverload,
-    /// Gateways and signers share cores, which are slow for a few seconds. Clients send again at each 503.
+    /// Gateways and signers share cores, which are slow for a few seconds. Clients send again at each 503. 6 seeds cover every case.
     #[value(hide = true)]
     RudeClients,
 }
@@ -134,7 +134,7 @@ impl Trial {
             OverloadOnLongSyncs => overload::on_long_syncs(bench),
             OverloadInBatches => overload::in_batches(bench),
             LastingOverload => lasting::for_a_minute(seed, bench),
-            RudeClients => lasting::rude_clients(bench),
+            RudeClients => lasting::rude_clients(seed, bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
             RollingRestart => lead::roll(bench),

@@ -15,5 +15,5 @@ mod stage;
 mod window;
 
 pub use intake::{Backlog, Charge, Intake, Lane, Rooms, has_queued};
-pub use stage::FLOOR_MAX;
+pub use stage::{FLOOR_MAX, Stage};
 pub use window::Window;

@@ -1,15 +1,17 @@
 //! One operation on its way to an outcome.
 
 use super::lane::Size;
+use super::queue::{Queue, Spot, Waiting};
+use super::signer::Signer;
+use super::signers::Signers;
 use crate::Caller;
-use crate::fair::Place;
 use crate::screen::Fingerprint;
 use smallvec::SmallVec;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_protocol::NodeId;
-use tallow_protocol::flow::Lane;
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::flow::{Charge, Lane};
+use tallow_protocol::message::operation::{Operation, RequestId};
+use tallow_protocol::{Context, NoJob, NodeId};
 
 /// What is known of where an operation came from. The gateway's own queries have the default.
 #[derive(Clone, Copy, Default)]
@@ -34,13 +36,54 @@ pub(super) struct Flight {
 #[derive(Clone, Copy)]
 pub(super) enum Stage {
     /// In its lane's queue.
-    Queued(Option<Place>),
+    Queued(Spot),
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
-    Sent { at: Duration, repeated_at: Option<Duration> },
-    /// Signers have turned it down or cannot commit, and it is tried again at this time, or when an outage ends.
+    Sent { at: Duration, repeated_at: Option<Duration>, is_spare: bool },
+    /// Signers have turned it down or cannot commit, and it joins the overdue at this time, or when an outage ends.
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
     Again,
-    /// In the line of [overdue](super::overdue) payments.
-    Overdue,
+}
+
+impl Origin {
+    pub(super) fn waiting(self, id: RequestId, size: Size, since: Duration) -> Waiting {
+        Waiting { id, caller: self.caller, work: size.work, following: self.following, since }
+    }
+}
+
+impl Flight {
+    pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, spot: Spot) -> Self {
+        Self { operation, lane, origin, size, stage: Stage::Queued(spot), tried: SmallVec::new(), rebuffs: 0 }
+    }
+
+    /// Puts it in a signer's outbox.
+    pub(super) fn post(&self, id: RequestId, signer: &mut Signer, cx: &mut Context<NoJob>) {
+        let charge = Charge { lane: self.lane, work: self.size.work };
+        signer.post((id, charge, self.operation.clone()), self.size.bytes, cx);
+    }
+
+    /// Whether this signer is working on it.
+    pub(super) fn is_with(&self, signer: NodeId) -> bool {
+        matches!(self.stage, Stage::Sent { .. }) && self.tried.last() == Some(&signer)
+    }
+
+    /// Moves it to another stage, and out of its windows if it was at a signer. It `is_done` if that has finished it.
+    pub(super) fn enter(
+        &mut self,
+        stage: Stage,
+        is_done: bool,
+        signers: &mut Signers,
+        queue: &mut Queue,
+        now: Duration,
+    ) {
+        let Stage::Sent { at, is_spare, .. } = std::mem::replace(&mut self.stage, stage) else { return };
+        if let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id)) {
+            signer.windows[self.lane as usize].release(self.size.work);
+        }
+        let took = is_done.then(|| now - at);
+        took.into_iter().for_each(|took| queue.timing.record(took));
+        if is_spare {
+            queue.timing.release_spare(self.size.work, took, now);
+        }
+    }
 }

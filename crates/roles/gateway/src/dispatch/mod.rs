@@ -8,11 +8,10 @@
 //! holds. So the bank cannot feed its own overload.
 
 mod flight;
-mod flood;
 mod lane;
 mod link;
-mod overdue;
 mod queue;
+mod shares;
 mod signer;
 mod signers;
 mod timing;
@@ -25,11 +24,10 @@ use crate::screen::Screen;
 use crate::watch::Haste;
 use crate::{Caller, Numbered};
 use flight::{Flight, Stage};
-use flood::Flood;
 use lane::{LaneRules, Size};
 use link::ROUND_BUSY;
-use overdue::Overdue;
-use queue::Queue;
+use queue::{Queue, TICK, Turn};
+use shares::Shares;
 use signer::Health;
 use signers::{Need, Signers};
 use std::collections::BTreeSet;
@@ -38,18 +36,11 @@ use std::time::Duration;
 use tallow_protocol::flow::{Lane, Rooms};
 use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Member, Metrics, NoJob, NodeId, Stoppage};
-use timing::Timing;
 
-/// How often rates are measured and late operations looked for.
-const TICK: Duration = Duration::from_millis(100);
 /// An operation that three signers have turned down waits this much longer before each further try.
 const REST_STEP: Duration = Duration::from_millis(100);
 /// The longest rest, and the longest time between repeats of a late operation.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
-/// With no outcome for this long, and for longer than payments have been taking, the bank is down, not overloaded.
-const STALLED_AFTER: Duration = queue::MEASURED_AFTER;
-/// A gateway that was paused takes up to this long to read what its clients sent meanwhile, which is no overload.
-const READING_AFTER_PAUSE: Duration = Duration::from_secs(1);
 /// One signer is given up to this much work before the next is chosen, so that batches stay whole.
 const BATCH_WORK: u32 = 64;
 
@@ -59,18 +50,14 @@ pub(crate) struct Dispatcher {
     flights: Numbered<Flight>,
     queues: [Queue; Lane::ALL.len()],
     again: [BTreeSet<RequestId>; Lane::ALL.len()],
-    overdue: Overdue,
     displaced: Vec<RequestId>,
-    flood: Flood,
-    timings: [Timing; Lane::ALL.len()],
+    shares: Shares,
     /// Random, so that an answer to an earlier life matches nothing.
     id_base: u64,
     submitted: u64,
     ticked: Duration,
-    /// Until when the latest pause of this gateway counts as a stall.
-    reading_until: Duration,
-    /// When we last had an outcome, or nothing to wait for.
-    progressed: Duration,
+    /// The time of the latest call that gave one.
+    now: Duration,
     /// When some signer is last known to have been able to commit.
     able_at: Duration,
     /// Whether there was an outage at the last tick.
@@ -87,15 +74,12 @@ impl Dispatcher {
             flights: Numbered::default(),
             queues: Lane::ALL.map(Queue::new),
             again: Default::default(),
-            overdue: Overdue::default(),
             displaced: Vec::new(),
-            flood: Flood::default(),
-            timings: Lane::ALL.map(|_| Timing::new()),
+            shares: Shares::default(),
             id_base: Context::<NoJob>::new(seed).random.u64(..1 << 63),
             submitted: 0,
             ticked: Duration::ZERO,
-            reading_until: Duration::ZERO,
-            progressed: Duration::ZERO,
+            now: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
             failovers: 0,
@@ -112,17 +96,10 @@ impl Dispatcher {
     }
 
     /// Whether a request is worth parsing, as far as its lane can be told without doing so.
-    pub(crate) fn may_admit(
-        &mut self,
-        path: &str,
-        body_bytes: usize,
-        caller: Caller,
-        screen: &mut Screen,
-        now: Duration,
-    ) -> bool {
+    pub(crate) fn may_admit(&mut self, path: &str, body_bytes: usize, caller: Caller, screen: &mut Screen) -> bool {
         let work_max = lane::work_max(body_bytes);
         Lane::guess(path, body_bytes, screen.is_suspect(caller, None))
-            .is_none_or(|lane| self.admits(lane, caller, work_max, screen, now))
+            .is_none_or(|lane| self.admits(lane, caller, work_max, screen))
     }
 
     /// Takes a client's operation on, if there is room. It then has an outcome, or is cancelled or displaced.
@@ -135,8 +112,8 @@ impl Dispatcher {
     ) -> Option<RequestId> {
         let size = Size::new(&operation);
         let lane = Lane::of(&operation, size.work, screen.is_suspect(origin.caller, origin.spend));
-        self.admits(lane, origin.caller, size.work, screen, now).then(|| {
-            self.make_room(lane, size.work, now);
+        self.admits(lane, origin.caller, size.work, screen).then(|| {
+            self.make_room(lane, size);
             self.enqueue(operation, lane, origin, size, now)
         })
     }
@@ -146,13 +123,13 @@ impl Dispatcher {
         self.flights.get(id).is_some_and(|flight| flight.lane == Lane::Payment)
     }
 
-    /// Takes so much work from the end of a full queue. No signer has seen it.
-    fn make_room(&mut self, lane: Lane, mut work: u32, now: Duration) {
-        while work > 0
-            && let Some(id) = self.queues[lane as usize].excess(now)
+    /// Takes as much as a newcomer needs from the end of a full queue.
+    fn make_room(&mut self, lane: Lane, Size { mut work, mut bytes }: Size) {
+        while (work > 0 || bytes > 0)
+            && let Some(id) = self.queues[lane as usize].excess()
         {
             let flight = self.remove(id, None).expect("only flights are queued");
-            work = work.saturating_sub(flight.size.work);
+            (work, bytes) = (work.saturating_sub(flight.size.work), bytes.saturating_sub(flight.size.bytes));
             self.queues[lane as usize].shed += 1;
             self.displaced.push(id);
         }
@@ -192,23 +169,16 @@ impl Dispatcher {
         size: Size,
         now: Duration,
     ) -> RequestId {
-        if self.flights.is_empty() {
-            self.progressed = now;
-        }
         self.submitted += 1;
         let id = self.id_base + self.submitted;
-        let place = self.queues[lane as usize].push(id, origin, size, now);
-        self.flights.insert(id, Flight::queued(operation, lane, origin, size, place));
+        let spot = self.queues[lane as usize].push(origin.waiting(id, size, now), size);
+        self.flights.insert(id, Flight::queued(operation, lane, origin, size, spot));
         id
     }
 
     pub(crate) fn cancel(&mut self, id: RequestId) {
         if let Some(flight) = self.remove(id, None) {
             self.queues[flight.lane as usize].abandoned(flight.size.work);
-            // Nothing has an outcome if every client leaves just too soon, and that must not pass for an outage.
-            if self.able_at + STALLED_AFTER > self.ticked {
-                self.progressed = self.progressed.max(self.ticked);
-            }
         }
     }
 
@@ -221,20 +191,16 @@ impl Dispatcher {
         screen: &Screen,
         now: Duration,
     ) -> bool {
+        self.now = now;
         self.signers.get_mut(from).into_iter().for_each(|signer| signer.heard());
         if let Outcome::Unknown(doubt @ (Doubt::Busy | Doubt::Unavailable | Doubt::NoLeader)) = outcome {
             self.rebuffed(from, id, *doubt, now);
             return false;
         }
-        let sent = self.sent_to(from, id);
         let Some(flight) = self.remove(id, Some(from)) else { return false };
-        self.progressed = now;
         self.queues[flight.lane as usize].finished(flight.size.work);
-        if let Some((at, _)) = sent {
-            self.timings[flight.lane as usize].record(at, now);
-        }
         if flight.lane == Lane::Suspect {
-            self.flood.record(matches!(outcome, Outcome::Refused(_)) || screen.is_replay(flight.origin.spend));
+            self.shares.record_suspect(matches!(outcome, Outcome::Refused(_)) || screen.is_replay(flight.origin.spend));
         }
         true
     }
@@ -275,16 +241,17 @@ impl Dispatcher {
         &mut self,
         catalogue: Option<Edition>,
         wants_news: bool,
-        screen: &Screen,
+        screen: &mut Screen,
         cx: &mut Context<NoJob>,
     ) -> Duration {
+        self.now = cx.now;
         let need = match self.flights.is_empty() {
             _ if wants_news => Need::News,
             true => Need::Nothing,
             false => Need::Health,
         };
         let due = self.signers.ping(need, catalogue, self.id_base, cx);
-        self.signers.rescue(self.timings[Lane::Payment as usize].limit / 2, cx.now);
+        self.signers.rescue(self.queues[Lane::Payment as usize].timing.limit / 2, cx.now);
         for index in 0..self.signers.len() {
             let signer = &mut self.signers[index];
             if std::mem::take(&mut signer.must_hand_over) && std::mem::take(&mut signer.has_work) {
@@ -293,14 +260,10 @@ impl Dispatcher {
             }
         }
         if cx.now >= self.ticked + TICK || self.was_outage && !self.is_outage(cx.now) {
-            self.tick(cx);
+            self.tick(screen, cx);
         }
         for lane in Lane::ALL {
             self.start(lane, screen, cx);
-        }
-        if self.queues.iter().any(|queue| !queue.is_empty()) {
-            let floor = self.signers.floor();
-            self.queues.iter_mut().for_each(|queue| queue.floor = floor);
         }
         self.signers.iter_mut().for_each(|signer| signer.send(cx));
         due
@@ -309,6 +272,11 @@ impl Dispatcher {
     /// Each signer, and whether it is up.
     pub(crate) fn signers(&self) -> impl Iterator<Item = (NodeId, bool)> {
         self.signers.iter().map(|signer| (signer.id, signer.health != Health::Down))
+    }
+
+    /// Whether payments have waited so long for signers that are at work that they have become overdue.
+    pub(crate) fn is_overloaded(&self) -> bool {
+        self.queues[Lane::Payment as usize].overdue_work() > 0.0 && !self.was_outage
     }
 
     pub(crate) fn has_ready_signer(&self) -> bool {
@@ -328,6 +296,8 @@ impl Dispatcher {
     pub(crate) fn report(&self, metrics: &mut Metrics) {
         for (lane, queue) in Lane::ALL.map(Lane::name).into_iter().zip(&self.queues) {
             metrics.gauge("gateway_queued_work", "Work that waits for a signer.", queue.work()).label("lane", lane);
+            let help = "The part of the queued work that has waited so long that new requests go ahead of it.";
+            metrics.gauge("gateway_overdue_work", help, queue.overdue_work()).label("lane", lane);
             metrics.counter("gateway_shed", "Requests turned away from a full lane.", queue.shed).label("lane", lane);
         }
         for signer in self.signers.iter() {
@@ -340,18 +310,12 @@ impl Dispatcher {
         metrics.counter("gateway_hedges", "Late operations repeated to their signer.", self.hedges);
     }
 
-    fn admits(&mut self, lane: Lane, caller: Caller, work_max: u32, screen: &mut Screen, now: Duration) -> bool {
-        let stalled = self.is_stalled(now);
-        let admits = self.queues[lane as usize].admits(caller, work_max, stalled, now);
-        if !admits && lane != Lane::Payment {
+    fn admits(&mut self, lane: Lane, caller: Caller, work_max: u32, screen: &mut Screen) -> bool {
+        let admits = self.queues[lane as usize].admits(caller, work_max);
+        if !admits {
             screen.credits.record_shed(caller);
         }
         admits
-    }
-
-    fn is_stalled(&self, now: Duration) -> bool {
-        let limit = self.timings[Lane::Payment as usize].limit.max(STALLED_AFTER);
-        now - self.progressed >= limit || self.is_outage(now) || now < self.reading_until
     }
 
     fn is_outage(&self, now: Duration) -> bool {
@@ -364,9 +328,12 @@ impl Dispatcher {
         let queue = &mut self.queues[flight.lane as usize];
         queue.bytes -= flight.size.bytes;
         match flight.stage {
-            Stage::Queued(place) => queue.remove(id, place),
+            Stage::Queued(spot) => queue.remove(id, spot),
             Stage::Again => _ = self.again[flight.lane as usize].remove(&id),
-            _ => flight.enter(Stage::Again, &mut self.signers),
+            _ => {
+                let is_done = answered_by.is_some_and(|signer| flight.is_with(signer));
+                flight.enter(Stage::Again, is_done, &mut self.signers, queue, self.now);
+            }
         }
         for &node in flight.tried.iter().filter(|&&node| Some(node) != answered_by) {
             if let Some(signer) = self.signers.get_mut(node) {
@@ -381,50 +348,49 @@ impl Dispatcher {
         let must_wait = doubt == Doubt::NoLeader && self.is_outage(now);
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_with(from)) else { return };
         flight.rebuffs += 1;
-        if must_wait {
-            flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+        let stage = if must_wait {
+            Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }
         } else if flight.rebuffs <= 2 {
-            flight.enter(Stage::Again, &mut self.signers);
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
+            Stage::Again
         } else {
-            let until = now + (REST_STEP * (flight.rebuffs - 2)).min(PAUSE_MAX);
-            flight.enter(Stage::Resting { until }, &mut self.signers);
-        }
+            Stage::Resting { until: now + (REST_STEP * (flight.rebuffs - 2)).min(PAUSE_MAX) }
+        };
+        flight.enter(stage, false, &mut self.signers, &mut self.queues[flight.lane as usize], now);
     }
 
     /// Has all that a signer is working on sent to another.
     fn hand_over(&mut self, from: NodeId) {
         for (id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_with(from)) {
-            flight.enter(Stage::Again, &mut self.signers);
+            flight.enter(Stage::Again, false, &mut self.signers, &mut self.queues[flight.lane as usize], self.now);
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
         }
     }
 
     /// Measures rates, and attends to the operations that are late or have rested.
-    fn tick(&mut self, cx: &mut Context<NoJob>) {
+    fn tick(&mut self, screen: &mut Screen, cx: &mut Context<NoJob>) {
         let now = cx.now;
-        let period = now - std::mem::replace(&mut self.ticked, now);
-        // The first tick has none before it.
-        if period >= OUTAGE_AFTER && period < now {
-            self.reading_until = now + READING_AFTER_PAUSE;
-        }
-        let stalled = self.is_stalled(now);
-        for lane in Lane::ALL {
-            let excess = self.queues[lane as usize].measure(period, stalled, now);
-            self.make_room(lane, excess, now);
-        }
-        if self.flood.has_rested(now) && !self.has_waited(Lane::Payment, now) {
-            let allowance = &mut self.queues[Lane::Suspect as usize].allowance;
-            *allowance = allowance.max(0.0);
-        }
-        self.timings.iter_mut().for_each(|timing| timing.update(now));
+        self.ticked = now;
         let is_outage = self.is_outage(now);
+        for queue in &mut self.queues {
+            queue.tick(is_outage, now, |id, spot| {
+                let flight = self.flights.get_mut(id).expect("only flights are queued");
+                flight.stage = Stage::Queued(spot);
+                // A full thread spares a client that waits with credit, and keeps newcomers out. Only payments are worth that.
+                if flight.lane != Lane::Payment {
+                    screen.credits.charge(flight.origin.caller, usize::MAX);
+                }
+            });
+        }
+        if !self.has_waited(Lane::Payment, now) {
+            self.shares.forgive_suspects(now);
+        }
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
-        let mut work_again = 0.0;
         for (id, flight) in self.flights.iter_mut() {
-            let limit = self.timings[flight.lane as usize].limit;
+            let queue = &mut self.queues[flight.lane as usize];
+            let limit = queue.timing.limit;
             let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
             let without_store = signer.filter(|signer| signer.stoppage == Some(Stoppage::NoStore));
             match &mut flight.stage {
@@ -437,138 +403,60 @@ impl Dispatcher {
                 {
                     signer.outbox.cancel.push(id);
                     flight.rebuffs += 1;
-                    flight.enter(Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }, &mut self.signers);
+                    let until = now + PAUSE_MAX * flight.rebuffs;
+                    flight.enter(Stage::Resting { until }, false, &mut self.signers, queue, now);
                 }
-                Stage::Sent { at, repeated_at } if now - *at > limit => {
+                Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
                     let is_due = repeated_at.is_none_or(|last| now - last >= (last - *at).min(PAUSE_MAX));
                     if is_due && let Some(signer) = flight.tried.last().and_then(|&node| self.signers.get_mut(node)) {
                         *repeated_at = Some(now);
-                        signer.post(id, flight, cx);
+                        flight.post(id, signer, cx);
                         self.hedges += 1;
                     }
                 }
                 Stage::Resting { until } if now >= *until || has_outage_ended => {
-                    flight.stage = Stage::Again;
-                    self.again[flight.lane as usize].insert(id);
+                    flight.stage = Stage::Queued(queue.push_overdue(flight.origin.waiting(id, flight.size, now)));
                 }
                 _ => {}
             }
-            if flight.lane == Lane::Payment && matches!(flight.stage, Stage::Again) {
-                work_again += f64::from(flight.size.work);
-            }
-        }
-        let queue = &self.queues[Lane::Payment as usize];
-        if is_outage {
-            self.overdue.note_outage(now);
-        } else if self.overdue.takes_backlog(work_again + queue.work(), queue.rate(now), now) {
-            self.set_backlog_aside();
-        }
-    }
-
-    /// Moves every payment that waits to the overdue line.
-    fn set_backlog_aside(&mut self) {
-        let (again, queue) = (&mut self.again[Lane::Payment as usize], &mut self.queues[Lane::Payment as usize]);
-        for id in std::mem::take(again).into_iter().chain(std::iter::from_fn(|| queue.pop())) {
-            self.flights.get_mut(id).expect("only flights are queued").stage = Stage::Overdue;
-            self.overdue.line.push_back(id);
         }
     }
 
     /// Sends as much of a lane as the windows and its share allow.
     fn start(&mut self, lane: Lane, screen: &Screen, cx: &mut Context<NoJob>) {
         let has_waited = self.has_waited(lane, cx.now);
-        // In an outage, what has not been tried may be a retry, and what has is all but sure to need the leader.
-        if self.is_outage(cx.now) {
-            self.start_queued(lane, has_waited, screen, cx);
-            self.start_again(lane, has_waited, cx);
-        } else {
-            self.start_again(lane, has_waited, cx);
-            if self.again[lane as usize].is_empty() {
-                self.start_overdue(lane, screen, cx);
-                self.start_queued(lane, has_waited, screen, cx);
-            }
-        }
-        self.start_overdue(lane, screen, cx);
-    }
-
-    /// Sends overdue payments while no other waits, or while they have an allowance.
-    fn start_overdue(&mut self, lane: Lane, screen: &Screen, cx: &mut Context<NoJob>) {
-        let is_alone = self.queues[lane as usize].is_empty() && self.again[lane as usize].is_empty();
-        while lane == Lane::Payment
-            && (is_alone || self.overdue.allowance > 0.0)
-            && let Some(&id) = self.overdue.line.front()
-        {
-            if let Some(flight) = self.flights.get(id) {
-                let Some(index) = self.signers.choose(lane, &flight.tried, true) else { return };
-                if !(flight.tried.is_empty() && self.demote(id, screen, cx.now)) {
-                    let work = self.send(id, index, cx);
-                    self.overdue.allowance = (self.overdue.allowance - f64::from(work)).max(0.0);
-                }
-            }
-            self.overdue.line.pop_front();
-        }
-    }
-
-    fn start_again(&mut self, lane: Lane, has_waited: bool, cx: &mut Context<NoJob>) {
         while let Some(&id) = self.again[lane as usize].first() {
-            let Some(index) =
-                self.signers.choose(lane, &self.flights.get(id).expect("only flights are queued").tried, has_waited)
-            else {
-                return;
-            };
+            let Some(index) = self.signers.choose(lane, &self.flight(id).tried, has_waited) else { return };
             self.again[lane as usize].remove(&id);
-            self.send(id, index, cx);
+            self.send(id, index, false, cx);
+        }
+        // The signer that new work is going to, and how much it has been given.
+        let mut batch: Option<(usize, u32)> = None;
+        while let Some((id, turn)) = self.queues[lane as usize].next(cx.now)
+            && self.shares.allows(lane, &self.queues, cx.now)
+        {
+            let tried = if turn == Turn::New { &[][..] } else { &self.flight(id).tried };
+            let has_room = |&(index, work): &(usize, u32)| {
+                tried.is_empty() && work < BATCH_WORK && self.signers[index].windows[lane as usize].has_room(lane)
+            };
+            let choose = || Some((self.signers.choose(lane, tried, has_waited || turn != Turn::New)?, 0));
+            let Some((index, batch_work)) = batch.filter(has_room).or_else(choose) else { return };
+            self.queues[lane as usize].pop(turn, cx.now);
+            if !self.demote(id, screen, cx.now) {
+                let work = self.send(id, index, turn == Turn::Spare, cx);
+                self.shares.charge(lane, work.into(), &self.queues, cx.now);
+                batch = Some((index, batch_work + work));
+            }
         }
     }
 
-    fn start_queued(&mut self, lane: Lane, has_waited: bool, screen: &Screen, cx: &mut Context<NoJob>) {
-        while self.may_start(lane, cx.now) {
-            let Some(index) = self.signers.choose(lane, &[], has_waited) else { return };
-            let mut batch_work = 0;
-            while batch_work < BATCH_WORK
-                && self.may_start(lane, cx.now)
-                && self.signers[index].windows[lane as usize].has_room(lane)
-            {
-                let Some(id) = self.queues[lane as usize].pop() else { break };
-                if !self.demote(id, screen, cx.now) {
-                    let work = self.send(id, index, cx);
-                    self.charge(lane, work.into(), cx.now);
-                    batch_work += work;
-                }
-            }
-        }
+    fn flight(&self, id: RequestId) -> &Flight {
+        self.flights.get(id).expect("only flights are queued")
     }
 
     fn has_waited(&self, lane: Lane, now: Duration) -> bool {
-        let queue = &self.queues[lane as usize];
-        queue.standing(now) >= ROUND_BUSY + queue.floor
-    }
-
-    fn may_start(&self, lane: Lane, now: Duration) -> bool {
-        let queue = &self.queues[lane as usize];
-        !queue.is_empty() && (queue.allowance >= 0.0 || !self.must_yield(lane, now))
-    }
-
-    /// Whether a lane other than the payments' must keep to its share.
-    fn must_yield(&self, lane: Lane, now: Duration) -> bool {
-        !self.queues[Lane::Payment as usize].is_empty()
-            || lane == Lane::Suspect && self.flood.must_yield(self.queues[lane as usize].standing(now), now)
-    }
-
-    /// Counts work that has been sent against the lanes' shares.
-    fn charge(&mut self, lane: Lane, work: f64, now: Duration) {
-        if lane == Lane::Payment {
-            self.flood.payment_sent_at = now;
-            self.overdue.note_overtaken(work, now);
-            for (other, queue) in Lane::ALL.into_iter().zip(&mut self.queues) {
-                queue.allowance = (queue.allowance + work * other.share()).min(BATCH_WORK.into());
-            }
-        } else if self.must_yield(lane, now) {
-            self.queues[lane as usize].allowance -= work;
-        }
-        if lane == Lane::Suspect {
-            self.flood.suspect_sent_at = now;
-        }
+        let standing = self.queues[lane as usize].standing(now);
+        standing >= ROUND_BUSY && standing >= ROUND_BUSY + self.signers.floor()
     }
 
     /// Moves an operation to the suspects' lane if it has become one while it waited. A forger can have
@@ -576,28 +464,33 @@ impl Dispatcher {
     fn demote(&mut self, id: RequestId, screen: &Screen, now: Duration) -> bool {
         let flight = self.flights.get_mut(id).expect("only flights are queued");
         let Origin { caller, spend, .. } = flight.origin;
-        let is_suspect =
-            screen.is_suspect(caller, spend) && Lane::of(&flight.operation, flight.size.work, true) == Lane::Suspect;
+        let is_suspect = flight.tried.is_empty()
+            && screen.is_suspect(caller, spend)
+            && Lane::of(&flight.operation, flight.size.work, true) == Lane::Suspect;
         let moves = is_suspect && flight.lane != Lane::Suspect && self.queues[Lane::Suspect as usize].has_memory();
         if moves {
             self.queues[flight.lane as usize].bytes -= flight.size.bytes;
-            let place = self.queues[Lane::Suspect as usize].push(id, flight.origin, flight.size, now);
-            (flight.lane, flight.stage) = (Lane::Suspect, Stage::Queued(place));
+            let spot =
+                self.queues[Lane::Suspect as usize].push(flight.origin.waiting(id, flight.size, now), flight.size);
+            (flight.lane, flight.stage) = (Lane::Suspect, Stage::Queued(spot));
         }
         moves
     }
 
     /// Gives an operation to a signer, and returns its work.
-    fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
+    fn send(&mut self, id: RequestId, index: usize, is_spare: bool, cx: &mut Context<NoJob>) -> u32 {
         let (flight, signer) = (self.flights.get_mut(id).expect("only flights are queued"), &mut self.signers[index]);
-        flight.stage = Stage::Sent { at: cx.now, repeated_at: None };
+        flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_spare };
+        if is_spare {
+            self.queues[flight.lane as usize].timing.take_spare(flight.size.work, cx.now);
+        }
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
         signer.windows[flight.lane as usize].take(flight.size.work);
         if flight.lane == Lane::Payment {
             signer.backlog.work = signer.backlog.work.saturating_add(flight.size.work);
         }
-        signer.post(id, flight, cx);
+        flight.post(id, signer, cx);
         flight.size.work
     }
 }

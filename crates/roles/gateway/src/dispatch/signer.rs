@@ -1,11 +1,11 @@
 //! What the gateway knows of one signer, and what it has given it.
 
-use super::flight::Flight;
 use super::link::Link;
 use super::window::Window;
+use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::flow::{Backlog, Charge, Lane, Rooms};
-use tallow_protocol::message::operation::{Moment, Pong, RequestId, Requests};
+use tallow_protocol::message::operation::{Moment, Operation, Pong, RequestId, Requests};
 use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits};
 
 const HALF_LIFE: Duration = Duration::from_millis(400);
@@ -207,10 +207,10 @@ impl Signer {
     }
 
     /// Puts an operation in the outbox.
-    pub(super) fn post(&mut self, id: RequestId, flight: &Flight, cx: &mut Context<NoJob>) {
+    pub(super) fn post(&mut self, start: (RequestId, Charge, Arc<Operation>), bytes: usize, cx: &mut Context<NoJob>) {
         self.has_work = true;
-        self.outbox.start.push((id, Charge { lane: flight.lane, work: flight.size.work }, flight.operation.clone()));
-        self.outbox_bytes += flight.size.bytes;
+        self.outbox.start.push(start);
+        self.outbox_bytes += bytes;
         if self.outbox_bytes >= OUTBOX_BYTES_MAX {
             self.send(cx);
         }

@@ -52,63 +52,91 @@ impl Load {
     }
 }
 
+/// About how many one-coin payments the lane's 64 MiB hold.
+const HELD_MAX: u64 = 30_000;
+
 #[test]
 fn overload_keeps_the_signers_busy_holds_a_bounded_backlog_and_passes() {
     for times in [3, 10] {
         let mut load = Load::new();
-        let admitted = load.offer(times * CAPACITY, 4000, |_| {});
+        let admitted = load.offer(times * CAPACITY, 6000, |_| {});
         let cleared = load.rig.responses.len() as u64;
-        assert!(cleared >= 4000 * CAPACITY * 95 / 100, "{cleared} cleared at {times} times capacity");
+        assert!(cleared >= 6000 * CAPACITY * 95 / 100, "{cleared} cleared at {times} times capacity");
         let held = admitted.len() as u64 - cleared;
-        assert!(held <= 330 * CAPACITY, "{held} held");
+        assert!(held <= HELD_MAX && load.shed > 0, "{held} held, and {} shed", load.shed);
 
         load.offer(CAPACITY / 2, 2000, |_| {});
-        assert!(load.slowest(&admitted) <= 2100, "whatever is admitted is served within the room of 2 s");
-        let lasting = &admitted[admitted.partition_point(|(sent, _)| *sent < 3000)..];
-        assert!(load.slowest(lasting) <= 350, "the room falls to 0.3 s");
         load.shed = 0;
         let later = load.offer(CAPACITY / 2, 1000, |_| {});
-        load.rig.run(100);
-        assert!(load.slowest(&later) <= 50 && load.shed == 0);
+        load.offer(CAPACITY / 2, 100, |_| {});
+        assert!(load.slowest(&later) <= 50 && load.shed == 0, "a new payment took {} ms", load.slowest(&later));
+        assert!(load.rig.gateway.operations() as u64 > HELD_MAX / 2, "the backlog was there to be passed");
+        // The backlog gets nine tenths of what new payments leave. Some of it has lost its place to them.
+        load.offer(CAPACITY / 2, held * 10 / 9 / 2 - 3100, |_| {});
+        let displaced = admitted.iter().filter(|(_, ticket)| load.rig.responses[ticket].1.status != 200).count();
+        assert!(displaced <= admitted.len() / 10, "{displaced} of {} were displaced", admitted.len());
     }
 }
 
-/// load-3. A payment that is displaced gets its 503 within the same bound, and no signer has seen it.
+/// The signers clear a payment each in every tenth step, which is 300 a second.
+#[test]
+fn a_slow_bank_holds_thirty_seconds_of_work_and_refuses_the_rest_at_once() {
+    let mut load = Load::new();
+    load.offer(3, 15_000, |rig| {
+        let speed = if rig.now().is_multiple_of(10) { 2 } else { 0 };
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = speed);
+    });
+    let held = load.rig.gateway.operations();
+    assert!((27 * 300..33 * 300).contains(&held), "{held} held");
+    assert!(load.rig.responses.values().all(|(_, response)| response.status == 200), "a 503 was late");
+}
+
+/// tail-2. Its thread then gives it little time, since it may send the same again at once, and again.
+#[test]
+fn a_client_without_credit_floods_from_when_its_payment_is_refused() {
+    let mut load = Load::new();
+    load.rig.gateway.credits().charge(Caller::default(), usize::MAX);
+    load.offer(HELD_MAX + 1, 1, |_| {});
+    assert!(load.shed > 0 && load.rig.gateway.credits().is_flooding(Caller::default()));
+}
+
+/// tail-2. A refusal would come straight back.
+#[test]
+fn nobody_is_refused_for_an_overload_that_passes() {
+    let mut load = Load::new();
+    let admitted = load.offer(2 * CAPACITY, 5000, |_| {});
+    assert!(load.rig.gateway.is_overloaded(), "operators are not told");
+    load.rig.run(5200);
+    assert!(load.shed == 0 && !load.rig.gateway.is_overloaded());
+    load.slowest(&admitted);
+}
+
+/// load-3. No signer has seen a payment that is displaced.
 #[test]
 fn connections_that_flood_in_turn_share_one_room() {
-    let slowest = |connections: u64| {
-        let (mut load, mut admitted) = (Load::new(), Vec::new());
-        // The lane learns its rate.
-        load.offer(CAPACITY, 3000, |_| {});
+    let most_held = |connections: u64| {
+        let (mut load, mut admitted, mut most) = (Load::new(), Vec::new(), 0);
         for connection in 0..connections {
-            load.offer(0, 250, |rig| {
+            load.offer(0, 600, |rig| {
                 for _ in 0..20 * CAPACITY {
-                    let n = 1 << 40 | admitted.len() as u64;
-                    if let Answer::Later(ticket) =
-                        rig.post_as(Caller { connection, network: 0 }, "/v1/swap", payment(n))
-                    {
+                    let (caller, n) = (Caller { connection, network: 0 }, 1 << 40 | admitted.len() as u64);
+                    if let Answer::Later(ticket) = rig.post_as(caller, "/v1/swap", payment(n)) {
                         admitted.push((rig.now(), ticket));
                     }
                 }
+                most = most.max(rig.gateway.operations());
             });
         }
-        load.rig.run(15_000);
-        let (displaced, served): (Vec<_>, _) =
+        load.rig.run(11_000);
+        let (displaced, served): (Vec<_>, Vec<_>) =
             admitted.into_iter().partition(|(_, ticket)| load.rig.responses[ticket].1 == Response::busy());
-        let started = load.rig.signers.iter().map(|signer| signer.started.len() as u64).sum::<u64>();
-        assert_eq!(started, load.sent - load.shed + served.len() as u64);
-        assert_eq!(displaced.is_empty(), connections == 1);
-        // The signers are busy for the whole flood, and then with a queue that has the least room or more.
-        let least = CAPACITY * (250 * connections + 300).max(2000);
-        assert!(served.len() as u64 >= least * 95 / 100, "{} were served", served.len());
-        let waits = displaced.iter().map(|(sent, ticket)| load.rig.responses[ticket].0 - sent);
-        waits.fold(load.slowest(&served), u64::max)
+        let started = load.rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>();
+        assert_eq!((started, displaced.is_empty()), (served.len(), connections == 1));
+        load.slowest(&served);
+        most
     };
-    let [one, eight] = [1, 8].map(slowest);
-    assert!(
-        eight <= one.max(2100) * 11 / 10,
-        "the queue outgrew its two seconds: {eight} ms, against {one} for one connection"
-    );
+    let [one, four] = [1, 4].map(most_held);
+    assert!(one as u64 <= HELD_MAX && four <= one + 1, "{four} were held, against {one} for one connection");
 }
 
 /// load-3.
@@ -154,16 +182,17 @@ fn a_starved_leaders_pause_does_not_excuse_an_overloads_backlog() {
     assert!(slowest <= 50, "the overload outlasted its end by over two seconds: a payment then took {slowest} ms");
 }
 
-/// A gateway is slow to trust its rate when the floor is long, and ten times the load is many seconds' work by then.
 #[test]
-fn an_overload_at_a_distance_leaves_no_more_than_four_seconds_of_work() {
+fn an_overload_at_a_distance_holds_up_no_payment_four_seconds_after_its_end() {
     let mut load = Load::new();
     load.rig.signers.iter_mut().for_each(|signer| signer.intake.floor = Duration::from_millis(200));
-    let admitted = load.offer(10 * CAPACITY, 2000, |_| {});
-    load.rig.run(4000);
-    assert!(admitted.iter().all(|(_, ticket)| load.rig.responses.contains_key(ticket)), "a backlog is left");
+    load.offer(10 * CAPACITY, 2000, |_| {});
+    load.offer(CAPACITY / 2, 4000, |_| {});
     let cleared = load.rig.responses.values().filter(|(_, response)| response.status == 200).count() as u64;
-    assert!(cleared >= 3000 * CAPACITY, "{cleared} cleared");
+    assert!(cleared >= 6000 * CAPACITY * 9 / 10, "{cleared} cleared");
+    let later = load.offer(CAPACITY / 2, 500, |_| {});
+    load.offer(CAPACITY / 2, 100, |_| {});
+    assert!(load.slowest(&later) <= 50, "a new payment took {} ms", load.slowest(&later));
 }
 
 #[test]
@@ -271,22 +300,49 @@ fn signers_get_no_more_work_while_nothing_finishes() {
     assert_eq!(first, later, "each signer has one room of payments, once");
 }
 
-#[test]
-fn clients_that_leave_after_a_second_do_not_waste_the_signers_time() {
-    let (mut load, mut waiting) = (Load::new(), std::collections::VecDeque::new());
-    let (mut cleared, mut left) = (0, 0);
-    for _ in 0..8000 {
+/// Five payments come for every three that can clear, and each client leaves after a second. Returns what the clients
+/// received of the signers' capacity, in percent, from the third second on.
+fn received_by_impatient_clients(tells_gateway: impl Fn(u64) -> bool) -> u64 {
+    let (mut load, mut waiting, mut received) = (Load::new(), std::collections::VecDeque::new(), 0);
+    for _ in 0..10_000 {
         waiting.extend(load.offer(CAPACITY + 2, 1, |_| {}));
         let now = load.rig.now();
         while let Some((sent, ticket)) = waiting.pop_front_if(|(sent, _)| now >= *sent + 1000) {
-            let is_cleared = load.rig.responses.contains_key(&ticket);
-            if !is_cleared {
-                load.rig.cancel(ticket);
+            match load.rig.responses.get(&ticket) {
+                Some((at, response)) => received += u64::from(response.status == 200 && (3000..9000).contains(at)),
+                None if tells_gateway(sent) => load.rig.cancel(ticket),
+                None => {}
             }
-            *if is_cleared { &mut cleared } else { &mut left } += u64::from(sent >= 3000);
         }
     }
-    assert!(left == 0 && cleared >= 4000 * CAPACITY * 95 / 100, "{cleared} cleared, and {left} left");
+    100 * received / (6000 * CAPACITY)
+}
+
+#[test]
+fn clients_that_leave_after_a_second_do_not_waste_the_signers_time() {
+    let [told, mostly_told] = [1, 7].map(|it| received_by_impatient_clients(|sent| it == 1 || sent % 10 < it));
+    assert!(told >= 98 && mostly_told >= 95, "clients received {told}% and {mostly_told}%");
+}
+
+/// scan-3. The signers finish 150 queries a second, 1,000 arrive, and each client leaves after a second.
+#[test]
+fn an_overloaded_slow_bank_answers_status_queries_before_their_clients_leave() {
+    let (mut rig, mut waiting, mut received) = (Rig::new(), std::collections::VecDeque::new(), 0);
+    let query = json!({ "Ys": [point(0)] }).to_string();
+    for step in 0..15_000 {
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = usize::from(step % 20 == 0));
+        if let Answer::Later(ticket) = rig.post_from(step, "/v1/checkstate", &query) {
+            waiting.push_back((step, ticket));
+        }
+        rig.run(1);
+        while let Some((sent, ticket)) = waiting.pop_front_if(|(sent, _)| step >= *sent + 1000) {
+            match rig.responses.get(&ticket) {
+                Some((_, response)) => received += u64::from(response.status == 200 && sent >= 4000),
+                None => rig.cancel(ticket),
+            }
+        }
+    }
+    assert!(received >= 1500 * 9 / 10, "clients received {received} answers of 1,500");
 }
 
 #[test]

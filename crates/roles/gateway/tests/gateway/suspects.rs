@@ -147,3 +147,17 @@ fn a_copy_of_a_suspects_spend_waits_without_credit_and_a_copy_of_a_payment_keeps
     });
     assert_eq!(has_credit, [false, true]);
 }
+
+/// port-1. A long queue must not let a flood's connections fill the thread.
+#[test]
+fn a_client_whose_query_is_overdue_waits_without_credit_and_one_whose_payment_is_keeps_its_own() {
+    let query = |n| format!(r#"{{"Ys":["{}"]}}"#, point(n));
+    let have_credit =
+        [("/v1/checkstate", &query as &dyn Fn(u64) -> String), ("/v1/swap", &payment)].map(|(path, body)| {
+            let Bank(mut rig, _) = Bank::new(1);
+            (0..20_000).for_each(|n| assert!(matches!(rig.post_from(n, path, body(n)), Answer::Later(_))));
+            rig.run(1000);
+            rig.gateway.credits().has_credit(Caller { connection: 19_999, network: 19_999 })
+        });
+    assert_eq!(have_credit, [false, true]);
+}
