@@ -72,7 +72,7 @@ impl Held {
         worker.front.with(|front, cx| match front.gateway.request(request, cx) {
             _ if cx.halted.is_some() => Err(Response::busy()),
             Answer::Now(response) => {
-                if response.status == 503 && request.path == "/v1/swap" {
+                if response.status == 503 && request.path.starts_with("/v1/swap") {
                     front.strain.note_shed(front.tasks.now());
                 }
                 Err(response)

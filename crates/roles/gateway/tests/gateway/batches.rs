@@ -104,3 +104,16 @@ fn a_full_room_ends_the_batches_of_the_network_that_holds_most() {
     assert_eq!(statuses(&rig.wait(Answer::Later(ticket))), [200; 50]);
     assert!(rig.responses.values().rev().any(|(_, it)| statuses(it)[0] == 503), "the room was never full");
 }
+
+/// Reading it and writing a 503 for each swap would take the time that the admitted ones need.
+#[test]
+fn a_full_lane_refuses_a_whole_batch_unread_but_not_a_light_clients() {
+    let mut rig = Rig::new();
+    (0..31_000).for_each(|n| _ = rig.post_from(0, "/v1/swap", payment(n)));
+    for path in ["/v1/swaps", "/v1/swaps/binary"] {
+        let answer = rig.post_from(0, path, "x".repeat(1000));
+        assert!(matches!(answer, Answer::Now(response) if response == Response::busy()));
+    }
+    let answer = rig.post_from(1, "/v1/swaps", batch(&[1 << 40, 1 << 41].map(payment)));
+    assert_eq!(statuses(&rig.wait(answer)), [200; 2]);
+}
