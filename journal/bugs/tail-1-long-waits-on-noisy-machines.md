@@ -5,7 +5,7 @@
 | Id | Cause |
 |---|---|
 | tail-1 | `tallow load` does not redial, crowds one gateway, and never hedges a request that is already a hedge. That made the waits of 25 s. |
-| tail-2 | After an overload, the bank spends on refusals the time that would clear its backlog. |
+| tail-2 | After an overload, the bank spends on refusals the time that would clear its backlog. It is [fixed](tail-2-refusals-keep-a-bank-collapsed.md). |
 | tail-3 | A leader whose machine is frozen for half of the time keeps the lead. |
 
 **No test yet.**
