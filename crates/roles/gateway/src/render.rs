@@ -7,8 +7,10 @@ use tallow_cashu::treasury::{Answer, Attested};
 use tallow_cashu::{BlindSignature, Code, Digest, KeysetId, Point, Receipt, Spent, binary};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
-/// Room for one signature with its proof, or for one state.
+/// Room for one signature with its proof, or for the state of a spent coin.
 const ITEM_BYTES: usize = 352;
+/// The state of an unspent coin is far shorter. A body that fills under half of its room is copied when that is given back.
+const UNSPENT_BYTES: usize = 112;
 
 /// Renders the outcome of `operation`. `spelling` is each Y as the client wrote it, if that was not in lower case.
 pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<&[String]>) -> Response {
@@ -33,14 +35,15 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
         (Outcome::Swapped(response), Operation::Swap(_) | Operation::Treasury(_)) => signatures(&response.signatures),
         (Outcome::Restored(response), Operation::Restore(_)) => json(&response, 2 * response.signatures.len()),
         (Outcome::Sales(response), Operation::Sales(_)) => json(&response, 1),
-        (Outcome::Status(found), Operation::Status(request)) if found.len() == request.ys.len() => match spelling {
-            Some(ys) => list("states", ys.iter().zip(&found), |body, (y, spent)| {
-                write_json(body, &State::new(y, spent.as_ref()))
-            }),
-            None => {
-                list("states", request.ys.iter().zip(&found), |body, (y, spent)| write_state(body, y, spent.as_ref()))
-            }
-        },
+        (Outcome::Status(found), Operation::Status(request)) if found.len() == request.ys.len() => {
+            let room = found.iter().map(|spent| if spent.is_some() { ITEM_BYTES } else { UNSPENT_BYTES }).sum();
+            list("states", room, request.ys.iter().zip(&found).enumerate(), |body, (index, (y, spent))| match spelling
+                .map(|ys| &ys[index])
+            {
+                Some(spelled) => write_json(body, &State::new(spelled, spent.as_ref())),
+                None => write_state(body, y, spent.as_ref()),
+            })
+        }
         _ => Doubt::Unavailable.into(),
     }
 }
@@ -100,9 +103,9 @@ impl<'a, Y> State<'a, Y> {
     }
 }
 
-/// A 200 whose body has one field, which lists what `write` appends for each item.
-fn list<T>(name: &str, items: impl ExactSizeIterator<Item = T>, write: impl Fn(&mut Vec<u8>, T)) -> Response {
-    let mut body = Vec::with_capacity(32 + items.len() * ITEM_BYTES);
+/// A 200 whose body has one field, which lists what `write` appends for each item, in about `room` bytes.
+fn list<T>(name: &str, room: usize, items: impl Iterator<Item = T>, write: impl Fn(&mut Vec<u8>, T)) -> Response {
+    let mut body = Vec::with_capacity(32 + room);
     ["{\"", name, "\":["].into_iter().for_each(|part| body.extend_from_slice(part.as_bytes()));
     for (index, item) in items.enumerate() {
         body.extend((index > 0).then_some(b','));
@@ -116,15 +119,20 @@ fn list<T>(name: &str, items: impl ExactSizeIterator<Item = T>, write: impl Fn(&
 // The two most frequent items are written by hand, since the JSON library looks for escapes in each hex digit. A test
 // holds them to the library's bytes.
 fn signatures(signatures: &[BlindSignature]) -> Response {
-    list("signatures", signatures.iter(), |body, BlindSignature { id, amount, c, dleq }| {
-        write_hex(body, r#"{"id":""#, id.as_bytes());
-        body.extend_from_slice(br#"","amount":"#);
-        write_json(body, amount);
-        write_hex(body, r#","C_":""#, &c.0);
-        write_hex(body, r#"","dleq":{"e":""#, &dleq.e.0);
-        write_hex(body, r#"","s":""#, &dleq.s.0);
-        body.extend_from_slice(br#""}}"#);
-    })
+    list(
+        "signatures",
+        signatures.len() * ITEM_BYTES,
+        signatures.iter(),
+        |body, BlindSignature { id, amount, c, dleq }| {
+            write_hex(body, r#"{"id":""#, id.as_bytes());
+            body.extend_from_slice(br#"","amount":"#);
+            write_json(body, amount);
+            write_hex(body, r#","C_":""#, &c.0);
+            write_hex(body, r#"","dleq":{"e":""#, &dleq.e.0);
+            write_hex(body, r#"","s":""#, &dleq.s.0);
+            body.extend_from_slice(br#""}}"#);
+        },
+    )
 }
 
 fn write_state(body: &mut Vec<u8>, y: &Point, spent: Option<&Spent>) {
