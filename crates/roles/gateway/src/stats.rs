@@ -6,6 +6,8 @@ use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::{Metrics, Profile};
 
 const BUCKETS_MILLIS: [u64; 13] = [1, 2, 5, 10, 20, 50, 100, 200, 500, 1000, 2000, 10_000, 60_000];
+/// About how many answers the usual latency is the mean of.
+const MEAN_ANSWERS: u32 = 16;
 
 /// The label of an operation in metrics.
 pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
@@ -40,6 +42,8 @@ pub(crate) struct Stats {
     pub(crate) cancelled: u64,
     pub(crate) expired: u64,
     pub(crate) profile: Profile,
+    /// A moving mean, of the answers that had to wait.
+    pub(crate) usual_latency: Duration,
 }
 
 #[derive(Default)]
@@ -60,6 +64,9 @@ impl Stats {
         if status != 503 {
             kind.latency[BUCKETS_MILLIS.partition_point(|&bound| Duration::from_millis(bound) < latency)] += 1;
             kind.latency_sum += latency;
+            if !latency.is_zero() {
+                self.usual_latency = (self.usual_latency * (MEAN_ANSWERS - 1) + latency) / MEAN_ANSWERS;
+            }
         }
     }
 

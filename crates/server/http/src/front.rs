@@ -134,7 +134,7 @@ impl Machine for Front {
             self.sockets.get(&socket).inspect(|(_, task)| self.tasks.close(*task));
             self.stats.evicted += 1;
         }
-        self.naps.note_requests(self.gateway.operations());
+        self.naps.note_requests(self.gateway.operations(), self.gateway.usual_latency());
         due
     }
 
