@@ -71,12 +71,10 @@ pub(crate) async fn in_body_time<T>(
     worker: &Worker,
     read: impl Future<Output = Result<T, BodyError>>,
 ) -> Result<T, Response> {
-    // A body that has come already needs no timer.
-    let late = async { Box::pin(tokio::time::sleep(worker.limits.body_time)).await };
     tokio::select! {
         biased;
         body = read => Ok(body?),
-        () = late => {
+        () = tokio::time::sleep(worker.limits.body_time) => {
             worker.front.poke(|front| front.stats.shed += 1);
             Err(Response::busy())
         }

@@ -6,13 +6,13 @@ use crate::socket;
 use crate::tasks::{TaskId, Tasks};
 use crate::worker::Worker;
 use bytes::{Buf, Bytes};
-use h2::RecvStream;
 use h2::server::SendResponse;
+use h2::{RecvStream, SendStream};
 use http::header::CONTENT_LENGTH;
 use http::{HeaderName, Method};
 use std::future::poll_fn;
 use std::rc::Rc;
-use std::task::Poll;
+use std::task::{Context, Poll, Waker, ready};
 use tallow_cashu::limits::BODY_BYTES_MAX;
 
 /// Answers a request of the connection that is taking a step. To drop the future resets the stream.
@@ -28,11 +28,19 @@ pub(super) fn serve(
     let asks_for_bank = parts.uri.query() == Some(tallow_gateway::BANK_QUERY);
     let mut head = Head { method: parts.method, path: parts.uri.path().to_owned(), has_client_version, asks_for_bank };
     let length = parts.headers.get(CONTENT_LENGTH).and_then(|length| length.to_str().ok()?.parse().ok());
+    // Thousands of these futures wait for the bank at once. So what only a late body or a long response needs is boxed.
+    let mut upload = Some(Upload { stream: body, length, whole: Vec::new() });
     async move {
         let tasks = &worker.tasks;
         let reply = if head.is_for_gateway() {
-            let read = exchange::in_body_time(&worker, read_body(tasks, body, length)).await;
-            Reply::Json(match read.and_then(|body| progress.submit(&worker, &mut head, &body)) {
+            let mut read = |cx: &mut Context| upload.as_mut().expect("it is read once").poll_whole(tasks, cx);
+            let body = match read(&mut Context::from_waker(Waker::noop())) {
+                Poll::Ready(body) => body.map_err(Into::into),
+                Poll::Pending => Box::pin(exchange::in_body_time(&worker, poll_fn(read))).await,
+            };
+            // That frees any trailers.
+            upload.take();
+            Reply::Json(match body.and_then(|body| progress.submit(&worker, &mut head, &body)) {
                 Ok(mut held) => {
                     let answered = poll_fn(|cx| match held.take_response() {
                         None => respond.poll_reset(cx).map(|_| None),
@@ -51,68 +59,76 @@ pub(super) fn serve(
         };
         progress.note_reply(&reply);
         tasks.wake_to_write(connection);
-        write(&worker, connection, &mut respond, &reply, head.method != Method::HEAD).await;
-    }
-}
-
-/// Reads a body whose head may have stated its `length`, and frees any trailers.
-async fn read_body(tasks: &Tasks, mut body: RecvStream, length: Option<usize>) -> Result<Bytes, BodyError> {
-    if length > Some(BODY_BYTES_MAX) {
-        return Err(BodyError::TooLarge);
-    }
-    let mut whole = Vec::new();
-    while let Some(data) = body.data().await {
-        let data = data.map_err(|_| BodyError::Broken)?;
-        body.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
-        if whole.len() + data.len() > BODY_BYTES_MAX {
-            return Err(BodyError::TooLarge);
-        }
-        if whole.is_empty() && body.is_end_stream() {
-            return Ok(data);
-        }
-        whole.extend_from_slice(&data);
-        exchange::note_body_bytes(tasks, whole.capacity());
-    }
-    Ok(whole.into())
-}
-
-/// Hands a response to the library, as fast as the client takes it. It gives `None` if the stream has been reset.
-async fn write(
-    worker: &Worker,
-    connection: TaskId,
-    respond: &mut SendResponse<Chunk>,
-    reply: &Reply,
-    has_body: bool,
-) -> Option<()> {
-    let body = reply.body().filter(|body| has_body && !body.is_empty());
-    let mut stream = respond.send_response(encode(worker, reply, has_body), body.is_none()).ok()?;
-    let Some(body) = body else { return Some(()) };
-    let mut pieces = body.chunks(CHUNK_BYTES_MAX);
-    while let Some(piece) = pieces.next() {
+        let (head, body) = encode(&worker, reply, head.method != Method::HEAD);
+        let Ok(mut stream) = respond.send_response(head, body.is_empty()) else { return };
         // A short body takes less memory in the library than its task would while it waited.
         if body.len() > REQUEST_BYTES {
-            stream.reserve_capacity(1);
-            while stream.capacity() == 0 {
-                poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
+            Box::pin(write_long(tasks, connection, stream, body)).await;
+        } else if !body.is_empty() {
+            let _unsent = Some(Unsent::charge(tasks, connection, body.len()));
+            _ = stream.send_data(Chunk { bytes: body, _unsent }, true);
+        }
+    }
+}
+
+/// A request's body, whose head may have stated its `length`.
+struct Upload {
+    stream: RecvStream,
+    length: Option<usize>,
+    whole: Vec<u8>,
+}
+
+impl Upload {
+    fn poll_whole(&mut self, tasks: &Tasks, cx: &mut Context) -> Poll<Result<Bytes, BodyError>> {
+        if self.length > Some(BODY_BYTES_MAX) {
+            return Poll::Ready(Err(BodyError::TooLarge));
+        }
+        while let Some(data) = ready!(self.stream.poll_data(cx)) {
+            let data = data.map_err(|_| BodyError::Broken)?;
+            self.stream.flow_control().release_capacity(data.len()).map_err(|_| BodyError::Broken)?;
+            if self.whole.len() + data.len() > BODY_BYTES_MAX {
+                return Poll::Ready(Err(BodyError::TooLarge));
             }
+            if self.whole.is_empty() && self.stream.is_end_stream() {
+                return Poll::Ready(Ok(data));
+            }
+            self.whole.extend_from_slice(&data);
+            exchange::note_body_bytes(tasks, self.whole.capacity());
+        }
+        Poll::Ready(Ok(std::mem::take(&mut self.whole).into()))
+    }
+}
+
+/// Hands a body to the library, as fast as the client takes it. It gives `None` if the stream has been reset.
+async fn write_long(tasks: &Rc<Tasks>, connection: TaskId, mut stream: SendStream<Chunk>, body: Bytes) -> Option<()> {
+    let mut pieces = body.chunks(CHUNK_BYTES_MAX);
+    while let Some(piece) = pieces.next() {
+        stream.reserve_capacity(1);
+        while stream.capacity() == 0 {
+            poll_fn(|cx| stream.poll_capacity(cx)).await?.ok()?;
         }
         // A slice would keep the whole body alive.
         let bytes = if piece.len() < body.len() { Bytes::copy_from_slice(piece) } else { body.clone() };
         let is_last = pieces.len() == 0;
-        let _unsent = is_last.then(|| Unsent::charge(&worker.tasks, connection, body.len().min(CHUNK_BYTES_MAX)));
+        let _unsent = is_last.then(|| Unsent::charge(tasks, connection, body.len().min(CHUNK_BYTES_MAX)));
         stream.send_data(Chunk { bytes, _unsent }, is_last).ok()?;
     }
     Some(())
 }
 
-fn encode(worker: &Worker, reply: &Reply, has_body: bool) -> http::Response<()> {
+/// The head of a response, and the body to send.
+fn encode(worker: &Worker, reply: Reply, has_body: bool) -> (http::Response<()>, Bytes) {
     let mut head = http::Response::new(());
     *head.status_mut() = reply.status();
     let headers = head.headers_mut();
     reply.headers(worker, |name, value| _ = headers.insert(name, value.clone()));
-    // The end of the stream is that of the body, so only a response to HEAD needs to state its length.
-    reply.body().filter(|_| !has_body).inspect(|body| _ = headers.insert(CONTENT_LENGTH, body.len().into()));
-    head
+    match reply {
+        Reply::Json(response) if has_body => return (head, response.body),
+        // The end of the stream is that of the body, so only a response to HEAD needs to state its length.
+        Reply::Json(response) => _ = headers.insert(CONTENT_LENGTH, response.body.len().into()),
+        Reply::Preflight | Reply::Upgrade(_) => {}
+    }
+    (head, Bytes::new())
 }
 
 /// A piece of a response's body.
