@@ -11,6 +11,7 @@ import json
 import os
 import re
 import shlex
+import signal
 import statistics
 import subprocess
 import tempfile
@@ -64,8 +65,22 @@ def new_bank(command: str, args: argparse.Namespace) -> Iterator[Path]:
     """Runs a bank on its cores, and gives its folder."""
     with tempfile.TemporaryDirectory(dir=args.scratch) as name, tempfile.TemporaryDirectory(dir=args.scratch) as spare:
         program, *flags = shlex.split(f"{command} {args.dev}".replace("{dir}", str(Path(spare).resolve())))
+        flags += [f"--signer-threads={args.one_signer}"] if args.one_signer else []
         with dev_bank(["taskset", "-c", args.bank_cores, program, "dev", *flags], Path(name), tls=False):
+            if args.one_signer:
+                keep_one_signer(Path(name), args.signer_cores)
             yield Path(name)
+
+
+def keep_one_signer(folder: Path, cores: str | None) -> None:
+    """Stops all of a bank's signers but the first, and moves that one to its own cores if it has any."""
+    nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+    first, *others = (node["pid"] for node in nodes if node["role"] == "signer")
+    for pid in others:
+        os.kill(pid, signal.SIGTERM)
+    if cores:
+        subprocess.run(["taskset", "-acp", cores, str(first)], check=True, stdout=subprocess.DEVNULL)
+    time.sleep(1)
 
 
 def load_command(
@@ -79,6 +94,7 @@ def load_command(
 def run(command: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
     with new_bank(command, args) as folder:
         roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
+        roles = {pid: role for pid, role in roles.items() if Path(f"/proc/{pid}").exists()}
         load = load_command("run", traffic, rate, args.seconds, folder, args)
         seconds: list[tuple[int, dict[str, float]]] = []
         lines, profiler = [], None
@@ -141,6 +157,8 @@ def add_options(parser: argparse.ArgumentParser, seconds: int) -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=seconds, help="the length of a run, at least 3")
     parser.add_argument("--bank-cores", default="0-7")
+    parser.add_argument("--one-signer", type=int, metavar="THREADS", help="run one signer, with so many threads")
+    parser.add_argument("--signer-cores", help="cores for that signer, in place of the bank's")
     parser.add_argument("--load-cores", default=f"8-{(os.cpu_count() or 9) - 1}")
     parser.add_argument("--scratch", default=".", help="where the banks' folders go, which should be a real disk")
 
