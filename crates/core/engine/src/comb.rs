@@ -13,8 +13,8 @@ use crate::words::Words;
 use crate::{Scalar, Xy, scalar};
 use std::collections::{BTreeMap, BTreeSet};
 
-/// Items that share their inversions. More gain nothing, and their combs would leave the cache.
-pub const ITEMS_MAX: usize = 128;
+/// Items that share their inversions. With more, the combs leave the cache: 128 sign up to 3% slower. See journal/lanes.md.
+pub const ITEMS_MAX: usize = 96;
 const COLUMNS: usize = 26;
 /// Sixteen entries, and λ times each. Five teeth and eight partial sums first use the slots of those.
 const SLOTS: usize = 32;
