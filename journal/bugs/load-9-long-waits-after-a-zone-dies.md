@@ -1,6 +1,6 @@
 # load-9: faults in a row at peak held payments for seconds
 
-**Two causes are fixed, and it is still open:** one run of four missed the 500 ms, with 664. What showed on 30 machines is not traced, and was not run again. **Found by** [faults at peak there](../many-machines.md#the-loss-of-a-zone-at-peak).
+**Two causes are fixed, and it is still open:** one run of four missed the 500 ms, with 664. The waits of many seconds on 30 machines were [traced to the load generator](../clients-failover.md) on one host, and that is fixed. Neither benchmark was run again. **Found by** [faults at peak there](../many-machines.md#the-loss-of-a-zone-at-peak).
 
 **How it showed.** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` had waits of 1.9, 7.3 and 11.6 s, and up to 1.25 million errors. One fault alone cost 86 to 211 ms.
 
@@ -50,6 +50,6 @@ After two of four kills of a zone, and all four losses of power, the slowest pay
 - The longest wait was 24.5 s, and the longest before a first attempt was sent was 22.4.
 - A generator's thread was 100% busy. In one second a generator had 136 payments waiting and another had 3,390, though both used the same gateways.
 
-A profile of the generator through a kill is the next step. No test is sure: it needs `bench/across.py host --generators-only`, and faults from outside.
+On the rig, five zone faults in a row at 80% of the ceiling then gave longest waits of 3.3 to 6.7 s with that generator. With the mended one they gave 272 to 416 ms on a calm host, and up to 1.9 s while the host stole enough time to overload the bank.
 
 **No sure test:** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` showed it in one run of four, on a quiet machine of 32 cores.
