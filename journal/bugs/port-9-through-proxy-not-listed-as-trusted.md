@@ -1,6 +1,6 @@
 # port-9: Through a proxy that is not listed as trusted, one stranger's junk holds every other wallet's payment for over a second
 
-**Found by** a tester of the public port (a model). One of its two causes is fixed, and the other is **open**.
+**Found by** a tester of the public port (a model). Both causes are fixed for junk in batches. A flood of single requests is [load-5](load-5-crowds-shut-out-merchants.md).
 
 **Rank:** 3. **Needs:** a stranger
 
@@ -29,11 +29,25 @@ A coin's secret and witness now get memory only as their bytes come, 2 KiB at a 
 `a_length_with_nothing_behind_it_costs_no_memory` failed before that. The tester's script stops in its set-up, since the proxy's key has moved. A copy with the new folder
 no longer shows the bug: in one run on a very busy machine, the median payment took 12 ms on a kept connection and 38 on new ones.
 
-## What is open
+## Why credit could not help
 Without the list, wallets cannot be told apart. To refuse `proxy = true` without `trusted_proxies` would stop plans that 0.5.0 allowed. A limit on each address's requests in the
 shipped files was not tried.
 
 On a quiet machine of 32 cores, three runs of that copy gave medians of 127, 87 and 96 ms on a kept connection, and 161, 85 and 147 on new ones, against 5 and 14 without the flood.
 No payment failed, but the longest took 352, 326 and 544 ms. To believe `X-Forwarded-For` without the list was weighed and not built: behind a proxy that only ends TLS, a stranger would get new credit with each request.
 
-**No sure test:** it needs a quiet machine.
+## Light requests pass batches
+The wallets cannot be told apart, but their requests can. A batch of 1,000 junk swaps costs a thread a thousand refusals, and its path says so before its body is read. So a batch whose
+connection has no credit waits in the back line again, and counts there as 256 steps. A single request then waits for about one batch in 256.
+
+We stood in for the proxy: 400 connections posted `{"swaps":[0,0,…]}` to a gateway of one thread, and another connection from the same address lost its credit in the same way and then asked for a coin's state.
+Three runs each, in turn, on eight cores of a busy machine:
+
+| That query, in ms | Median | Longest |
+|---|---|---|
+| Before | 1,026, 1,333, 1,350 | 1,104, 1,375, 1,423 |
+| After | 18, 19, 16 | 27, 30, 29 |
+
+The flood was served as fast as before. It was not run again through HAProxy. An honest batch on such a connection still waits with the junk, so list the proxy in `trusted_proxies`.
+
+**Test.** `a_single_request_passes_its_neighbours_batches_in_the_back_line`.

@@ -13,6 +13,8 @@ const CREDIT_UNIT: u64 = 2 << 10;
 const SPARE_BYTES_MAX: usize = 32 << 10;
 /// No wallet sends a head this long.
 const HEAD_BYTES_LONG: usize = 8 << 10;
+/// Among clients without credit, a step that may take in a batch counts as so many others.
+const BATCH_WEIGHT: u64 = 256;
 
 pub(crate) struct Account {
     pub(crate) caller: Caller,
@@ -25,6 +27,8 @@ pub(crate) struct Account {
     pub(crate) at_bank: u32,
     /// Over HTTP/1.1, how much has come of a head that has yet to end.
     pub(crate) head_bytes: usize,
+    /// Whether it is reading a batch, which can cost a thousand times as much as a single request to refuse.
+    pub(crate) has_batch: bool,
     /// Whether any of its requests has ended.
     pub(crate) is_served: bool,
     /// Whether it has been told to finish its requests and take no more.
@@ -63,6 +67,7 @@ impl Account {
             requests: 0,
             at_bank: 0,
             head_bytes: 0,
+            has_batch: false,
             is_served: false,
             is_closing: false,
             kept_bytes,
@@ -98,7 +103,8 @@ impl Account {
     }
 
     pub(crate) fn waiter<T>(&self, item: T, now: Instant) -> Waiter<T> {
-        Waiter { item, caller: self.caller, opened: self.opened, joined: now }
+        let weight = if self.has_batch { BATCH_WEIGHT } else { 1 };
+        Waiter { item, caller: self.caller, weight, opened: self.opened, joined: now }
     }
 
     pub(crate) fn line(&self, credits: &Credits) -> Line {

@@ -4,7 +4,7 @@ use crate::account::Account;
 use crate::front::Held;
 use crate::reply::Reply;
 use crate::socket;
-use crate::tasks::{TaskId, Tasks};
+use crate::tasks::{Lender, TaskId, Tasks};
 use crate::worker::Worker;
 use http::Method;
 use std::rc::Rc;
@@ -94,6 +94,21 @@ impl InProgress {
         Self { tasks: tasks.clone(), connection, is_at_bank: false }
     }
 
+    /// Has a batch whose client has no credit wait in line again, behind lighter requests.
+    ///
+    /// Behind a proxy that is not trusted, a stranger's junk uses up the credit of connections that then carry honest payments.
+    pub(crate) async fn give_way(&self, worker: &Worker, head: &Head) {
+        if head.path.starts_with("/v1/swaps") {
+            let caller = self.tasks.own(|account| {
+                account.has_batch = true;
+                account.caller
+            });
+            if !worker.credits(|credits| credits.has_credit(caller)) {
+                self.tasks.next_step().await;
+            }
+        }
+    }
+
     /// Hands the request to the gateway, which may respond at once. That frees its path.
     pub(crate) fn submit(&mut self, worker: &Rc<Worker>, head: &mut Head, body: &[u8]) -> Result<Held, Response> {
         // The parsed request is at most about twice as large as its body.
@@ -118,7 +133,7 @@ impl InProgress {
         };
         self.tasks.own(|account| {
             change(account);
-            account.request_bytes = held_bytes(body_bytes);
+            (account.request_bytes, account.has_batch) = (held_bytes(body_bytes), false);
         });
         if self.tasks.current() != self.connection {
             self.tasks.update(self.connection, change);

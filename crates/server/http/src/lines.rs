@@ -49,6 +49,8 @@ pub(crate) enum Spot {
 pub(crate) struct Waiter<T> {
     pub(crate) item: T,
     pub(crate) caller: Caller,
+    /// What its step is likely to cost. In the back line, light steps pass heavy ones of the same network.
+    pub(crate) weight: u64,
     /// When its connection was opened.
     pub(crate) opened: Instant,
     pub(crate) joined: Instant,
@@ -122,7 +124,7 @@ impl<T> Lines<T> {
                 self.door.push(waiter.caller, 1, waiter.item);
                 Spot::Fixed
             }
-            Line::Back => Spot::Back(self.back.push(waiter.caller, 1, waiter.item)),
+            Line::Back => Spot::Back(self.back.push(waiter.caller, waiter.weight, waiter.item)),
             Line::Last => Spot::Last(self.last.push(waiter.caller, 1, waiter.item)),
         }
     }
@@ -244,7 +246,7 @@ mod tests {
     use super::*;
 
     fn waiter(network: u64, connection: u64, now: Instant) -> Waiter<u64> {
-        Waiter { item: connection, caller: Caller { network, connection }, opened: now, joined: now }
+        Waiter { item: connection, caller: Caller { network, connection }, weight: 1, opened: now, joined: now }
     }
 
     fn empty(lines: &mut Lines<u64>, line: Line) -> Vec<u64> {

@@ -391,6 +391,23 @@ mod tests {
         assert!(tasks.lines.borrow().has_any_at_back());
     }
 
+    /// port-9. All are connections of one proxy, and none has credit.
+    #[test]
+    fn a_single_request_passes_its_neighbours_batches_in_the_back_line() {
+        let (tasks, mut credits) = (Tasks::new(Limits::default()), Credits::default());
+        for connection in 0..=1200 {
+            let caller = Caller { connection, network: 0 };
+            credits.charge(caller, usize::MAX);
+            let account =
+                Account { has_batch: connection < 1200, ..Account::new(caller, Kind::Client, 0, Instant::now()) };
+            tasks.spawn(account, None, async {});
+        }
+        tasks.line_up(&credits);
+        let mut order = std::iter::from_fn(|| tasks.lines.borrow_mut().pop(Line::Back));
+        let place = order.position(|(_, id)| !tasks.tasks.borrow()[id].account.has_batch).unwrap();
+        assert!(place <= 10, "{place} batches went first");
+    }
+
     /// A crowd's connections from one network each have so many requests unread, which take `time` each. Then another client
     /// has one, on a connection that is older by `lead`. Returns how many of the crowd's are served before it.
     fn served_before(

@@ -153,6 +153,7 @@ impl Client<'_> {
         progress: &mut InProgress,
     ) -> Result<Result<Held, Response>, Response> {
         let worker = self.worker;
+        progress.give_way(worker, &request.head).await;
         let mut submit = |body: &[u8]| progress.submit(worker, &mut request.head, body);
         // Most bodies have come with their heads.
         if let Some(submitted) = self.parser.body(&mut submit)? {

@@ -33,6 +33,7 @@ pub(super) fn serve(
     async move {
         let tasks = &worker.tasks;
         let reply = if head.is_for_gateway() {
+            progress.give_way(&worker, &head).await;
             let mut read = |cx: &mut Context| upload.as_mut().expect("it is read once").poll_whole(tasks, cx);
             let body = match read(&mut Context::from_waker(Waker::noop())) {
                 Poll::Ready(body) => body.map_err(Into::into),
