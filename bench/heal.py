@@ -75,7 +75,10 @@ def lose(store: Json, nodes: list[Json], folder: Path, args: argparse.Namespace)
         raise SystemExit(f"the load failed:\n{said}")
     shutil.rmtree(store["data_dir"])
     heir = max(spares, key=lambda it: metric(it, 'store_slots{state="complete"}'))
-    size, tally = metric(heir, "store_copy_received_bytes"), json.loads((folder / "load.json").read_text())["tally"]
+    size, tally = (
+        metric(heir, "store_copy_received_bytes_total"),
+        json.loads((folder / "load.json").read_text())["tally"],
+    )
     status = subprocess.run([args.tallow, "status", "--json", f"--dir={folder}"], capture_output=True, check=False)
     print(
         f"{store['name']}: began after {began - CALM_SECONDS:.1f} s, {size / 1e9:.2f} GB in {ended - began:.1f} s,",
