@@ -20,13 +20,13 @@ fn holders(stage: &Stage, near: &str) -> Vec<String> {
     stores.filter(|node| node.is_running() && holds_all(node)).map(|node| node.name.clone()).collect()
 }
 
-/// Waits until every range has three current replicas, and returns the report that says so.
-fn await_three_copies(stage: &Stage) -> Result<Value> {
-    wait_for("three copies of every range", || {
+/// Waits until three zones vote and every range has three current replicas, and returns the report that says so.
+fn await_full_strength(stage: &Stage) -> Result<Value> {
+    wait_for("the bank to heal", || {
         let report = status(stage)?;
-        let roles = report["margin"]["roles"].as_array();
-        let is_whole = roles.is_some_and(|roles| roles.iter().any(|it| it["role"] == "store" && it["at_once"] == 2));
-        Ok((is_whole && report["ranges_moving"] == 0).then_some(report))
+        let roles = &report["margin"]["roles"];
+        let is_whole = roles[0]["at_once"] == 1 && roles[1]["at_once"] == 2 && report["ranges_moving"] == 0;
+        Ok(is_whole.then_some(report))
     })
 }
 
@@ -41,7 +41,7 @@ pub fn lose_store(stage: &mut Stage) -> Result<()> {
     let store = any(stage.bank.names(|node| node.role == "store" && !node.name.contains("spare")));
     stage.phase("lose a store for good", Service::Full);
     stage.bank.kill(from_ref(&store))?;
-    await_three_copies(stage)?;
+    await_full_strength(stage)?;
 
     stage.phase("kill the stores of the other zones", Service::Full);
     let zone = zone_of(stage, &store);
@@ -55,17 +55,19 @@ pub fn lose_store(stage: &mut Stage) -> Result<()> {
     })
 }
 
-/// Each zone has two spare stores.
+/// Each zone has a spare sequencer and two spare stores. The leader's zone loses all three.
 pub fn one_by_one(stage: &mut Stage) -> Result<()> {
-    let first = any(stage.bank.with_role("store"));
+    let first = stage.bank.leader()?;
     let zone = stage.bank.node(&first).zone.clone();
     let warns = |report: &Value, words: &str| report["warnings"].to_string().contains(&format!("zone {zone} {words}"));
-    ensure!(status(stage)?["warnings"] == Value::Array(Vec::new()), "`tallow status` warns of a bank that is whole");
-    for warning in ["is down to its last spare store", "has no spare store"] {
-        let store = any(holders(stage, &first));
-        stage.phase(&format!("destroy {store}"), Service::Full);
-        destroy(stage, &store)?;
-        let report = await_three_copies(stage)?;
+    wait_for("`tallow status` to count every spare", || {
+        Ok((status(stage)?["warnings"] == Value::Array(Vec::new())).then_some(()))
+    })?;
+    for warning in ["has no spare sequencer", "is down to its last spare store", "has no spare store"] {
+        let victim = if warning.ends_with("sequencer") { first.clone() } else { any(holders(stage, &first)) };
+        stage.phase(&format!("destroy {victim}"), Service::Full);
+        destroy(stage, &victim)?;
+        let report = await_full_strength(stage)?;
         ensure!(warns(&report, warning), "`tallow status` does not say that zone {zone} {warning}: {report}");
     }
     stage.phase("destroy the zone's last store", Service::Full);
@@ -74,5 +76,5 @@ pub fn one_by_one(stage: &mut Stage) -> Result<()> {
         Ok(status(stage)?["healing"].to_string().contains("it is waited for").then_some(()))
     })?;
     stage.heal(Service::Full)?;
-    await_three_copies(stage).map(drop)
+    await_full_strength(stage).map(drop)
 }

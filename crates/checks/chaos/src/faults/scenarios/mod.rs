@@ -138,7 +138,7 @@ pub const SCENARIOS: &[Scenario] = &[
     plain("kill-all", "Kills every process at once, with and without the sequencers' markers", processes::kill_all),
     plain("replace", "Replaces the leader, a dead follower and a dead store", members::replace),
     Scenario {
-        flags: &["--spare-stores=2", "--heal-after=2s"],
+        flags: &["--sequencers=2", "--spare-stores=2", "--heal-after=2s"],
         ..plain(
             "one-by-one",
             "Destroys machines in turn, each once the last is healed, until a zone has no spare",
