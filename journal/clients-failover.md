@@ -47,16 +47,25 @@ Builds are `--profile fast`, on 14 cores of an AMD EPYC VM with IFMA. Builds and
 | | | **1,933** | 1,737 | 174 | 6,716 | 18% |
 | | | 272 | 217 | 67 | 2,767 | 0% |
 | `52b51409`, whose gateways hold requests under overload | The same | **631** | 467 | 85 | 3,769 | 11% |
+| | | 500 | 369 | 99 | 3,309 | 1% |
+| | | **631** | 565 | 79 | 3,310 | 1% |
 
 So the four mends bring the gain. The shared failover adds none that shows in the longest wait, and sent under half as many hedges on a calm host, against one run. No run met the rig's bound of 200 ms on p99.
 
+**The target of 500 ms is not shown:** it held in two of three runs with the old bank, and in one of three with the new, just. The new bank's runs had no control, and a whole test run shared the host with them,
+so they do not show whether that bank is any worse. A quiet host must settle it.
+
 Before the four mends were tested here, a prototype of them took the longest wait at 6,000 a second from 2,130 and 3,539 ms to 237 and 227, on a quieter host. The four were not timed apart.
 
-**The waits over 500 ms that are left came when the bank was full.** In both such runs the host stole time, and the bank cleared less than was offered: 4,200 to 5,100 a second with a zone down in the first, and 4,900 to 5,400 in the second's slow seconds.
-The first gave 361,000 503s, and its waits were the clients' backoff. The second gave none. Its longest wait came with all zones up and the six gateways within 6% of each other in answers, and no payment waited over 85 ms to be sent.
-In the other runs, the only failed attempts were connections that were reset or refused.
+**The waits over 500 ms that are left came when the bank was full,** and no payment waited over 174 ms to be sent.
 
-**One weakness is known and was not met.** A request is late only after three times its gateway's usual wait. If a zone falls silent while waits are already over 170 ms, its requests get their hedges after more than 500.
+- In the run with 1,933, the host stole time, and two zones cleared 4,200 to 5,100 a second. The bank gave 361,000 503s. No other run with a mended generator had a failed attempt but for lost or refused connections.
+- In the first run with 631, the longest wait came with all zones up, while the host stole 11%. The six gateways were within 6% of each other in answers.
+- In the second, the host stole little, but the same two zones cleared 4,100, 5,000 and 7,500 in three seconds in a row. The backlog stood evenly at their four gateways. We take that for other work on the cores' hyperthreads, and did not show it.
+
+The clients' own part is the wait before a hedge, of 100 to 150 ms. A payment that was sent to the struck zone pays that and then the backlog, which made 528 ms once. Hedging sooner would add to that backlog.
+
+**One weakness is known, and did not show in these runs.** A request is late only after three times its gateway's usual wait. If a zone falls silent while waits are already over 170 ms, its requests get their hedges after more than 500.
 
 ## What failed
 

@@ -50,6 +50,6 @@ After two of four kills of a zone, and all four losses of power, the slowest pay
 - The longest wait was 24.5 s, and the longest before a first attempt was sent was 22.4.
 - A generator's thread was 100% busy. In one second a generator had 136 payments waiting and another had 3,390, though both used the same gateways.
 
-On the rig, five zone faults in a row at 80% of the ceiling then gave longest waits of 3.3 to 6.7 s with that generator. With the mended one they gave 272 to 416 ms on a calm host, and up to 1.9 s while the host stole enough time to overload the bank.
+On the rig, five zone faults in a row at 80% of the ceiling then gave longest waits of 3.3 to 6.7 s with that generator. With the mended one, on a busy host, six of seven runs gave 272 to 631 ms. The other gave 1.9 s, while the host stole enough time to overload the bank.
 
 **No sure test:** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` showed it in one run of four, on a quiet machine of 32 cores.
