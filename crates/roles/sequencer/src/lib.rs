@@ -23,6 +23,7 @@ mod books_alarm;
 mod config;
 mod error;
 mod feed;
+mod gathering;
 mod group;
 mod healer;
 mod health;

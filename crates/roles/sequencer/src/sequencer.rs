@@ -2,6 +2,7 @@
 
 use crate::archive_clock::ArchiveClock;
 use crate::feed::Feed;
+use crate::gathering::Gathering;
 use crate::group::Group;
 use crate::healer::Healer;
 use crate::introductions::Introductions;
@@ -54,6 +55,7 @@ pub struct Sequencer {
     /// The stores that a recovery has named. They are let in while it is fenced, since its log may be too old to list them.
     backfillers: Vec<Member>,
     pub(crate) vitals: crate::health::Vitals,
+    gathering: Gathering,
     /// What has arrived in this turn and needs Raft's state to hold still.
     claims: Vec<(Peer, Claims)>,
     read_indexes: Vec<(Peer, ReadIndex)>,
@@ -100,6 +102,7 @@ impl Sequencer {
             relays: Relays::default(),
             polls: BTreeMap::new(),
             vitals: Default::default(),
+            gathering: Gathering::default(),
             claims: Vec::new(),
             read_indexes: Vec::new(),
             orders: Vec::new(),
@@ -129,6 +132,12 @@ impl Sequencer {
     /// Moves to the archive of a new bundle, as soon as its calls to the old one have ended.
     pub fn set_archive(&mut self, archive: Option<Archive>) {
         self.shipper.set_archive(archive);
+    }
+
+    fn receive(&mut self, from: Peer, message: Message, cx: &mut Context) {
+        if let Some(message) = self.gathering.offer(from, message) {
+            self.handle_message(from, message, cx);
+        }
     }
 
     fn handle_message(&mut self, from: Peer, message: Message, cx: &mut Context) {
@@ -167,7 +176,7 @@ impl Sequencer {
             Message::Relay(relay) => self.relays.pass_on(from, relay, &self.group, cx),
             Message::Relayed(relayed) => {
                 if let Some((signer, message)) = self.relays.open(from, relayed, &self.group) {
-                    self.handle_message(signer, message, cx);
+                    self.receive(signer, message, cx);
                 }
             }
             Message::Testimony(seen) => _ = self.group.handle_seen(from.node, &seen, cx),
@@ -225,6 +234,9 @@ impl Sequencer {
     }
 
     fn turn(&mut self, cx: &mut Context) -> Result<Duration, Error> {
+        for (from, message) in self.gathering.release(self.group.may_append(), cx.now) {
+            self.handle_message(from, message, cx);
+        }
         let generation = self.group.generation();
         self.group.tick(cx)?;
         if self.group.generation() != generation {
@@ -269,7 +281,7 @@ impl Sequencer {
         self.vitals.watch(&self.group, &self.archive_clock, self.outbox.objections.drain(..), cx);
         self.stop_if_done(cx);
         self.relays.wrap_replies(cx);
-        Ok(if has_more { cx.now } else { self.group.deadline(cx.now).min(ship_at) })
+        Ok(if has_more { cx.now } else { self.group.deadline(cx.now).min(ship_at).min(self.gathering.due_at()) })
     }
 
     fn follow_leadership(&mut self, cx: &mut Context) {
@@ -459,7 +471,7 @@ impl Machine for Sequencer {
 
     fn handle(&mut self, event: Event<Done>, cx: &mut Context) {
         match event {
-            Event::Message(from, message) => self.handle_message(from, message, cx),
+            Event::Message(from, message) => self.receive(from, message, cx),
             Event::Unreachable(peer) => self.group.handle_unreachable(peer.node, cx),
             Event::Done(Done(Finished::Write(Ok(tail)))) => {
                 self.vitals.syncs += 1;

@@ -208,6 +208,7 @@ impl Signer {
             Message::Verdicts(verdicts) => {
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
                 self.intake.floor = self.follower.floor;
+                self.claims.queued = self.intake.queued();
             }
             Message::ReadIndexReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
                 self.outside.has_archive = reply.has_archive;

@@ -273,8 +273,15 @@ fn no_role_can_make_a_call_that_is_meant_for_another() {
         let calls: [(NodeId, Message, &[Role]); 6] = [
             (
                 SEQUENCER,
-                Claims { bank: id, marks: Vec::new(), first_tag: 0, claims: Default::default(), local_follower: None }
-                    .into(),
+                Claims {
+                    bank: id,
+                    marks: Vec::new(),
+                    first_tag: 0,
+                    claims: Default::default(),
+                    local_follower: None,
+                    patience: Default::default(),
+                }
+                .into(),
                 &[Role::Signer],
             ),
             (SEQUENCER, Order { id: 0, action: Action::HandOver }.into(), &[Role::Admin]),

@@ -148,6 +148,11 @@ impl Intake {
         stages.whole.leave(work, took, horizon(self.floor), now);
     }
 
+    /// How much longer than the floor the last payment took.
+    pub fn queued(&self) -> Duration {
+        self.lanes[Lane::Payment as usize].took.saturating_sub(self.floor)
+    }
+
     /// Counts an operation that begins to wait for a thread.
     pub fn enter_threads(&mut self, Charge { lane, work }: Charge, now: Duration) {
         self.lanes[lane as usize].threads.enter(work, now);

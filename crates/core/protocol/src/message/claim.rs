@@ -19,6 +19,8 @@ pub struct Claims {
     pub claims: ClaimList,
     /// The follower that is to [answer as well](super::local_follower), if the leader is far away.
     pub local_follower: Option<NodeId>,
+    /// How long the leader may hold these claims, so that others can share their entry.
+    pub patience: Micros,
 }
 
 /// Claims that stay encoded. The leader copies them into the log as they are, and turns them away for nothing.

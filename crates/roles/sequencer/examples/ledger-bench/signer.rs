@@ -99,7 +99,14 @@ impl Signer {
         }
         cx.send(
             leader,
-            Claims { bank: self.bank, marks: Vec::new(), first_tag: self.next_tag, claims, local_follower: None },
+            Claims {
+                bank: self.bank,
+                marks: Vec::new(),
+                first_tag: self.next_tag,
+                claims,
+                local_follower: None,
+                patience: Default::default(),
+            },
         );
         self.open.insert(self.next_tag, Batch { due, verdicts_awaited: size + 1, winners: 0 });
         self.next_tag += size + 1;
@@ -197,7 +204,14 @@ impl Machine for Signer {
                     claims.push(reply.stamp.mark.position, &funds);
                     cx.send(
                         from.node,
-                        Claims { bank: self.bank, marks: Vec::new(), first_tag: 0, claims, local_follower: None },
+                        Claims {
+                            bank: self.bank,
+                            marks: Vec::new(),
+                            first_tag: 0,
+                            claims,
+                            local_follower: None,
+                            patience: Default::default(),
+                        },
                     );
                 }
             }

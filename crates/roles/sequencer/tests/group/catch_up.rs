@@ -22,7 +22,14 @@ fn send_load(rig: &mut Rig, leader: u32, tick: u64) {
     rig.post(
         CLIENT,
         leader,
-        Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag, claims, local_follower: None },
+        Claims {
+            bank: rig.genesis.charter.bank,
+            marks: Vec::new(),
+            first_tag,
+            claims,
+            local_follower: None,
+            patience: Default::default(),
+        },
     );
     if rig.random.u8(..3) == 0 {
         rig.post(CLIENT, leader, ReadIndex { id: tick, ..ReadIndex::default() });

@@ -402,8 +402,14 @@ fn long_claims_that_both_followers_relay_depose_no_leader() {
     let coin = |n| Write { witness: Some(format!("{n:2048}").as_bytes().into()), ..write(Kind::Coin, 1, n, 8) };
     let mut claims = ClaimList::default();
     claims.push(0, &claim((0..1000).map(coin)));
-    let claims =
-        Claims { bank: rig.genesis.charter.bank, marks: Vec::new(), first_tag: 0, claims, local_follower: None };
+    let claims = Claims {
+        bank: rig.genesis.charter.bank,
+        marks: Vec::new(),
+        first_tag: 0,
+        claims,
+        local_follower: None,
+        patience: Default::default(),
+    };
     let relay = Relay { signer: None, parcel: Parcel::new(&claims.into()) };
     let followers = VOTERS.into_iter().filter(|&id| id != leader);
     followers.clone().cycle().take(8).for_each(|follower| rig.post(SIGNER, follower, relay.clone()));

@@ -24,7 +24,11 @@ fn append(rig: &mut Rig, leader: u32, local_follower: Option<u32>) -> Position {
     let mut claims = ClaimList::default();
     claims.push(rig.status(leader).committed, &deposit(1, 1));
     let (bank, local_follower) = (rig.genesis.charter.bank, local_follower.map(NodeId));
-    rig.post(SIGNER, leader, Claims { bank, marks: Vec::new(), first_tag: 0, claims, local_follower });
+    rig.post(
+        SIGNER,
+        leader,
+        Claims { bank, marks: Vec::new(), first_tag: 0, claims, local_follower, patience: Default::default() },
+    );
     rig.run(ms(2));
     rig.status(leader).last
 }

@@ -14,6 +14,7 @@ mod clocks;
 mod demotion;
 mod failover;
 mod feed;
+mod gathering;
 mod holds;
 mod hung_disks;
 mod late_hellos;

@@ -21,6 +21,8 @@ use tallow_protocol::{Claim, Hop, NodeId, Position};
 const MESSAGE_WRITES_MAX: usize = 2048;
 /// The longest that claims wait for each other.
 const GATHER_MAX: Duration = Duration::from_millis(20);
+/// The leader may hold claims for this fraction of the time that payments spend here beyond syncs and distance.
+const PATIENCE_DIVISOR: u32 = 5;
 
 pub(crate) struct Claims {
     unsent: VecDeque<Unsent>,
@@ -33,6 +35,8 @@ pub(crate) struct Claims {
     sent_to: Option<Leader>,
     /// Where claims went when one last committed, and the least that the way there and back has taken.
     distance: Option<(Option<Leader>, Duration)>,
+    /// How long the signer's last payment took, beyond syncs and distance.
+    pub queued: Duration,
 }
 
 struct Sent {
@@ -62,6 +66,7 @@ impl Claims {
             hash: first_tag,
             sent_to: None,
             distance: None,
+            queued: Duration::ZERO,
         }
     }
 
@@ -162,6 +167,7 @@ impl Claims {
             return due;
         }
         self.sent_to = Some(leader);
+        let patience = (self.queued / PATIENCE_DIVISOR).into();
         while !self.unsent.is_empty() {
             let first_tag = self.first_tag + self.sent.len() as u64;
             let (mut claims, mut writes) = (claim::ClaimList::after(self.hash), 0);
@@ -176,7 +182,7 @@ impl Claims {
             }
             if claims.count() > 0 {
                 let (bank, marks) = (follower.view.charter.bank, follower.marks.list());
-                follower.send(leader, claim::Claims { bank, marks, first_tag, claims, local_follower }, cx);
+                follower.send(leader, claim::Claims { bank, marks, first_tag, claims, local_follower, patience }, cx);
             }
         }
         Duration::MAX
