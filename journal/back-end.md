@@ -46,6 +46,31 @@ A record still counts as 92 bytes, so memtables fill when they did. The bank's r
 counted as distant, and [spread over more connections](lossy-links.md) once they were behind. That did not recur in the three pairs above, whose differences are within the noise. So this mends a wrong
 judgement, and has no shown gain. The kernel's own round trip would be simpler, but it cannot see past a proxy, and reading it needs `unsafe`.
 
+## Fewer entries
+
+[A beat for the leader](leaders-beat.md) was tried before, and lost: a pause of 4 ms saved 8% of the bank, and raised p99 by half. It had also raised the median to 27 ms, which is where the generator of that time began to fall
+behind by itself, as the next section explains. So we suspect that trial, and tried again with a rule that needs no rate in bytes.
+
+Each signer allows the leader a fifth of the time that its last payment took beyond syncs and distance. The leader lets claims through once the least of those times has passed since it last did, and after 4 ms or 64 KiB at most.
+It makes no pause under 1 ms, so a bank whose payments queue for under 5 ms never waits. Messages are held before anything is checked, so to the rules of the log they have only come late.
+
+| One build, with the rule off and on | Off | On |
+|---|---|---|
+| Sequencers' share of the bank, busy, 11,000 wallet-shaped payments a second | 17.4, 18.0, 19.5% | 15.7, 17.3, 17.3% |
+| Median and p99 there, ms | 25/109, 23/66, 18/47 | 27/51, 19/45, 20/50 |
+| Quiet, `--release`, at 85% of the ceiling: sequencers, µs a payment | 39.8, 40.3 | 35.3 |
+| The whole bank | 378, 374 | 360 |
+| Median and p99, ms | 22/49, 21/50 | 18/42 |
+| Median at 300 and at 5,000 one-coin payments a second, one run each | 3.0, 3.1 | 2.8, 3.1 |
+
+It saves about a tenth of the sequencers' time, and 2 to 4% of the bank's. **The quiet machine gave time for only one run with the rule on,** and a compiler was at work on its other cores. So the shorter tail is not shown.
+This rule replaces the patch of the earlier beat.
+
+## The leader's ceiling
+
+On the quiet machine `ledger-bench local --rate 400000 --seconds 2`, with four signers on loopback and a real disk, committed 1.60, 1.60 and 1.59 million one-coin claims a second, with p99 of 40, 31 and 49 ms.
+So the leader's thread does not stand in the way of a million a second, and we left its work for each claim as it was. Between machines its link may.
+
 ## The tail, and the idle cores
 
 At 85% of the ceiling, in runs with p99 from 44 to 93 ms, the slowest 1% spent **35 to 45 ms waiting for and on the signers' threads**. A commit, a store and each link took 3 ms or less.
@@ -64,6 +89,11 @@ The host was contended in two more rounds, in which every variant fell behind.
 In deep overload only 2 to 4% of the cores were idle with five coins. But **8 to 11% were idle when the bank was only just behind**, and the signers' threads slept a quarter of the time. The generator then kept connections
 for 30 ms of requests. Once the mean wait neared that, it was a closed loop with about three batches under way at each signer, too few to fill nine threads, and it fell behind by its own delay. It now keeps 60 ms.
 With one coin 7% was idle, and each gateway's one thread was running or waiting for a core 92% of the time. A second thread for each did not raise the rate on that machine.
+
+## A profile-guided build
+
+A prototype had gained 2 to 6% from one. We wrote [a script](../experiments/guided-build/README.md), and **did not measure it**: its first build had not ended after nine minutes, when our time on the quiet machine ran out.
+A plain release build took 485 s beside it. Two such builds are too long for CI, and counts could lead the compiler to turn a constant-time choice into a branch, so it stays an experiment.
 
 ## Wrong guesses
 

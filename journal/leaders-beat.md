@@ -14,7 +14,7 @@ and each cost about 1.8 ms in all: a third in the threads that sync, and the res
 | It appends, and each signer sends, every 2 ms | 51, 42, 54 | 606, 522, 603 | 25, 22, 24 | 42, 39, 46 |
 
 **The choice is no beat.** One of 4 ms saves two fifths of the sequencers' time and about 8% of the bank's. But it adds 4 ms to the median, and takes p99 past 50 ms, which is the measure of the bank's rate.
-[The code](../experiments/beat) has a pause that grows with the rate. It may pay where sequencers are the limit, which was not measured.
+[A later trial](back-end.md#fewer-entries) doubts this result, and the leader now pauses for as long as busy signers allow.
 
 Sending claims to all three sequencers, [which would spare the leader's link a third](tail.md#the-ledger), was not built. It sends the same bytes in all and more messages, so it can gain only where that link is full.
 
