@@ -454,8 +454,8 @@ impl Signer {
                 let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
                 self.reads.push(query, cx.now, &mut self.ready);
             }
-            Need::Refresh => self.read_indexes.push(id, cx.now),
-            Need::TryRefresh => self.read_indexes.push_early(id, cx.now),
+            Need::Refresh => self.read_indexes.push(id, running.task.requests(), cx.now),
+            Need::TryRefresh => self.read_indexes.push_early(id, running.task.requests(), cx.now),
             Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
@@ -465,7 +465,7 @@ impl Signer {
             Need::Show(seen) => {
                 let has_room = self.follower.marks.show(&seen, self.read_indexes.next_id());
                 // Only a read index makes room.
-                self.read_indexes.push(id, cx.now);
+                self.read_indexes.push(id, 1, cx.now);
                 if !has_room {
                     self.finish(id, Outcome::Unknown(Doubt::Busy), cx);
                 }

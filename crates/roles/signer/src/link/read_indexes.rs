@@ -21,7 +21,7 @@ const GAP_MIN: Duration = Duration::from_millis(4);
 const UNSPENT_SPAN: Duration = Duration::from_millis(100);
 /// They wait no longer than this, since their coins may be spent, and the leader gone.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(20);
-/// After a read index that has served this many, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
+/// After a read index that has served this many requests, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
 const SERVED_MANY: usize = 8;
 
 pub(crate) struct ReadIndexes {
@@ -46,6 +46,8 @@ pub(crate) struct ReadIndexes {
 
 struct Waiting {
     task: TaskId,
+    /// How many requests the task stands for.
+    requests: usize,
     since: Duration,
     /// The first read index that was sent after the task asked. An earlier one proves nothing to it.
     id_min: u64,
@@ -67,17 +69,17 @@ impl ReadIndexes {
         }
     }
 
-    pub fn push(&mut self, task: TaskId, now: Duration) {
-        self.waiting.push_back(self.wait(task, now));
+    pub fn push(&mut self, task: TaskId, requests: usize, now: Duration) {
+        self.waiting.push_back(self.wait(task, requests, now));
     }
 
     /// Like [`Self::push`], but the task goes on without a read index if none comes soon.
-    pub fn push_early(&mut self, task: TaskId, now: Duration) {
-        self.early.push_back(self.wait(task, now));
+    pub fn push_early(&mut self, task: TaskId, requests: usize, now: Duration) {
+        self.early.push_back(self.wait(task, requests, now));
     }
 
-    fn wait(&self, task: TaskId, now: Duration) -> Waiting {
-        Waiting { task, since: now, id_min: self.next_id }
+    fn wait(&self, task: TaskId, requests: usize, now: Duration) -> Waiting {
+        Waiting { task, requests, since: now, id_min: self.next_id }
     }
 
     pub fn note_unspent(&mut self, now: Duration) {
@@ -133,13 +135,14 @@ impl ReadIndexes {
         let Some(reply) = self.reply.take_if(|reply| follower.reach(reply)) else { return };
         follower.marks.confirm(&reply);
         self.last_wait = self.waiting_since().map_or(self.last_wait, |since| now - since);
-        let before = ready.len();
+        let mut served = 0;
         for line in [&mut self.waiting, &mut self.early] {
             while let Some(waiting) = line.pop_front_if(|waiting| waiting.id_min <= reply.id) {
+                served += waiting.requests;
                 ready.push((waiting.task, Progress::Refreshed(reply.stamp.mark.position)));
             }
         }
-        if ready.len() - before >= SERVED_MANY {
+        if served >= SERVED_MANY {
             self.rests_until = self.last_sent_at + GAP_MIN;
         }
     }

@@ -223,6 +223,11 @@ impl Task {
         (Self { state: State::Batch(batch), ..task }, need)
     }
 
+    /// How many requests it began with.
+    pub fn requests(&self) -> usize {
+        if let State::Batch(batch) = &self.state { batch.size() } else { 1 }
+    }
+
     /// Its queries, if it is a batch.
     pub fn batch(&mut self) -> Option<&mut Batch> {
         if let State::Batch(batch) = &mut self.state { Some(batch) } else { None }

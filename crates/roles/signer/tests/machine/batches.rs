@@ -135,3 +135,14 @@ fn a_query_that_is_withdrawn_or_repeated_leaves_its_batch_running() {
     rig.run(20);
     assert_eq!((outcomes(&rig), rig.lookups), ([None, states(&[false]), states(&[false])], 3));
 }
+
+/// Each read index wakes every sequencer, so after one that has served many queries the next waits for 4 ms.
+#[test]
+fn a_stream_of_batches_asks_for_read_indexes_as_seldom_as_their_queries_would() {
+    let mut rig = Rig::new();
+    for first in (1..=100).map(|round| round * FIRST) {
+        send(&mut rig, first, &vec![about(&[coin(1)]); 10]);
+        rig.run(1);
+    }
+    assert!((20..=27).contains(&rig.read_indexes), "{} read indexes in 100 ms", rig.read_indexes);
+}

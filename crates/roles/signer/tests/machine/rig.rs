@@ -45,6 +45,7 @@ pub struct Rig {
     pub keys: Vec<Key>,
     pub answers_polls: bool,
     pub answers_read_indexes: bool,
+    pub read_indexes: usize,
     /// What the signer has sent, and the model has not answered.
     pub sent: Vec<Message>,
     pub treasury: schnorr::SecretKey,
@@ -118,6 +119,7 @@ impl Rig {
             keys: Vec::new(),
             answers_polls: true,
             answers_read_indexes: true,
+            read_indexes: 0,
             sent: Vec::new(),
             treasury,
             next_request: 0,
@@ -167,6 +169,7 @@ impl Rig {
                     self.lookups += read.lookups.len();
                     self.keys.extend(read.lookups.iter().map(|lookup| lookup.key));
                 }
+                self.read_indexes += usize::from(to.node.0 == LEADER && matches!(message, Message::ReadIndex(_)));
                 match self.answer(to.node.0, &message) {
                     Some(answer) => self.tell(to.node.0, answer),
                     None => self.sent.push(message),

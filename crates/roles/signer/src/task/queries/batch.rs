@@ -79,6 +79,11 @@ impl Batch {
         Self { requests, queries, points, lookups, position_min, await_leader, asked, leavers }
     }
 
+    /// How many queries it began with.
+    pub fn size(&self) -> usize {
+        self.requests.len()
+    }
+
     /// Takes out the queries that have not left.
     pub fn take_requests(&mut self) -> Vec<Request> {
         take(&mut self.requests).into_iter().flatten().collect()
