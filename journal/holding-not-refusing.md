@@ -22,7 +22,7 @@ Gone are the shrinking room, the excused backlog, the judgement of a stall, the 
 
 The simulator's signers clear about 955 payments a second. In `rude-clients`, gateways and signers share cores, a refusal costs a twentieth of a payment, 60% of the limit is offered, and the cores are four times as slow for 5 s.
 In `lasting-overload`, three times the limit is offered for a minute, and three in ten of the clients that give up do so without a word. Each cell is one seed. "After" is p99 from 5 s after the overload; the usual is 34 to 43 ms in the first trial, and 25 in the second.
-The [patch](../experiments/queues/README.md) has the rivals.
+The [patch](../experiments/queues/README.md) has the rivals. The first row is of the commit before, and of another seed with the same case.
 
 | Queue | Rude clients: 503s; longest wait; after | Clients that wait 1 s: % of the best received; after | Clients that wait 60 s | Floods, in the gateway's tests |
 |---|---|---|---|---|
@@ -30,7 +30,7 @@ The [patch](../experiments/queues/README.md) has the rivals.
 | CoDel | **196,000; 25 s; 13 s** | 100; 25 ms | 99; 27 ms | Refuses a burst and an outage's backlog |
 | Long, in order | 0; 3.5 s; **600 ms** | **8**; 24 ms | 100; **4 s** | One test fails |
 | Adaptive LIFO | 0; 11 s; **530 ms** | 92; **4 s** | 100; **4 s** | **A light client starves** |
-| Rules 1 and 2 | 0; 6.6 s; **276 ms** | Not finished | Not finished | Pass |
+| Rules 1 and 2 | 0; 6.6 s; **276 ms** | 96; **310 ms** | Not finished | Pass |
 | **Rules 1 to 3** | 0; 10 s; 70 ms | 96; 39 ms | 100; 37 ms | Pass |
 
 Short queues are best with clients that go away, and collapse with those that do not. A long one in order collapses with clients that give up, since each is served just as it leaves. Our LIFO took the last by turns, which is the
@@ -48,7 +48,7 @@ The old build is the one before all of this release's work on speed, so it also 
 |---|---|--:|--:|--:|--:|--:|
 | 3,000 | Old | 519,000 | 1,851 | 244 | 15,270 | 11,010 |
 | | Old | 723,000 | 2,319 | 164 | 12,386 | 8,258 |
-| | New, with status queries at full price | 13,000 | 3,562 | 268 | **10,093** | **6,193** |
+| | New, an earlier build of it | 13,000 | 3,562 | 268 | **10,093** | **6,193** |
 | | New | 0 | 4,132 | 100 | **451** | 194 |
 | 2,400 | Old | 697,000 | 1,987 | 281 | 12,452 | 8,061 |
 | | New, while the host took a tenth | 0 | 3,140 | 305 | **5,439** | **5,407** |
@@ -65,7 +65,7 @@ The old build is the one before all of this release's work on speed, so it also 
 | Sequencers | Old | 100 | **18** | **Over 4** | **2.4** |
 | | New | **87** | **55** | 1 | 0.9 |
 
-So **90% is not shown on real processes,** and no overload of a minute was run there. In the simulator the 15 usual starved trials cleared 96 to 110%, on a build shortly before the last.
+So **90% is not shown on real processes,** and no overload of a minute was run there. In the simulator the 15 usual starved trials cleared 96 to 110%, on a build shortly before the last, and five more seeds cleared 98 to 104% on the last.
 
 ## What went wrong on the way
 
