@@ -85,7 +85,7 @@ These had quietly assumed that a zone has one sequencer:
 
 ## Evidence
 
-**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 4, 4 to 2, and a swap with a power cut are safe in every state.
+**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 4, 4 to 3, 4 to 2, and a swap with a power cut are safe in all of their 108 million states.
 It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if two proven voters are enough, or if a change skips the joint list.
 We expected it also to break if a node ignored lists that are not yet committed, and for a swap it does not. The code keeps that rule.
 Our first worlds let the leader change back and forth and append at any time, and ran out of memory.

@@ -288,7 +288,11 @@ impl Nemesis {
     /// The voters, once four outside the lost zone have settled and none of them is recovering.
     pub fn four_voters(&self, world: &World) -> Option<Vec<NodeId>> {
         let is_left = |id: &NodeId| Some(&world.nodes[id].member.zone) != self.outcast.as_ref();
-        let is_fit = |id: &NodeId| is_left(id) && world.observer.is_whole(*id) && world.is_ready(*id);
+        // A change takes effect at each node when it hears of the commit.
+        let knows = |id: &NodeId| {
+            world.observer.voters.report(*id).is_some_and(|it| it.voters.len() == 4 && it.voters.iter().all(is_left))
+        };
+        let is_fit = |id: &NodeId| is_left(id) && knows(id) && world.observer.is_whole(*id) && world.is_ready(*id);
         let voters = world.log().settled_voters().filter(|voters| voters.len() == 4 && voters.iter().all(is_fit))?;
         (!self.operator.is_changing_nodes() && self.rescuer.unfinished().is_none()).then(|| voters.into())
     }

@@ -59,8 +59,9 @@ impl World {
             [Role::Sequencer, Role::Store].iter().any(|role| self.log().view().members_with(*role).any(is_gone));
         // A sequencer that is taking over a vote may not know that it can stand yet.
         let zone = |node: NodeId| &self.nodes[&node].member.zone;
-        let is_newcomer = |node: NodeId| {
-            !self.setup.has_spares() && present.iter().any(|&other| other < node && zone(other) == zone(node))
+        let is_newcomer = |node: NodeId, report: &Report| match self.setup.has_spares() {
+            true => self.log().voters_as_of(report.voters_since).is_some_and(|voters| !voters.contains(&node)),
+            false => present.iter().any(|&other| other < node && zone(other) == zone(node)),
         };
         // A sequencer may learn only later that a recovery has superseded it.
         let lacks_proof = |(node, report): &(NodeId, &Report)| {
@@ -73,9 +74,16 @@ impl World {
         let was_left_behind = |(node, report): &(NodeId, &Report)| {
             !report.voters.contains(node) || reports.iter().any(|(_, other)| change(other) > change(report))
         };
+        // A spare's disk has no bearing on whether the voters can go on.
+        let newest = reports.iter().map(|(_, report)| change(report)).max();
+        let votes = |(node, _): &&(NodeId, &Report)| {
+            let lists =
+                |(_, report): &(NodeId, &Report)| Some(change(report)) == newest && report.voters.contains(node);
+            !self.setup.has_spares() || reports.iter().any(lists)
+        };
         let holds_all = |(node, report): &(NodeId, &Report)| {
             // One that has given up its vote cannot be elected to pass its log on.
-            let may_stand = !is_newcomer(*node) && report.voters.contains(node);
+            let may_stand = !is_newcomer(*node, report) && report.voters.contains(node);
             may_stand && self.latest_heads().all(|head| report.history.covers(&head))
         };
         let is_of_undone_recovery = |mark: &Mark| {
@@ -103,9 +111,9 @@ impl World {
             Some("history is lost")
         } else if self.may_have_forked_voter(outcast) {
             Some("a resumed image let a term be written twice")
-        } else if present.iter().filter(|node| observer.shows_loss(**node)).count() > 1 {
+        } else if reports.iter().filter(votes).filter(|(node, _)| observer.shows_loss(*node)).count() > 1 {
             Some("two disks have lost entries")
-        } else if outcast.is_some() && reports.iter().any(lacks_proof) {
+        } else if outcast.is_some() && reports.iter().filter(votes).any(lacks_proof) {
             Some("a zone is lost, and another sequencer has no proof")
         } else if self.needs_lost_zone(&reports, outcast) {
             Some("a zone is lost before a demoted voter was seated again")

@@ -1,8 +1,9 @@
 //! Compares the marks that others have seen with our log, and notes those that are [missing](super::parts::missing).
 
-use super::Group;
+use super::{Group, membership};
 use crate::log;
 use std::collections::BTreeMap;
+use tallow_protocol::message::peer::Report;
 use tallow_protocol::{Lineage, Mark, NodeId, Term};
 
 impl Group {
@@ -112,7 +113,12 @@ impl Group {
 
     /// A committed entry that no voter in reach holds. A spare may, but cannot be elected to pass it on.
     pub fn lost_mark(&self) -> Option<Mark> {
-        let voters = || self.sessions.reports().filter(|(node, report)| report.voters.contains(node));
+        // A report also lists the voters of changes that are not committed, and those cannot stand yet.
+        let votes = |(node, report): &(NodeId, &Report)| match report.voters_since > self.state.membership_since {
+            true => report.voters.contains(node),
+            false => membership::is_voter(&self.state.membership, *node),
+        };
+        let voters = || self.sessions.reports().filter(votes);
         let is_held = |mark: &Mark| voters().any(|(_, report)| report.history.covers(mark));
         let is_sure = self.missing.aged().iter().any(|mark| !self.holds(mark) && !is_held(mark));
         self.missing.lasting().into_iter().rfind(|mark| is_sure && !is_held(mark))

@@ -1,7 +1,7 @@
 //! With two sequencers in each zone, the leader moves the votes so that the bank survives a zone and one more machine.
 
 use crate::demotion::voters;
-use crate::membership::{NEW, enlist, replace};
+use crate::membership::{NEW, enlist, replace, replacement};
 use crate::rig::*;
 use tallow_protocol::message::sequencer_admin::{Outcome, Standing};
 use tallow_protocol::{Command, NodeId};
@@ -175,6 +175,30 @@ fn disks_from_before_the_change_make_no_quorum_with_the_zone_that_missed_it() {
     rig.confirm_disks();
     rig.run(ms(2000));
     assert_eq!(rig.keys(lost), keys_of(0..2));
+}
+
+#[test]
+fn commits_that_only_spares_hold_are_called_lost_even_if_one_of_them_was_about_to_vote() {
+    let mut rig = with_spares(10);
+    let [leader, follower, laggard] = rig.roles();
+    let backups = [leader, follower].map(|id| (id, rig.node(id).disk.copy()));
+    rig.isolate(laggard);
+    rig.commit(1..2);
+    rig.run(ms(50));
+    rig.cuts.insert((leader, follower));
+    rig.order(leader, replacement(laggard, laggard + SPARE));
+    rig.run(ms(20));
+    let spare = rig.status(laggard + SPARE);
+    assert!(spare.last > spare.committed, "it holds its promotion");
+    for (id, backup) in backups {
+        rig.cut_power(id);
+        rig.node(id).disk = backup;
+    }
+    rig.cuts.clear();
+    [leader, follower].into_iter().for_each(|id| rig.start(id));
+    assert_eq!(rig.until(ms(10_000), |rig| rig.find_leader()), None);
+    let stoppage = rig.status(laggard).stoppage;
+    assert!(stoppage.as_ref().is_some_and(|it| it.starts_with("history lost")), "{stoppage:?}");
 }
 
 #[test]
