@@ -98,7 +98,7 @@ impl Audit {
                 let claim = expected.traffic.claim(expected.number);
                 keys += claim.writes.len();
                 for write in &claim.writes {
-                    let lookup = Lookup { key: write.key, scope: Scope::Shelf(write.shelf()) };
+                    let lookup = Lookup { key: write.key, scope: Scope::EpochTable(write.epoch_table()) };
                     lookups[self.view.placement.index_of(&write.key)].push(lookup);
                 }
                 self.round.push((expected, claim));

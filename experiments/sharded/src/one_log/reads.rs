@@ -54,7 +54,7 @@ impl Reads {
         for write in &claim.writes {
             let unsent = &mut self.unsent[self.placement.index_of(&write.key)][usize::from(position_min > 0)];
             unsent.position_min = unsent.position_min.max(position_min);
-            unsent.lookups.push(Lookup { key: write.key, scope: Scope::Shelf(write.shelf()) });
+            unsent.lookups.push(Lookup { key: write.key, scope: Scope::EpochTable(write.epoch_table()) });
             unsent.payments.push(payment);
         }
     }

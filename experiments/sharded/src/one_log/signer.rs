@@ -136,7 +136,17 @@ impl Signer {
                 claims.push(payment.absent_at, &payment.claim);
                 self.claimed.push_back((cx.now, Some(number)));
             }
-            cx.send(leader, Claims { bank: self.bank, marks: Vec::new(), first_tag, claims, deputy: None });
+            cx.send(
+                leader,
+                Claims {
+                    bank: self.bank,
+                    marks: Vec::new(),
+                    first_tag,
+                    claims,
+                    local_follower: None,
+                    patience: Default::default(),
+                },
+            );
         }
         self.unclaimed.clear();
     }

@@ -100,7 +100,7 @@ impl Leader {
                     refusal = refusal.max(Some(locked));
                     continue;
                 }
-                match state.engine.lookup(&Lookup { key: record.key, scope: Scope::Shelf(record.shelf()) }) {
+                match state.engine.lookup(&Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }) {
                     Probe::Ready(answer) => refusal = refusal.max(is_found(&answer).then_some(Refusal::Spent)),
                     Probe::Cold(read) => reads.push((share.payment, read)),
                 }
