@@ -101,6 +101,7 @@ def main() -> None:
     parser.add_argument("--shape", default="wallet", help="of the payments")
     parser.add_argument("--seconds", type=int, default=20, help="of load for each death")
     parser.add_argument("--bank-cores", default="0-7", help="a list for taskset")
+    parser.add_argument("--store-cores", help="the same, for stores [default: they share the bank's]")
     parser.add_argument("--load-cores", default=f"8-{(os.cpu_count() or 9) - 1}", help="a list for taskset")
     parser.add_argument("--scratch", default=".", help="where the bank's folder goes, which should be a real disk")
     args = parser.parse_args()
@@ -116,6 +117,8 @@ def main() -> None:
             subprocess.run(fill, check=True, stdout=subprocess.DEVNULL)
         with dev_bank(dev, folder, tls=False):
             nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+            for node in (it for it in nodes if it["role"] == "store" and args.store_cores):
+                subprocess.run(["taskset", "-apc", args.store_cores, str(node["pid"])], check=True, capture_output=True)
             holders = {it["zone"]: it for it in nodes if it["name"].endswith("-store")}
             for zone in args.zones:
                 holders[zone] = lose(holders[zone], nodes, folder, args)

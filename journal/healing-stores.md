@@ -49,7 +49,28 @@ move never ended. The leader now notes where the placement itself last changed.
 
 ## Figures
 
-FIGURES
+The target was three copies again at the disk's or the link's speed, with p99 within 50 ms at half the ceiling. **Both halves are missed.**
+
+`bench/heal.py` ran a whole bank on 8 cores of a quiet AMD EPYC virtual machine without IFMA, built with `--profile fast`. Its ceiling was 22,200 wallet-shaped payments
+a second, and it was offered 11,100. A store had 12 million records, or 0.53 GB. The two builds ran by turns. No request failed, and the replicas agreed.
+
+| Copying threads | Copy, MB/s | p99 before, ms | With the store dead | While the spare copies | Longest wait then |
+|---|---|---|---|---|---|
+| Niceness 10, as today | 187, 184, 176 | 26, 22, 28 | 24, 23, 27 | **88, 86, 93** | 120, 111, 123 |
+| Niceness 19 | 213, 155, 173 | 20, 26, 38 | 19, 20, 28 | **70, 79, 93** | 96, 96, 120 |
+
+The guess was that up to sixteen copying threads outweigh the signers' threads on shared cores, and that a lower priority would cure that. It gained
+too little to tell from noise, so it was not kept. With the stores on four cores of their own, on a very busy host with IFMA, 6,000 payments a second had p99 of
+**78, 44 and 51** ms during the copy, against 24 to 31 before. On that host with shared cores and 12,250 a second, the bank was behind even before the death, and p99 reached 2 s.
+
+The disk wrote 2,300 MB/s, thirteen times the copy's rate, and the link was loopback. A copy takes its records apart and builds runs and filters anew, so the
+processor is the likely limit, but it was not profiled. Next to try: copy fewer pieces at once while look-ups wait, and send whole runs.
+
+The chaos scenarios `lose-store` and `one-by-one` passed three times each, with no failed request. In the second, the leader's zone loses its leader and then three
+stores, and `status` warns before each spare store is the last and after it.
+
+The simulator ran about 500 seeds with `--heal`: alone, with spare sequencers, an archive or distance, and 12 with each of nine disasters. That is few. The check on the last copy
+caught a leader and a store that were both broken after 32 seeds.
 
 ## What is left
 
