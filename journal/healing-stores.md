@@ -69,7 +69,7 @@ processor is the likely limit, but it was not profiled. Next to try: copy fewer 
 The chaos scenarios `lose-store` and `one-by-one` passed three times each, with no failed request. In the second, the leader's zone loses its leader and then three
 stores, and `status` warns before each spare store is the last and after it.
 
-The simulator ran about 500 seeds with `--heal`: alone, with spare sequencers, an archive or distance, and 12 with each of nine disasters. That is few. The check on the last copy
+The simulator ran about 500 seeds with `--heal`: alone, with spare sequencers, an archive or distance, and 12 with each of nine disasters. That is few. One showed [a fault in the writing of bases](bugs/base-1-busy-bases-starve-a-range.md). The check on the last copy
 caught a leader and a store that were both broken after 32 seeds.
 
 ## What is left
