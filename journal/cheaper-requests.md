@@ -27,6 +27,7 @@ One-coin queries over HTTP/1.1 went from 73,000 a second to 140,000, in one pair
 
 With five-coin queries, 0.6.0 cleared 71.2, 46.9 and 71.1 thousand a second, and a build with the changes here, but for the mended count of read indexes, 87.2, 87.6 and 82.5, in turns. That is 1.2 times, and the processor time for a query did not fall.
 With that count mended, and with other changes to stores and admission, two more pairs gave 68.6 to 93.9 and 102.7 to 110.3. At 100 payments a second the median was 4.5, 4.0, 5.0 ms, against 4.0, 4.1, 3.8 for 0.6.0.
+With three banks at the same time it was 5.6, 5.7 and 4.5 ms with two threads, 6.0, 5.8 and 4.4 with one, and 5.2, 5.4 and 4.4 for 0.6.0. So the second thread does not raise it, but something since 0.6.0 may have, and we did not find what.
 
 **Wallet payments pay for the second thread.** At 4,000 a second it added 8 to 15% to the bank's time, with the naps below. At the ceiling two threads wake as often as one did before, so we expect little loss there, but the runs were too noisy to show it.
 Threads that take connections only while the others are full would avoid the cost. That needs connections to move between threads, and was not built.
