@@ -3,6 +3,8 @@
 //! What does not fit waits here, where it is dropped for nothing if its client goes away, and where it takes up the
 //! signer's room. A read that is late is sent once more, usually to another replica. The first copy keeps its
 //! place in the window and the second needs one too, so a slow store never gets more work for being slow.
+//!
+//! A payment's read at a [frozen](super::stores) store is copied before it is late. Such early copies have an allowance.
 
 use super::Follower;
 use super::backlog::{Backlog, Part, Turn};
@@ -25,6 +27,10 @@ const LOST_AFTER: Duration = Duration::from_secs(1);
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 /// How soon it looks again while look-ups are waiting for a store.
 const RECHECK: Duration = Duration::from_millis(10);
+/// It takes so many look-ups to earn the early copy of one, so a wrong guess at a freeze adds little to the stores' load.
+const EARLY_COPY_PRICE: u32 = 8;
+/// The most early copies of look-ups that can be saved up.
+const EARLY_COPIES_MAX: u32 = 2048;
 
 pub(crate) struct Reads {
     stores: Stores,
@@ -38,6 +44,8 @@ pub(crate) struct Reads {
     late: BTreeMap<u64, Sent>,
     /// For each class, when the oldest look-up that is waiting for room at a working store began to.
     blocked_since: [Option<Duration>; Class::ALL.len()],
+    /// The payments' look-ups that have been asked for, and have not yet paid for an early copy.
+    allowance: u32,
     counts: Counts,
 }
 
@@ -79,6 +87,7 @@ impl Reads {
             sent: BTreeMap::new(),
             late: BTreeMap::new(),
             blocked_since: Default::default(),
+            allowance: 0,
             counts: Counts::default(),
         }
     }
@@ -106,6 +115,9 @@ impl Reads {
         if query.lookups.is_empty() {
             let reading = Reading { answers: Default::default(), absent_at: Position::MAX, found_by: 0 };
             return ready.push((query.task, Progress::Read(reading)));
+        }
+        if query.class == Class::Payment {
+            self.allowance = (self.allowance + query.lookups.len() as u32).min(EARLY_COPY_PRICE * EARLY_COPIES_MAX);
         }
         let (round, indexes) = self.rounds.begin(query);
         self.queue(Part { round, indexes, since: now }, Turn::Next);
@@ -213,6 +225,28 @@ impl Reads {
         self.sent = sent;
     }
 
+    /// Sends payments' reads at frozen stores again, as far as the allowance goes.
+    fn hedge_early(&mut self, now: Duration) {
+        let mut frozen = self.stores.look_for_freezes(now);
+        frozen.retain(|store| {
+            let mut lines = self.backlog.lines.iter().filter(|line| line.replicas.contains(store));
+            lines.all(|line| self.stores.has_stand_in(*store, &line.replicas, now))
+        });
+        if frozen.is_empty() {
+            return;
+        }
+        let mut sent = std::mem::take(&mut self.sent);
+        for caught in sent.values_mut().filter(|sent| sent.hedge_at.is_some() && frozen.contains(&sent.store)) {
+            let price = EARLY_COPY_PRICE * caught.count;
+            if caught.class == Class::Payment && price <= self.allowance {
+                (caught.hedge_at, self.allowance) = (None, self.allowance - price);
+                self.counts.hedges += 1;
+                self.queue_again(&caught.parts, now);
+            }
+        }
+        self.sent = sent;
+    }
+
     /// Returns when it next needs a turn.
     pub fn flush(&mut self, follower: &mut Follower, is_alive: impl Fn(TaskId) -> bool, cx: &mut Context) -> Duration {
         let now = cx.now;
@@ -222,11 +256,12 @@ impl Reads {
         }
         self.late.retain(|_, sent| now < sent.at + FORGET_AFTER);
         self.hedge(now);
+        self.hedge_early(now);
         let is_waiting = self.send_backlog(follower, is_alive, cx);
         let (probes, probe_at) = self.stores.probes(now);
         probes.into_iter().for_each(|store| self.send(store, Draft::default(), &follower.view, cx));
         let due = |sent: &Sent| sent.hedge_at.unwrap_or(sent.at + LOST_AFTER);
-        self.sent.values().map(due).fold(probe_at, Duration::min).min(if is_waiting {
+        self.sent.values().map(due).fold(probe_at.min(self.stores.next_freeze(now)), Duration::min).min(if is_waiting {
             now + RECHECK
         } else {
             Duration::MAX
@@ -267,6 +302,9 @@ impl Reads {
                 Some(_) => follower.prompt(),
                 None => {}
             }
+        }
+        if self.blocked_since[Class::Payment as usize].is_some() {
+            self.stores.note_full(cx.now);
         }
         let is_waiting = lines.iter().any(|line| line.waiting_since().is_some());
         for (store, draft) in full.into_iter().chain(drafts.into_iter().map(|((_, store, _), draft)| (store, draft))) {

@@ -214,6 +214,32 @@ fn nothing_moves_when_every_store_stalls_alike() {
     assert_eq!(rig.take_received(), [200_000, 0, 0]);
 }
 
+/// Every store has lately been frozen for 40 ms, so by the rule for late a read would wait out the next freeze.
+#[test]
+fn among_stores_that_all_freeze_by_turns_a_read_waits_for_a_short_silence_only() {
+    let mut rig = Rig::new(|_| 1000);
+    rig.store(10).speed = |millis| if millis % 300 < 40 { 0 } else { 1000 };
+    rig.store(11).speed = |millis| if (millis + 100) % 300 < 40 { 0 } else { 1000 };
+    rig.store(12).speed = |millis| if (millis + 200) % 300 < 40 { 0 } else { 1000 };
+    rig.run(2000, 5);
+    let longest = rig.run(5000, 5);
+    assert!(longest <= 6, "a read waited {longest} ms");
+}
+
+/// Each store is silent for 6 ms in every 9, so most reads seem to be caught in a freeze.
+#[test]
+fn early_copies_add_an_eighth_at_most_to_the_work_of_stores() {
+    let mut rig = Rig::new(|_| 1000);
+    rig.store(10).speed = |millis| if millis % 9 >= 6 && millis % 200 >= 20 { 1000 } else { 0 };
+    rig.store(11).speed = |millis| if (millis + 3) % 9 >= 6 && millis % 200 >= 20 { 1000 } else { 0 };
+    rig.store(12).speed = |millis| if (millis + 6) % 9 >= 6 && millis % 200 >= 20 { 1000 } else { 0 };
+    rig.run(1000, 5);
+    rig.take_received();
+    rig.run(10_000, 5);
+    let copies = rig.take_received().iter().sum::<usize>() - 500_000;
+    assert!((10_000..=500_000 / 8 + 2048).contains(&copies), "{copies} look-ups were copied");
+}
+
 /// A claim that waited here would go stale, and one that was given up at a time-out would reach a slow leader twice.
 #[test]
 fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_read_index_has_overtaken_them() {
