@@ -39,6 +39,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [A window for replication](replication-window.md)
 - [Failover timing](failover-timing.md)
 - [Cheap elections, and leaving a slow leader](cheap-elections.md)
+- [Routing round a noisy machine](noisy-machines.md)
 - [A bank that is restored whole](restored-whole.md)
 - [Log time](log-time.md)
 - [Measuring time by uptime](measured-time.md), and [a second opinion on an outage](independent-clock.md)

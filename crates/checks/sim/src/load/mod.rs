@@ -8,6 +8,7 @@ mod failure;
 mod lasting;
 mod latency;
 mod lead;
+mod noise;
 mod overload;
 mod slow;
 
@@ -62,6 +63,15 @@ pub enum Trial {
     PartedLeader,
     /// At the same distances, each zone in turn is stopped and started again.
     RollingRestart,
+    /// The leader is frozen for 25 to 50% of the time, for 2 to 50 ms at once. Only its test runs it.
+    #[value(hide = true)]
+    NoisyLeader,
+    /// Every sequencer is frozen like that, for 2 to 25% of the time. Only its test runs it.
+    #[value(hide = true)]
+    NoisySequencers,
+    /// Every store is frozen like that, for 10 or 25% of the time. Only its test runs it.
+    #[value(hide = true)]
+    NoisyStores,
     /// As `StarvedSequencers`, but four times as slow. It misses its bounds (load-2), so only its marked test runs it.
     #[value(hide = true)]
     CrawlingSequencers,
@@ -140,6 +150,9 @@ impl Trial {
             RollingRestart => lead::roll(bench),
             CatchUp => failure::catch_up(bench),
             DistantLeader | ThrottledNode => slow::slow_node(self, bench),
+            NoisyLeader => noise::noisy_leader(bench),
+            NoisySequencers => noise::noisy_sequencers(bench),
+            NoisyStores => noise::noisy_stores(bench),
             SlowSyncs => slow::slow_syncs(bench),
             LongSyncs => latency::long_syncs(bench),
             ColdGateway => latency::cold_gateway(bench),
