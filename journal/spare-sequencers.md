@@ -89,3 +89,22 @@ These had quietly assumed that a zone has one sequencer:
 It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if two proven voters are enough, or if a change skips the joint list.
 We expected it also to break if a node ignored lists that are not yet committed, and for a swap it does not. The code keeps that rule.
 Our first worlds let the leader change back and forth and append at any time, and ran out of memory.
+
+**The simulator's `--spares` mode** gives most banks a spare in each zone, and some two in one zone or none in one. Without a disaster, once its lost zone is gone and the voters are four, it takes one more of them and allows no operator.
+600 seeds passed, of which 528 had four voters and 299 lost that further machine. So did 60 with `--spread`, 30 with `--heal`, and 32 with `--at-risk` and a long outage or a lost region.
+Each of the 30 disasters then ran on 20 seeds, and `--at-risk` on 60. Two failed:
+
+| Seed | What it showed |
+|---|---|
+| `staggered-disks` | Two voters went back, and the lost commits were only on spares. One of those had its own promotion in its log, so it passed for a voter. The bank rightly stopped, but named no cause, and the simulator's operator did not step in. Both now go by the voters that are committed. |
+| `--at-risk` | The simulator struck the leader 23 ms after it had ended the joint membership, before the others had heard of that commit. They still needed a majority of the old voters, and stopped. The library switches at the commit, so healing ends one message later than the leader thinks. The simulator now waits until all four know. |
+
+Both seeds pass now, though the changes may also have moved their schedules. The first has a scripted case. After those changes only 80 more seeds were run, and all of these are small numbers for a search.
+
+**On real processes,** `tallow chaos run zone-then-one lost-sequencer` checks the answers, and the operator's tests cover `apply`, `upgrade`, `recover` and a power cut with spares.
+
+## What is left
+
+- Nothing was measured near the ceiling, on real disks, or between machines. The faults above were kills, which close connections. A silent loss adds an election time-out, and only simulated runs had those.
+- With four voters of which one is dead, a reboot of another stops the bank until the dead one is back, unless a minute has passed and the voters are a pair. Recovery's rule, that the missing voters be in one zone, would cover some of those cases.
+- After a power cut every voter must return, even if its spare does.
