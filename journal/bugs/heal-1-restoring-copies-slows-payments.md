@@ -1,4 +1,4 @@
-# copy-1: restoring a dead store's copies slows payments
+# heal-1: restoring a dead store's copies slows payments
 
 **Found by** `bench/heal.py`. It is open. No request failed.
 
