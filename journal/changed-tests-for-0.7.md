@@ -66,3 +66,58 @@ Nobody has read the wallet's changed tests for scan-3 and kc-12, or the late seq
 - The mutant `DateAfterBoot` now names a test. Whether any seed still catches it was not tried.
 
 The reader did not compare the browser tests' sentences, or read the tests that are wholly new.
+
+## The second round: flow control, failover, spares and healing
+
+Another model, which wrote none of them, read the changes from 334f294a to bb748305. It read the diff of every existing file in `crates/checks`, of the load generator and the clients' failover, and of `docs/promises.md` and `docs/protocol.md`.
+For the other Rust tests, a script picked each part of the diff that removed a line or added only a few.
+
+**No changed test was found to hide a bug of the bank.** Seven were looser than their rules need. Each passes in its narrower form, but none was tried against a mutant.
+
+### Looser than needed, and now narrower
+
+| Test | What would have passed | Now |
+|---|---|---|
+| `overload_keeps_the_signers_busy_…` | A 503 for a displaced payment counted as cleared, and displacement is now common. | Only a 200 counts toward the 95%. |
+| `connections_that_flood_in_turn_…` | Idle signers, and waits that grow with the number of connections. It had only 4 connections. | It has 8 again, the floor of 95% on what is served, and a longest wait within a tenth of one connection's. That is 9.9 s against 9.7. |
+| `an_overload_at_a_distance_…` | A backlog that is refused later, or never answered. | 95% clears, in place of 90%. Then all of the backlog must get a 200, at 95% of the signers' rate. |
+| `an_overloaded_slow_bank_answers_status_…` | Failing under the old test's load: the overload had fallen from tenfold to under sevenfold, and each query had its own caller. | Tenfold again, from one caller and from many. 95% must be received in time, in place of 90%. |
+| `many_shops_have_many_swaps_…` | A wallet whose counters outrun a stock wallet's restore. Its 400 sales had become 8, whose 40 outputs fit in any gap. | A second test gives the wallet 400 again, and restores it. |
+| The simulator's `check_attribution` | Any change that names "the bank", such as an operator's. | Only the three steps of healing. 16 seeds of `--heal` pass. |
+| kc-12's test of a snapshot | A snapshot that notices the sale only after a refresh, which the marked test did not give it. | It is opened and probed, as before. |
+
+### Rightly changed with the rule
+
+| Change | Why it stands |
+|---|---|
+| `clients_that_leave_after_a_second_…` lets clients leave. | They used to be refused instead. The load is the same, only answers in time count, and it demands 98% of capacity in place of 95%. |
+| The simulator allows four voters, two to a zone, and excuses a stop when one of those zones is lost. | The manual promises no more. Any other number must still be one to a zone. With spares, only the voters' disks excuse a stop. |
+| The simulator accepts the new stand-ins of pooling. | Each must come from claims that were sent. It derives them with the product's own functions, as before, so only the tests of pooling check their sums. |
+| The crowd sends status queries together. | It asks all that it did and more. This moves every seed, so an old seed may no longer reach its bug. |
+| The trials' clients gained options, and `Newcomer` counts from the genesis. | No existing trial's bounds or load changed. Every run must now also end its moves, and keep a copy of each range. |
+| `saturate` passes `--connections=900`. | That was its default. The rate and both checks are the same. |
+| The tests of a memtable's bits | One flips all 512 bits of a record's line. The other makes the same changes, and still passes with none. |
+| Five wallet tests use a server for their set-up. | Only a server now has two swaps on separate counters. The assertions are the same. |
+| The mutants that moved with `task/spend`, and `FenceEveryQuorum` | Each breaks the same rule at its new place. None was run. |
+| Tests of learners, naps, the hedges' budget, a plan's zones, statements and `redeem --order` | They follow a new signature, rule or message, with the same kind of assertion. ember-5's test lost its mark and gained assertions. |
+
+### The load generator
+
+By reading, it is as strict as the old one. Arrivals come from the timetable alone, whatever the bank does. Each wait runs from when the request was due, through its repeats and hedges, and is recorded once.
+A payment counts as cleared when its first signatures are received. The judge did not change, and sees the replies to hedges and to their originals alike. A request that is given up counts as unanswered, with its wait. Clients are rude by default.
+
+- **Compare two banks with one generator.** It now has twice the connections and more threads, hedges a hedge, and tries a failed gateway with a probe and not with payments. Each shortens waits with no change in the bank.
+- The probe's reply is checked only for its 200, and is in no figure.
+- Without `--give-up`, a payment whose hedge has given up can still clear by its original. It then counts both as unanswered and in that second's rate.
+
+### Still looser
+
+- **An admitted payment has no short bound on its wait.** The test allowed 2.1 s, and 0.35 s under a lasting overload, with 990 held. It now sees 16.5 s and 29,264 held, and allows a tenth to get a late 503; at ten times the load, 6% do.
+  That is the price of [holding requests](holding-not-refusing.md), and the promises say so. New payments must still take 50 ms from 2 s after the overload.
+- **Status queries may take a third of the work while payments wait,** in place of a ninth. `docs/protocol.md` says so. The test of a status flood is unchanged, but its payments need only two thirds of the signers.
+- **A wallet's sales no longer overlap.** 400 sales take about 800 turns, where the test allowed 20. That is the price of kc-12's fix. Servers keep the old bound.
+- **kc-12's first swap gets "no answer" before the sale goes on.** The sale waits for that first try, so the old order of events cannot happen.
+- **With `--heal`, a change of stores may be refused for healing even if nothing is healing.** The same message also covers another operator's change. The change is repeated, and must end.
+- **The new trials demand less than their names suggest.** After the longer of its overloads, `rude-clients` judges p99 half a minute later, and not 5 s. CI runs one of its six cases, and none of `lasting-overload`'s 30.
+
+The reader did not read `bench/rig`, the deleted `bench/failover.py`, the changed model in `experiments/rollback`, or most tests that are wholly new. It ran only the tests that it changed.

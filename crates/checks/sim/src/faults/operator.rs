@@ -488,7 +488,10 @@ impl Task {
 fn check_attribution(world: &mut World) {
     let (ledger, commands) = (world.log().ledger(), world.nodes.values().filter(|it| it.member.role > Role::Auditor));
     let names: Vec<_> = commands.map(|command| ledger.view.controls.name_of(command.member.id)).collect();
-    let ordered = ledger.changes.latest.iter().map(|it| &it.attribution).filter(|it| it.operator != Attribution::BANK);
+    let healing = ["began to restore the copies of ", "called off the moves to ", "answer for what it has copied"];
+    let is_healing =
+        |it: &Attribution| it.operator == Attribution::BANK && healing.iter().any(|words| it.change.contains(words));
+    let ordered = ledger.changes.latest.iter().map(|it| &it.attribution).filter(|it| !is_healing(it));
     let (recoveries, changes): (Vec<_>, Vec<_>) = ordered.partition(|it| it.change.starts_with("recovered"));
     let admin = ledger.view.controls.name_of(tallow_protocol::ADMIN);
     let is_named = changes.iter().all(|it| names.contains(&it.operator));

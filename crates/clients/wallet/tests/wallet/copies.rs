@@ -485,8 +485,8 @@ fn overtaken(reaches_bank: bool) -> (Bank, User, User, Key) {
 /// kc-12
 #[test]
 fn a_snapshot_notices_a_sale_that_overtook_a_swap_which_never_reached_the_bank() {
-    let (mut bank, _, mut snapshot, _) = overtaken(false);
-    snapshot.catch_up(&mut bank);
+    let (mut bank, _, snapshot, _) = overtaken(false);
+    let mut snapshot = snapshot.copy(&mut bank);
     snapshot.wallet.read(|shop| shop.probe());
     snapshot.work(&mut bank).unwrap();
     assert_eq!(snapshot.available(), 1021, "a snapshot lacks a sale's coins");

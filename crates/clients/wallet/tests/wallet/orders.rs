@@ -246,11 +246,24 @@ fn a_cursor_is_refused_after_a_rollback() {
     assert_eq!([read(&mut copy, common).unwrap(), read(&mut copy, None).unwrap()], [1, 2]);
 }
 
+/// A wallet sends one swap at a time, and holds up no server beside it.
 #[test]
 fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
-    const SALES: usize = 400;
-    // A wallet sends one swap at a time, and holds up no server beside it.
-    let shops = [("narrow", 1, 8, REACH + 1), ("wide", 2, SALES, GAP), ("also wide", 3, SALES, GAP)];
+    let (most, turns) = sell_at_once(8, 400);
+    assert!(most >= 800 && turns < 20, "{most} in flight, {turns} turns");
+}
+
+/// The sales have far more outputs than a stock wallet's restore looks ahead. Each takes two turns.
+#[test]
+fn a_wallet_with_many_sales_at_once_stays_within_reach_of_a_restore() {
+    let (_, turns) = sell_at_once(400, 0);
+    assert!(turns < 2 * 400 + 20, "{turns} turns");
+}
+
+/// Gives a wallet and two servers so many sales each, and checks that each holds them all and can be restored.
+/// Returns the most swaps that were in flight, and how many turns it took.
+fn sell_at_once(narrow: usize, wide: usize) -> (usize, usize) {
+    let shops = [("narrow", 1, narrow, REACH + 1), ("wide", 2, wide, GAP), ("also wide", 3, wide, GAP)];
     let (mut bank, disk) = (Bank::new(0), SimDisk::new(0));
     let mut wallet = Wallet::create(&*disk.mount(), random(), |turn| {
         turn.add_shop("narrow", user::settings(&bank, 1))?;
@@ -258,7 +271,6 @@ fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
         turn.add_shop("also wide", user::settings(&bank, 3)).map(|mut shop| shop.widen_reach())
     })
     .unwrap();
-    // Returns the most swaps that were in flight, and how many turns it took.
     let work = |wallet: &mut Wallet, bank: &mut Bank| {
         let (mut most, mut turns) = (0, 0);
         while let requests @ [_, ..] = &wallet.requests()[..] {
@@ -279,12 +291,12 @@ fn many_shops_have_many_swaps_in_flight_for_one_commit_a_turn() {
         let token = bank.issue(31);
         wallet.with_shop(shop, |shop| shop.receive(&token, For::Order(&name(&number.to_string())))).unwrap();
     }
-    let (most, turns) = work(&mut wallet, &mut bank);
-    assert!(most >= 2 * SALES && turns < 20, "{most} in flight, {turns} turns");
+    let effort = work(&mut wallet, &mut bank);
     for (shop, seed, sales, gap) in shops {
         let held = wallet.with_shop(shop, |shop| Ok(shop.balance().available)).unwrap();
         assert_eq!([held, User::restore(&mut bank, seed, Origin::Current, gap).available()], [31 * sales as u128; 2]);
     }
+    effort
 }
 
 #[test]

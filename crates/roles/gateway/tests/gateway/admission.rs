@@ -41,6 +41,10 @@ impl Load {
         payments
     }
 
+    fn cleared(&self) -> u64 {
+        self.rig.responses.values().filter(|(_, response)| response.status == 200).count() as u64
+    }
+
     /// The longest that any of these payments took. All must have cleared.
     fn slowest(&self, payments: &[(u64, Ticket)]) -> u64 {
         let latency = |(sent, ticket): &(u64, Ticket)| {
@@ -60,9 +64,9 @@ fn overload_keeps_the_signers_busy_holds_a_bounded_backlog_and_passes() {
     for times in [3, 10] {
         let mut load = Load::new();
         let admitted = load.offer(times * CAPACITY, 6000, |_| {});
-        let cleared = load.rig.responses.len() as u64;
+        let cleared = load.cleared();
         assert!(cleared >= 6000 * CAPACITY * 95 / 100, "{cleared} cleared at {times} times capacity");
-        let held = admitted.len() as u64 - cleared;
+        let held = (admitted.len() - load.rig.responses.len()) as u64;
         assert!(held <= HELD_MAX && load.shed > 0, "{held} held, and {} shed", load.shed);
 
         load.offer(CAPACITY / 2, 2000, |_| {});
@@ -114,7 +118,7 @@ fn nobody_is_refused_for_an_overload_that_passes() {
 /// load-3. No signer has seen a payment that is displaced.
 #[test]
 fn connections_that_flood_in_turn_share_one_room() {
-    let most_held = |connections: u64| {
+    let flood = |connections: u64| {
         let (mut load, mut admitted, mut most) = (Load::new(), Vec::new(), 0);
         for connection in 0..connections {
             load.offer(0, 600, |rig| {
@@ -132,11 +136,15 @@ fn connections_that_flood_in_turn_share_one_room() {
             admitted.into_iter().partition(|(_, ticket)| load.rig.responses[ticket].1 == Response::busy());
         let started = load.rig.signers.iter().map(|signer| signer.started.len()).sum::<usize>();
         assert_eq!((started, displaced.is_empty()), (served.len(), connections == 1));
-        load.slowest(&served);
-        most
+        // The signers are busy for the whole flood, and then with a full queue.
+        let least = CAPACITY * 600 * connections + most as u64;
+        assert!(served.len() as u64 >= least * 95 / 100, "{} were served", served.len());
+        let waits = displaced.iter().map(|(sent, ticket)| load.rig.responses[ticket].0 - sent);
+        (most, waits.fold(load.slowest(&served), u64::max))
     };
-    let [one, four] = [1, 4].map(most_held);
-    assert!(one as u64 <= HELD_MAX && four <= one + 1, "{four} were held, against {one} for one connection");
+    let [(one, wait_of_one), (eight, wait)] = [1, 8].map(flood);
+    assert!(one as u64 <= HELD_MAX && eight <= one + 1, "{eight} were held, against {one} for one connection");
+    assert!(wait <= wait_of_one * 11 / 10, "a payment waited {wait} ms, against {wait_of_one} for one connection");
 }
 
 /// load-3.
@@ -186,13 +194,17 @@ fn a_starved_leaders_pause_does_not_excuse_an_overloads_backlog() {
 fn an_overload_at_a_distance_holds_up_no_payment_four_seconds_after_its_end() {
     let mut load = Load::new();
     load.rig.signers.iter_mut().for_each(|signer| signer.intake.floor = Duration::from_millis(200));
-    load.offer(10 * CAPACITY, 2000, |_| {});
+    let admitted = load.offer(10 * CAPACITY, 2000, |_| {});
     load.offer(CAPACITY / 2, 4000, |_| {});
-    let cleared = load.rig.responses.values().filter(|(_, response)| response.status == 200).count() as u64;
-    assert!(cleared >= 6000 * CAPACITY * 9 / 10, "{cleared} cleared");
+    let cleared = load.cleared();
+    assert!(cleared >= 6000 * CAPACITY * 95 / 100, "{cleared} cleared");
     let later = load.offer(CAPACITY / 2, 500, |_| {});
     load.offer(CAPACITY / 2, 100, |_| {});
     assert!(load.slowest(&later) <= 50, "a new payment took {} ms", load.slowest(&later));
+    // The backlog then clears at the signers' full rate, and all of it.
+    load.rig.run(load.rig.gateway.operations() as u64 / CAPACITY * 100 / 95);
+    assert!(admitted.iter().all(|(_, ticket)| load.rig.responses.contains_key(ticket)), "a backlog is left");
+    load.slowest(&admitted);
 }
 
 #[test]
@@ -324,14 +336,20 @@ fn clients_that_leave_after_a_second_do_not_waste_the_signers_time() {
     assert!(told >= 98 && mostly_told >= 95, "clients received {told}% and {mostly_told}%");
 }
 
-/// scan-3. The signers finish 150 queries a second, 1,000 arrive, and each client leaves after a second.
+/// scan-3. The signers finish 100 queries a second, 1,000 arrive, and each client leaves after a second.
 #[test]
 fn an_overloaded_slow_bank_answers_status_queries_before_their_clients_leave() {
+    let [alone, apart] = [1, u64::MAX].map(queries_received);
+    assert!(alone.min(apart) >= 950, "clients received {alone} and {apart} answers of 1,000");
+}
+
+/// How many of ten seconds' queries are answered in time, when they come from so many callers in turn.
+fn queries_received(callers: u64) -> u64 {
     let (mut rig, mut waiting, mut received) = (Rig::new(), std::collections::VecDeque::new(), 0);
     let query = json!({ "Ys": [point(0)] }).to_string();
     for step in 0..15_000 {
-        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = usize::from(step % 20 == 0));
-        if let Answer::Later(ticket) = rig.post_from(step, "/v1/checkstate", &query) {
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = usize::from(step % 30 == 0));
+        if let Answer::Later(ticket) = rig.post_from(step % callers, "/v1/checkstate", &query) {
             waiting.push_back((step, ticket));
         }
         rig.run(1);
@@ -342,7 +360,7 @@ fn an_overloaded_slow_bank_answers_status_queries_before_their_clients_leave() {
             }
         }
     }
-    assert!(received >= 1500 * 9 / 10, "clients received {received} answers of 1,500");
+    received
 }
 
 #[test]
