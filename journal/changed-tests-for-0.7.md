@@ -118,6 +118,7 @@ A payment counts as cleared when its first signatures are received. The judge di
 - **A wallet's sales no longer overlap.** 400 sales take about 800 turns, where the test allowed 20. That is the price of kc-12's fix. Servers keep the old bound.
 - **kc-12's first swap gets "no answer" before the sale goes on.** The sale waits for that first try, so the old order of events cannot happen.
 - **With `--heal`, a change of stores may be refused for healing even if nothing is healing.** The same message also covers another operator's change. The change is repeated, and must end.
+- **The promises gained two costs, each only with a new feature.** A payment takes two round trips between far zones while spares stand in, and payments are slower while a store is healed. The second has no bound.
 - **The new trials demand less than their names suggest.** After the longer of its overloads, `rude-clients` judges p99 half a minute later, and not 5 s. CI runs one of its six cases, and none of `lasting-overload`'s 30.
 
 The reader did not read `bench/rig`, the deleted `bench/failover.py`, the changed model in `experiments/rollback`, or most tests that are wholly new. It ran only the tests that it changed.
