@@ -37,6 +37,7 @@ a query that names an expired keyset makes a second look-up. A swap of live coin
 - **`/v1/keysets/expired` was not planned.** A `cashuB` token holds 8 bytes of its keyset's id, and no list had archived keysets, so the command could not even name such a coin.
 - **The command keeps each attempt, and finds them by coin.** By token, an overlapping token would be paid again after a loss took the first record. It prints
   an earlier token only for the very same token and `--order`. At first any that had all of its coins would do, but [a payer's has](bugs/ember-1-a-payer-is-shown-its-payees-new-token.md).
+- **The new coins' secrets are derived,** one coin for each old one. They were random at first, and [a copy of `treasury/` could not find them](bugs/sluice-2-a-copy-refuses-the-same-redemption.md).
 - **A freeze of any keyset stops them all,** since [an operator sees no archived keyset](bugs/ember-3-a-freeze-leaves-archived-keysets-redeemable.md).
 - **Our wallet hands out a token, and does not make the outputs.** That way is the same for every wallet. The treasury then knows the new coins until they are swapped, as it does those of `issue`.
   A program that minds can bring its own outputs.

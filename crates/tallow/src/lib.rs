@@ -17,6 +17,7 @@ mod terminal;
 mod treasury;
 mod treasury_attempts;
 mod treasury_mark;
+mod treasury_minting;
 mod treasury_payouts;
 mod treasury_redeem;
 

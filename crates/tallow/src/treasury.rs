@@ -100,7 +100,7 @@ pub enum Order {
         file: bool,
         /// Your id for this holder's request, or `new`. A token needs one, since its payer may bring the same token
         #[arg(long, value_name = "ID")]
-        order: Option<String>,
+        order: Option<tallow_wallet::OrderId>,
     },
     /// Say that you have taken over the payouts up to a number; they stay in the feed
     Acknowledge {
@@ -151,7 +151,7 @@ fn carry_out(treasury: &Treasury, folder: &BankFolder, order: &Order) -> Result<
         Order::Doubtful { after } => payouts.print_doubtful(after),
         Order::Reject { number, ref quote, again } => payouts.reject(number, quote.as_ref(), again),
         Order::Redeem { ref token, file, ref order } => {
-            crate::treasury_redeem::run(treasury, folder, token, file, order.as_deref())
+            crate::treasury_redeem::run(treasury, folder, token, file, order.as_ref().map(|id| id.as_str()))
         }
         Order::Acknowledge { through } => Ok(treasury.ask(|core| core.acknowledge(through))?),
     }

@@ -4,8 +4,9 @@
 //! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none.
 
 use crate::terminal::print;
-use crate::treasury_attempts::{Attempt, Attempts, Minting, Request, digest};
+use crate::treasury_attempts::{Attempt, Attempts, Request, digest};
 use crate::treasury_mark::Treasury;
+use crate::treasury_minting::Minter;
 use anyhow::{Context, Result, ensure};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -15,9 +16,13 @@ use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::Redemption;
 use tallow_cashu::{BlindedMessage, Code, KeysetId, Proof, Refusal, StatusRequest, lock};
-use tallow_client::{Failure, Output, Swap, random, read_text, serial, unix_now};
+use tallow_client::{Failure, Swap, read_text, serial, unix_now};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::order_id;
+
+const REPEATED: &str = "was redeemed before, and its token is the same";
+const SPENT: &str = "is spent, or was redeemed with another token or another --order. If another copy of treasury/ redeemed \
+                     it, under an earlier treasury key or into a keyset that is now archived, only that copy has the result";
 
 /// What can be spent only once: a secret, and the keyset within which that holds.
 type CoinName = (Option<KeysetId>, String);
@@ -116,15 +121,15 @@ impl Desk<'_> {
             };
             part.push(coin);
         }
-        self.tell(&sorted.spent, "is spent, or was redeemed with another token or another --order");
         self.tell(&sorted.revoked, "is of a revoked keyset, so that it cannot be told from a forgery");
         self.tell(&sorted.locked, "is locked, and the token has no witness that opens it now");
         // The bank takes only so many coins at once. Its refusal of one part must not hide the new coins of another.
-        let mut refused = None;
+        let (mut refused, mut left_out) = (None, Vec::new());
+        let minter = Minter::new(self.treasury, &self.folder.treasury_key()?, &request)?;
         for coins in sorted.redeemable.chunks(ARRAY_ITEMS_MAX) {
-            match self.begin(&attempts, &request, coins) {
+            match self.begin(&attempts, &minter, coins) {
                 Err(error) if matches!(error.downcast_ref(), Some(Failure::Refused(_))) => {
-                    self.tell(coins, &format!("is not redeemed, since one of those coins is {error}"));
+                    left_out.push((coins.to_vec(), format!("is not redeemed, since one of those coins is {error}")));
                     refused = Some(error);
                 }
                 attempt => {
@@ -133,7 +138,18 @@ impl Desk<'_> {
                 }
             }
         }
+        // Another copy of the folder may have served this request, even while this run did. So the search comes last.
+        left_out.push((sorted.spent.clone(), SPENT.into()));
+        let unknown = left_out.iter().flat_map(|(coins, _)| coins).filter(|it| !taken.contains(&name(&it.to_input())));
+        for attempt in minter.search(&Vec::from_iter(unknown.cloned()))? {
+            attempts.save(&attempt)?;
+            self.tell(&attempt.coins()?, REPEATED);
+            let found = BTreeSet::from_iter(attempt.inputs.iter().map(name));
+            left_out.iter_mut().for_each(|(coins, _)| coins.retain(|coin| !found.contains(&name(&coin.to_input()))));
+            own.push(attempt);
+        }
         drop(attempts);
+        left_out.iter().for_each(|(coins, fate)| self.tell(coins, fate));
 
         if own.is_empty() {
             refused.map_or(Ok(()), Err)?;
@@ -180,7 +196,7 @@ impl Desk<'_> {
                 Err(Failure::Refused(_)) => continue,
                 sent => sent?,
             }
-            let fate = if is_repeat { "was redeemed before, and its token is the same" } else { "is redeemed" };
+            let fate = if is_repeat { REPEATED } else { "is redeemed" };
             self.tell(&attempt.coins()?, fate);
             taken.extend(attempt.inputs.iter().map(name));
             own.push(attempt);
@@ -188,15 +204,9 @@ impl Desk<'_> {
         Ok((own, taken))
     }
 
-    fn begin(&self, attempts: &Attempts, request: &Request, coins: &[Coin]) -> Result<Attempt> {
+    fn begin(&self, attempts: &Attempts, minter: &Minter, coins: &[Coin]) -> Result<Attempt> {
         let keyset = self.treasury.ask(|core| core.client.active_keyset())?;
-        let secrets = Output::split(keyset.info.id, coins.iter().map(|coin| coin.amount).sum(), random);
-        let mut attempt = Attempt {
-            inputs: coins.iter().map(Coin::to_input).collect(),
-            outputs: secrets.iter().map(|output| output.message).collect(),
-            minting: Some(Minting { request: request.clone(), secrets, keyset }),
-            reply: None,
-        };
+        let mut attempt = minter.attempt(coins, &keyset);
         attempts.save(&attempt)?;
         match attempts.send(&mut attempt) {
             // Only the outputs are refused, and the next run makes others.

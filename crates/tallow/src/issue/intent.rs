@@ -115,10 +115,11 @@ pub fn explain(error: anyhow::Error) -> anyhow::Error {
 }
 
 /// Signing is deterministic, and nothing else has the key sign for these purposes.
-fn secret_of(key: &SecretKey, purpose: &Digest) -> Digest {
+pub fn secret_of(key: &SecretKey, purpose: &Digest) -> Digest {
     hash(&[&key.sign(&purpose.0)])
 }
 
-fn hash(parts: &[&[u8]]) -> Digest {
+/// The SHA-256 of these parts, end to end.
+pub fn hash(parts: &[&[u8]]) -> Digest {
     Hex(parts.iter().fold(Sha256::new(), Sha256::chain_update).finalize().into())
 }

@@ -1,7 +1,7 @@
 //! `tallow issue`. The swap is saved before it is sent and the token before it is printed, so no money is lost to a run that
 //! is interrupted, or to a reader that drops the token.
 
-mod intent;
+pub mod intent;
 pub mod order;
 mod unnamed;
 

@@ -81,14 +81,15 @@ fn a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived() {
         std::thread::scope(|scope| [(); 3].map(|()| scope.spawn(|| bank.redeem(&old))).map(|it| it.join().unwrap()));
     assert!(replies.iter().all(|it| it.status == 0 && it.out == replies[0].out), "{replies:?}");
     ann.ok(&["receive", &replies[0].out]);
-    assert_eq!(ann.ok(&["balance"]), format!("{} sat", held - 1));
+    let kept = held - replies[0].out.parse::<Token>().unwrap().coins.len().div_ceil(10) as u64;
+    assert_eq!(ann.ok(&["balance"]), format!("{kept} sat"));
     assert_eq!((ann.once(&["expired"]).status, &bank.redeem(&old).out), (1, &replies[0].out));
 
     // The bank itself refuses a second redemption, to a folder that knows nothing of the first.
     std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
-    assert_eq!(bank.redeem(&old).status, 3);
+    assert_eq!(bank.redeem_with(&["--order=2"], &old).status, 3);
     let money = bank.money();
-    assert_eq!([&money["expired"], &money["redeemed"], &money["outstanding"]], [held, held, held - 1]);
+    assert_eq!([&money["expired"], &money["redeemed"], &money["outstanding"]], [held, held, kept]);
     let days = bank.town.operate(&["statement", "--from", &first_day, "--json"]).parse::<Value>().unwrap();
     assert_eq!(days.as_array().unwrap().iter().map(|day| day["redemptions"].as_u64().unwrap()).sum::<u64>(), held);
 }
@@ -143,6 +144,38 @@ fn a_redemption_whose_answer_was_lost_is_found_by_the_next_run() {
     saved["reply"].take();
     std::fs::write(file, saved.to_string()).unwrap();
     assert_eq!((bank.redeem(&token).out, &bank.money()["redeemed"]), (first, &json!(21)));
+}
+
+/// sluice-1, sluice-2
+#[test]
+fn a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone() {
+    let (bank, token) = Ageing::start("--retry-window=1h", |town| {
+        let token = token_with(town, ["spent", "one", "two"].map(String::from));
+        let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
+        let keyset = client.active_keyset().into_result().unwrap();
+        client.swap(&Swap::exchange(&token.coins[..1], keyset.info.id, 0, random), &keyset).into_result().unwrap();
+        token.to_string()
+    });
+    bank.await_end(true);
+    let unnamed = bank.redeem_with(&["--order="], &token);
+    assert_eq!((unnamed.status, &*unnamed.out), (2, ""), "an empty order was taken");
+
+    let (first, used) = (bank.redeem(&token), bank.client.active_keyset().into_result().unwrap().info.id);
+    assert_eq!(amounts(&first), [2]);
+    let began = Instant::now();
+    while bank.client.active_keyset().into_result().unwrap().info.id == used {
+        assert!(began.elapsed() < Duration::from_secs(300), "the active keyset does not change");
+        std::thread::sleep(Duration::from_millis(200));
+    }
+    std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
+    let payers = bank.redeem_with(&["--order=2"], &token);
+    assert_eq!((payers.status, &*payers.out), (3, ""));
+    // The first run finds the result at the bank, and the second in the file that the first has saved.
+    for again in [(); 2].map(|()| bank.redeem(&token)) {
+        assert_eq!((again.status, &again.out), (0, &first.out), "{again:?}");
+        assert!(again.remarks.contains("1 sat is spent") && !again.remarks.contains("warning"), "{again:?}");
+    }
+    assert_eq!(bank.money()["redeemed"], 2);
 }
 
 /// A token with a coin of 1 sat for each secret, at a bank with a fee of 1 sat for each ten coins.
