@@ -31,7 +31,8 @@ The leader now finishes every move, an operator's too, since the log does not sa
 rule of 80%. Measuring against the whole disk would have kept every trial bank on a well-filled laptop from healing.
 
 **The count of failures** is arithmetic and no search. A zone can heal k losses if its stores, without the k largest, have room for all
-slots. A property test kills stores in every order, and holds the leader to that number.
+slots. A property test kills stores in every order, and holds the leader to that number. The sum over the zones had no such test at first, and
+[was too high](bugs/graft-2-status-overstates-store-failures.md).
 
 ## What turned out harder
 

@@ -27,7 +27,7 @@ fn start(bank: &Bank, name: &str) -> Process {
 fn apply_leaves_a_healed_zone_alone_until_its_store_is_back() {
     let bank = Bank::start(&["--no-restart", "--spare-stores=1", "--heal-after=5s"]);
     let paid = Paid::new(&bank.client(), bank.issue((1 << 40) - 1));
-    let counts = "The bank can take 1 more failure (sequencers 1, stores 5, signers 2, gateways 2).";
+    let counts = "The bank can take 1 more failure (sequencers 1, stores 4, signers 2, gateways 2).";
     until("the spares to be counted", || bank.run(&["status", "--wait=2min"]).contains(counts));
 
     bank.end("a-store", Signal::KILL);

@@ -3,7 +3,7 @@
 use super::{Health, Look, Margin, RoleMargin};
 use std::collections::BTreeMap;
 use tallow_protocol::message::healing::{Healing, Outlook};
-use tallow_protocol::{Member, NodeId, Range, Role, Slots};
+use tallow_protocol::{Member, NodeId, Range, Role, Slots, View, Zone};
 
 impl Look<'_> {
     /// Absent without a leader, since then no payment clears and nothing heals.
@@ -31,7 +31,7 @@ impl Look<'_> {
         }
     }
 
-    /// Payments go on while each range has one replica. A zone's spares count once it has a whole copy to defend.
+    /// Payments go on while each range has one replica.
     fn store_margin(&self, healing: &Healing) -> RoleMargin {
         let ranges = &self.view.placement.ranges;
         let serving = |range: &Range| {
@@ -39,14 +39,8 @@ impl Look<'_> {
             Vec::from_iter(replicas.filter(|store| self.serves(store.id, range)).map(|store| &store.zone))
         };
         let serving = Vec::from_iter(ranges.iter().map(serving));
-        let at_once = serving.iter().map(Vec::len).min().unwrap_or(0).saturating_sub(1) as u32;
-        let whole = healing.reserves.iter().filter(|(zone, _)| serving.iter().all(|zones| zones.contains(zone)));
-        RoleMargin {
-            role: Role::Store.name(),
-            at_once,
-            in_turn: if at_once == 0 { 0 } else { at_once + whole.map(|(_, reserve)| reserve).sum::<u32>() },
-            spares: healing.reserves.clone(),
-        }
+        let (at_once, in_turn) = store_failures(&serving, &healing.reserves);
+        RoleMargin { role: Role::Store.name(), at_once, in_turn, spares: healing.reserves.clone() }
     }
 
     /// Any one signer or gateway will do. A stopped spare does not count, since the bank cannot start it.
@@ -90,7 +84,10 @@ impl Look<'_> {
         let describe = |&(store, outlook): &(NodeId, Outlook)| {
             let fate = match outlook {
                 Outlook::MovesIn(seconds) => format!("other stores take its ranges in {seconds} s, unless it is back"),
-                Outlook::Moving => "other stores are taking its ranges".into(),
+                Outlook::Moving => match silent_heir(self.view, store, absent) {
+                    Some(heir) => format!("its move to {} is stalled, since that is silent too", self.bank.name(heir)),
+                    None => "other stores are taking its ranges".into(),
+                },
                 Outlook::NoHeir => "it is waited for, since no other store of its zone is up".into(),
                 Outlook::NoRoom => "it is waited for, since the other stores of its zone lack room".into(),
                 Outlook::NoWitness => "it is waited for, since the leader hears no other store of its ranges".into(),
@@ -104,5 +101,55 @@ impl Look<'_> {
             (percent > 0.0).then(|| format!("{} has {percent:.1}% of the keys still to copy", store.name))
         });
         absent.iter().map(describe).chain(copying).collect()
+    }
+}
+
+/// How many stores may fail at once, and in turn, given the zones that serve each range.
+///
+/// A zone's spares count once it has a whole copy to defend. Those of the last zone left have nothing to copy from, and the
+/// worst order leaves the zone with the most for last.
+fn store_failures(serving: &[Vec<&String>], reserves: &BTreeMap<String, u32>) -> (u32, u32) {
+    let at_once = serving.iter().map(Vec::len).min().unwrap_or(0).saturating_sub(1) as u32;
+    let whole = reserves.iter().filter(|(zone, _)| serving.iter().all(|zones| zones.contains(zone)));
+    let spares = whole.map(|(_, reserve)| *reserve);
+    let usable = spares.clone().sum::<u32>() - spares.max().unwrap_or(0);
+    (at_once, at_once + usable)
+}
+
+/// A store that is to take over a range of `giver`, and is absent itself.
+fn silent_heir(view: &View, giver: NodeId, absent: &[(NodeId, Outlook)]) -> Option<NodeId> {
+    let zone = Zone::new(view, &view.member(giver)?.zone);
+    let given = view.placement.ranges.iter().filter(|range| range.replicas.contains(&giver));
+    given.filter_map(|range| zone.incoming(range)).find(|heir| absent.iter().any(|(store, _)| store == heir))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most failures that every order survives, in zones that each have a holder and so many spares.
+    fn survived(zones: &[u32]) -> u32 {
+        let after_loss_in = |zone: usize| {
+            let mut left = zones.to_vec();
+            match left[zone].checked_sub(1) {
+                Some(spares) => left[zone] = spares,
+                None => _ = left.remove(zone),
+            }
+            1 + survived(&left)
+        };
+        if zones.len() == 1 { 0 } else { (0..zones.len()).map(after_loss_in).min().unwrap() }
+    }
+
+    /// graft-2
+    #[test]
+    fn the_count_of_store_failures_is_that_of_the_worst_order() {
+        let names = ["a", "b", "c"].map(String::from);
+        for spares in (0..27).map(|n| [n % 3, n / 3 % 3, n / 9]) {
+            let reserves = names.iter().cloned().zip(spares).collect();
+            for up in 1..=3 {
+                let counts = store_failures(&[names[..up].iter().collect()], &reserves);
+                assert_eq!(counts, (up as u32 - 1, survived(&spares[..up])), "{spares:?}, with {up} zones serving");
+            }
+        }
     }
 }

@@ -4,8 +4,9 @@ use super::{Status, StatusReport};
 use crate::fixture::leader_status;
 use crate::{Procedure, Step, Survey};
 use std::time::Duration;
+use tallow_protocol::message::healing::Outlook;
 use tallow_protocol::message::sequencer_admin::{self, OrderReply, Outcome, Replica, Standing};
-use tallow_protocol::{Context, NodeId, fixture};
+use tallow_protocol::{Context, NodeId, View, fixture};
 
 type Answers = [sequencer_admin::Status; 3];
 
@@ -14,7 +15,11 @@ const LOST: &str = "history lost: position 10 was committed, and no log in reach
 
 /// The first sequencer leads and all have committed position 10, unless `script` says otherwise for that second.
 fn look(script: impl Fn(u64, &mut Answers)) -> StatusReport {
-    let (view, mut cx) = (fixture::view(1), Context::new(1));
+    look_at(&fixture::view(1), script)
+}
+
+fn look_at(view: &View, script: impl Fn(u64, &mut Answers)) -> StatusReport {
+    let mut cx = Context::new(1);
     let (mut status, mut bank) = (Status::new(), Survey::new(view.members.clone()));
     while cx.now < Duration::from_secs(10) {
         bank.begin_round(&mut cx);
@@ -123,4 +128,22 @@ fn there_are_no_totals_until_a_recovery_has_committed() {
     };
     assert_eq!(shown(true), [true; 2]);
     assert_eq!(shown(false), [false; 2], "the books count a claim that has not committed");
+}
+
+/// graft-3
+#[test]
+fn a_move_to_a_silent_store_is_called_stalled() {
+    let (mut view, giver, heir, stranger) = (fixture::view(2), NodeId(10), NodeId(13), NodeId(14));
+    let given = view.placement.ranges.iter_mut().filter(|range| range.replicas.contains(&giver));
+    given.for_each(|range| range.incoming = vec![stranger, heir]);
+    let with_silent = |other| {
+        look_at(&view, |_, [leader, ..]| {
+            leader.healing.absent = vec![(giver, Outlook::Moving), (other, Outlook::NoHeir)]
+        })
+    };
+    assert_eq!(with_silent(stranger).healing[0], "store-10 is silent: other stores are taking its ranges");
+    assert_eq!(
+        with_silent(heir).healing[0],
+        "store-10 is silent: its move to store-13 is stalled, since that is silent too"
+    );
 }
