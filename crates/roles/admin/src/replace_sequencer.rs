@@ -1,9 +1,10 @@
 //! Replacing a sequencer.
 
 use crate::{Error, Procedure, Progress, Step, Survey, members};
+use std::collections::BTreeSet;
 use std::slice;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome, Replica};
-use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role};
+use tallow_protocol::{Command, Context, Member, NoJob, NodeId, Position, Role, View};
 
 /// Lists a new sequencer, lets it catch up, gives it the old one's vote if that has one, and unlists the old one.
 #[derive(Debug)]
@@ -63,6 +64,10 @@ impl Procedure for ReplaceSequencer {
             Ok(Step::waiting(format!("unlisting {}", old.name)))
         } else {
             bank.order(leader, Action::ReplaceVoter { old: self.old, new: self.new.id }, cx);
+            if both_vote_for_a_lost_zone([self.old, self.new.id], &status.replicas, view) {
+                let (old, new) = (&old.name, &self.new.name);
+                return Ok(Step::waiting(format!("waiting for the third zone, since {old} and {new} both vote")));
+            }
             // The log's end moves on by itself, and must not pass for progress.
             let total = *self.entries.get_or_insert(status.committed);
             let matched = status.replicas.iter().find(|replica| replica.node == self.new.id).and_then(|it| it.matched);
@@ -77,13 +82,20 @@ impl Procedure for ReplaceSequencer {
     }
 }
 
+/// Whether both are among the four voters of two zones. Neither may leave then, or the other zone would hold a majority.
+fn both_vote_for_a_lost_zone(pair: [NodeId; 2], replicas: &[Replica], view: &View) -> bool {
+    let voters = Vec::from_iter(replicas.iter().filter(|it| it.voter).map(|it| it.node));
+    let zones = BTreeSet::from_iter(voters.iter().filter_map(|&voter| Some(&view.member(voter)?.zone)));
+    voters.len() == 4 && zones.len() == 2 && pair.iter().all(|node| voters.contains(node))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
     use crate::Admin;
     use std::time::Duration;
     use tallow_protocol::message::sequencer_admin::{Order, OrderReply, Replica, Standing, Status};
-    use tallow_protocol::{Event, Machine, Message, View, fixture};
+    use tallow_protocol::{Event, Machine, Message, fixture};
 
     /// desk-5
     #[test]
@@ -106,8 +118,26 @@ mod tests {
         assert!(orders.len() > 1 && orders.iter().all(|order| matches!(order, Action::ReplaceVoter { .. })));
     }
 
-    /// What it orders of a bank that says "done" and never changes.
+    /// relay-1
+    #[test]
+    fn it_says_that_one_of_four_voters_waits_for_the_third_zone() {
+        let mut view = fixture::view(1);
+        fixture::add_spares(&mut view.members, [0, 1, 1]);
+        let says = |voters: [u32; 4]| {
+            let replicas = voters.map(|id| Replica { node: NodeId(id), voter: true, matched: None });
+            let procedure = ReplaceSequencer::new(NodeId(3), view.member(NodeId(14)).unwrap().clone());
+            run(procedure, &view, &replicas).0.progress().to_string()
+        };
+        assert!(says([2, 3, 13, 14]).starts_with("waiting for the third zone"));
+        assert!(says([1, 2, 3, 14]).starts_with("handing the log and the vote"));
+    }
+
     fn orders_of(procedure: ReplaceSequencer, view: &View, replicas: &[Replica]) -> Vec<Action> {
+        run(procedure, view, replicas).1
+    }
+
+    /// Runs it at a bank that says "done" and never changes, and returns its orders too.
+    fn run(procedure: ReplaceSequencer, view: &View, replicas: &[Replica]) -> (Admin<ReplaceSequencer>, Vec<Action>) {
         let status = |node| Status {
             standing: if node == NodeId(2) { Standing::Leader } else { Standing::Follower },
             replicas: replicas.into(),
@@ -130,6 +160,6 @@ mod tests {
                 admin.handle(Event::Message(to, OrderReply { id, outcome }.into()), &mut cx);
             }
         }
-        orders
+        (admin, orders)
     }
 }

@@ -47,9 +47,7 @@ impl Shares {
             shares.touched.extend((is_new(store) || is_amiss).then(|| store.clone()));
             shares.awaited.extend((!is_idle && view.placement.owned_by(*id).is_empty()).then(|| name.clone()));
             if lost.contains(&store) {
-                shares
-                    .notes
-                    .push(format!("{name} is down and has no range. Start it and run this again, or remove it."));
+                shares.notes.push(describe_lost(store, view));
             } else if is_amiss && !is_new(store) && is_idle == has_share(store) {
                 let step =
                     if is_idle { "takes its ranges away, since it is a spare" } else { "gives it a share of the keys" };
@@ -70,5 +68,36 @@ impl Shares {
 
     pub fn into_procedure(self, remove: Vec<NodeId>) -> ChangeStores {
         ChangeStores::new(self.touched, remove).with_spares(self.idle)
+    }
+}
+
+/// A store that is being healed away is its zone's replica until the copy is done.
+fn describe_lost(Member { id, name, .. }: &Member, view: &View) -> String {
+    if view.placement.owned_by(*id).is_empty() {
+        format!("{name} is down and has no range. Start it and run this again, or remove it.")
+    } else {
+        format!(
+            "{name} is down, and other stores have not yet taken over its ranges. Keep its disk, and see `tallow status`."
+        )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// graft-1
+    #[test]
+    fn a_lost_store_has_its_ranges_until_the_copy_is_done() {
+        let (mut view, lost, heir) = (tallow_protocol::fixture::view(2), NodeId(10), NodeId(13));
+        let (store, zone) = (view.member(lost).unwrap().clone(), Zone::new(&view, "zone-0"));
+        let burden = zone.burden(&view.placement, lost);
+        zone.hand_on(&mut view.placement, lost, &[(heir, burden)]);
+        assert_eq!(zone.burden(&view.placement, lost), 0);
+        assert!(describe_lost(&store, &view).contains("Keep its disk"));
+
+        let moving = view.placement.ranges.iter_mut().filter(|range| !range.incoming.is_empty());
+        moving.for_each(|range| zone.cut_over(range));
+        assert!(describe_lost(&store, &view).contains("has no range"));
     }
 }
