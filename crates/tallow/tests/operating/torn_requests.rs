@@ -121,14 +121,17 @@ fn a_melt_whose_payout_is_lost_is_filed_once_by_its_retry() {
 fn a_retry_that_is_answered_spends_the_coins_that_a_loss_had_freed() {
     // Each swap keeps the record of some input, but for a chance of 3^-24.
     let (rig, swaps) = after_losing(&[0], 24, |bank, coins| Paid::new(&bank.client(), coins));
-    let before = money(&rig);
+    let mut before = money(&rig);
     for swap in swaps {
         assert_eq!(retry(&rig, &swap), 200);
         for coin in swap.spent.chunks(1) {
             assert_eq!(verdict(&rig.client(), coin, PATIENCE), Some(400), "a retry leaves its coins unspent");
         }
     }
-    assert_eq!(money(&rig), before);
+    let mut after = money(&rig);
+    let [was, is] = [&mut before, &mut after].map(|money| money["unrecorded"].take().as_u64().unwrap());
+    assert!(is < was, "the records that retries wrote again still count as lost");
+    assert_eq!(after, before);
 }
 
 fn retry(bank: &Bank, swap: &Paid) -> u16 {
