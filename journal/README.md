@@ -167,6 +167,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Where the manual of 0.5.0 disagreed with itself](contradictions-in-0.5.md), and [the tests and promises that it had weakened](weakened-up-to-0.5.md)
 - [Six leads on the answers of 0.6.0, and nine promises that it had weakened](leads-and-promises-of-0.6.md)
 - [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0.7.md)
+- [The speed of 0.7.0 against 0.6.0](speed-of-0.7.md), and one gateway thread or two
 - [Clearing swaps a batch at a time](lanes.md), and deciding a spend in one function
 - [One failover for all clients](clients-failover.md), and the generator as an instrument
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -441,3 +441,14 @@ turns for three runs of 4 s, each on a new bank. Only the new one has an archive
 | Invoices | 9.6 (9.0) | 17.0 (16.6) | 797, 445 | 295 | 1.8 |
 | Stock wallets' locks | 13.3 (12.6) | 16.8 (15.2) | 566, 443 | 297 | 1.3 |
 | Status of 5 coins, to the nearest 10 | 80 (80) | 100 (100) | 80, 67 | 9 | 1.2 |
+
+## Release 0.6.0 against 0.5.0
+
+These are the most payments that an overloaded bank cleared, in thousands a second: the median of three runs of 6 s, with the worst in brackets. The bank had a file archive and 8 cores of an AMD EPYC
+virtual machine without AVX-512 IFMA. The two commits took turns, and their ranges overlap. [The journal](cost-of-the-fixes.md) has the command and every run.
+
+| | 0.6.0, at `cb5dcc67` | 0.5.0, at `6da1c039` |
+|---|--:|--:|
+| One-coin | 82.3 (78.7) | 86.9 (73.7) |
+| Wallet-shaped | 25.8 (25.3) | 25.9 (23.7) |
+| Invoices | 17.9 (17.2) | 19.5 (16.9) |
