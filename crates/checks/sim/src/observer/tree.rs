@@ -316,6 +316,11 @@ impl Tree {
         self.branches.iter().any(|branch| branch.view().registry.access.revoked.contains(&node))
     }
 
+    /// The entry at this position that leads to `mark`.
+    pub(super) fn ancestor(&self, mark: Mark, position: Position) -> Option<Mark> {
+        std::iter::successors(Some(mark), |mark| Some(self.find(*mark)?.parent)).find(|mark| mark.position == position)
+    }
+
     fn find(&self, mark: Mark) -> Option<&Sent> {
         self.sent.get(&mark.position)?.iter().find(|sent| sent.mark == mark)
     }
