@@ -122,3 +122,12 @@ A payment counts as cleared when its first signatures are received. The judge di
 - **The new trials demand less than their names suggest.** After the longer of its overloads, `rude-clients` judges p99 half a minute later, and not 5 s. CI runs one of its six cases, and none of `lasting-overload`'s 30.
 
 The reader did not read `bench/rig`, the deleted `bench/failover.py`, the changed model in `experiments/rollback`, or most tests that are wholly new. It ran only the tests that it changed.
+
+### After that reading
+
+| Change | Second reader's verdict |
+|---|---|
+| `a_retry_that_is_answered_spends_the_coins_that_a_loss_had_freed` compares the books without the new `unrecorded`, which must fall. | As strict. It would pass if that figure fell only in part. |
+| `a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived` is refused a second redemption under another order, and computes its fee. | As strict. The same order must now get the same token. |
+| `apply_leaves_a_healed_zone_alone_until_its_store_is_back` expects a margin of 4 stores, not 5. | The old figure was the bug graft-2. |
+| The observer [follows a commit in an earlier term](bugs/sim-195-a-recovery-commits-past-at-risk.md). | Not read. |

@@ -128,3 +128,18 @@ That build also failed seed 149.
   Its scan needed three rounds over a dozen keysets, and fewer than half of its restores were answered, mostly because their client had left.
   We thought of leaving retired keysets out of the later rounds, which would save over half of those. But the previous keyset still signs for a tenth of an epoch, and the list does not say when it stops, so a late swap could be missed.
   By reading, a search has that gap already: it begins as soon as a keyset is listed as inactive.
+
+## A shorter rest
+
+`35 --market` failed as Stuck at 2c00bdf2, at the slowest bank. All users were searching retired keysets when the run's 90 s were up, and one had sent three restores in 20 s, since it rested 8 s after each that failed.
+
+| Longest rest | That seed ends at | All of `0..200`, in simulated seconds |
+|---|--:|---|
+| 8 s | Stuck | 11,750, with one failure |
+| 4 s | Stuck | 11,714, with one failure |
+| **2 s, now** | 55 s | 11,580, with none |
+| 1 s | 62 s | |
+| None | 55 s | |
+
+Four times the share for restores at the gateway changed nothing in that seed. The rest was chosen on the seed that failed, and the total fell by only 1.4%, so this is weak evidence and the bug stays open.
+`searches_leave_most_of_a_slow_bank_to_a_scan` still passes.

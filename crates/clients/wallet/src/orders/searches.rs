@@ -10,7 +10,8 @@ use tallow_cashu::KeysetId;
 
 /// So many restores in a row may go unanswered by bad luck, as when one gateway is down.
 const FAILURES_BEFORE_REST: u32 = 1;
-const REST_SECONDS_MAX: u64 = 8;
+/// A user who asks for a balance waits for the search too, so a long rest holds that user up after the bank has room again.
+const REST_SECONDS_MAX: u64 = 2;
 
 /// How a shop's search holds back from a bank that does not answer it.
 #[derive(Default)]
