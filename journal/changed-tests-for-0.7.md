@@ -131,3 +131,4 @@ The reader did not read `bench/rig`, the deleted `bench/failover.py`, the change
 | `a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived` is refused a second redemption under another order, and computes its fee. | As strict. The same order must now get the same token. |
 | `apply_leaves_a_healed_zone_alone_until_its_store_is_back` expects a margin of 4 stores, not 5. | The old figure was the bug graft-2. |
 | The observer [follows a commit in an earlier term](bugs/sim-195-a-recovery-commits-past-at-risk.md). | Not read. |
+| The simulated operator [lifts a freeze that a loss left](bugs/sim-1045-a-replaced-tail-came-back.md#seed-726-of-the-same-run). | Not read. |

@@ -316,6 +316,11 @@ impl Operator {
     pub fn poll(&mut self, world: &mut World) {
         // A recovery takes no treasury key that only the archive knows, and says to rotate it.
         let may_lack_change = world.observer.tree.branches.len() > 1 || world.log().view().treasury_keys.is_empty();
+        // After a loss it also keeps a freeze that any log has, and says so.
+        let has_thaw = self.tasks.iter().any(|task| matches!(task, Task::Freeze(_, false)));
+        let is_left_frozen = !has_thaw && world.log().view().epochs.iter().any(|epoch| epoch.frozen);
+        let has_loss = || !world.log().ledger_at(world.log().position()).losses.is_empty();
+        let may_lack_change = may_lack_change || is_left_frozen && has_loss();
         if self.admin.is_none() && may_lack_change && world.now() >= self.rests_until {
             self.rests_until = world.now() + Duration::from_millis(100);
             self.find_lost_change(world).into_iter().for_each(|task| self.tasks.push_front(task));

@@ -12,6 +12,8 @@ use tallow_protocol::{Entry, History, Loss, Mark, NodeId, Retention, Summary, Te
 pub(in crate::recover) struct Commits {
     /// Each copy's last commit, its outline and its losses.
     outlines: BTreeMap<NodeId, (Mark, History, Vec<Loss>)>,
+    /// The outlines and losses of logs whose last generation may never begin. Only a mark shows how much of one is committed.
+    unsettled: BTreeMap<NodeId, (History, Vec<Loss>)>,
     /// The furthest of each term.
     marks: BTreeMap<Term, Mark>,
 }
@@ -24,6 +26,7 @@ impl Commits {
     /// Forgets the outlines of the other nodes, which may be a thief's.
     pub fn keep_input_copies(&mut self, is_input_copy: impl Fn(NodeId) -> bool) {
         self.outlines.retain(|node, _| is_input_copy(*node));
+        self.unsettled.retain(|node, _| is_input_copy(*node));
     }
 
     /// Learns from an answer.
@@ -31,7 +34,10 @@ impl Commits {
         answer.seen.marks.iter().for_each(|mark| self.note(*mark));
         let (commit, outline, ledger) = match &answer.holdings {
             // The first entry of a generation is applied before it commits.
-            Holdings::Log(log) if log.settled.generation() > log.report.history.settled_generation() => return,
+            Holdings::Log(log) if log.settled.generation() > log.report.history.settled_generation() => {
+                self.unsettled.insert(from, (log.report.history.clone(), log.ledger.losses.clone()));
+                return;
+            }
             Holdings::Log(log) => (log.settled, &log.report.history, &log.ledger),
             Holdings::Records(held) => (held.head(), &held.summary.history, &held.summary.ledger),
             Holdings::View(_) | Holdings::Nothing => return,
@@ -46,7 +52,13 @@ impl Commits {
         let replaces = |(commit, outline, losses): &(Mark, History, Vec<Loss>)| {
             Retention::new(outline, losses).has_replaced(commit.position, &log.settled, &end)
         };
-        end != log.settled && !self.has(&end) && self.outlines.values().any(replaces)
+        let replaces_by_mark = |(outline, losses): &(History, Vec<Loss>)| {
+            let commit = outline.term_after(end.term).and_then(|(_, next)| self.marks.get(&next));
+            commit.is_some_and(|it| Retention::new(outline, losses).has_replaced(it.position, &log.settled, &end))
+        };
+        end != log.settled
+            && !self.has(&end)
+            && (self.outlines.values().any(replaces) || self.unsettled.values().any(replaces_by_mark))
     }
 
     fn has(&self, mark: &Mark) -> bool {
