@@ -1,12 +1,13 @@
 //! `at_risk`: commits that wait for the archive, and an archive that vouches for the disks.
 
 use crate::archive::{archived_keys, bank, clears, sorted};
-use crate::rig::{Rig, VOTERS, deposit, keys_of, ms};
+use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{Condition, SimBucket};
 use tallow_protocol::fixture::{claim, write};
-use tallow_protocol::message::claim::{ClaimList, Verdict};
+use tallow_protocol::message::claim::{ClaimList, ReadIndex, Verdict};
+use tallow_protocol::message::feed::Follow;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
-use tallow_protocol::{Command, Kind, Write};
+use tallow_protocol::{Command, Kind, Message, Slots, Write};
 
 /// Each of the rig's deposits is worth 8.
 pub fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
@@ -234,4 +235,39 @@ fn an_heir_does_not_commit_the_return_to_the_limit_that_it_inherits() {
         rig.kill(leader);
         assert!(!clears(&mut rig, 0, 3000));
     }
+}
+
+/// Whether a sequencer sends entries to a store, gives a signer a read index, or shows an operator its last commit.
+fn tells_of_commits(rig: &mut Rig, id: u32) -> bool {
+    rig.inbox.clear();
+    let follow = Follow { attempt: rig.next_id(), ..rig.new_follow(Slots::ALL.into(), 0) };
+    rig.post(CLIENT, id, follow);
+    let read_index = ReadIndex { id: rig.next_id(), ..ReadIndex::default() };
+    rig.post(CLIENT, id, read_index);
+    let tells = |message: &Message| matches!(message, Message::Span(_) | Message::ReadIndexReply(_)).then_some(());
+    rig.receive(ms(200), tells).is_some() || rig.status(id).mark.is_some()
+}
+
+/// sim-195: a recovery takes in the whole log, with the entries that were held.
+#[test]
+fn nobody_hears_of_the_held_entries_that_a_recovery_keeps_until_they_are_archived() {
+    let (mut rig, bucket) = limited_bank(2, 24);
+    let [leader, other, _] = rig.roles();
+    bucket.set_condition(Condition::Down);
+    assert_eq!(count_commits(&mut rig, leader, 0..6), 3);
+    rig.recover_from(leader, [leader, other]);
+    for round in 0..10 {
+        rig.run(ms(1000));
+        assert_eq!(rig.status(leader).ledger.spent(), 48, "the recovery has kept the held entries");
+        assert!(![leader, other].into_iter().any(|id| tells_of_commits(&mut rig, id)));
+        if round % 3 == 2 {
+            rig.kill(leader);
+            rig.start(leader);
+        }
+    }
+    bucket.set_condition(Condition::Sound);
+    rig.until(ms(10_000), |rig| rig.status(leader).mark.or(rig.status(other).mark)).expect("it goes on");
+    assert_eq!(archived_keys(&bucket), sorted(keys_of(0..6)));
+    let leader = rig.leader();
+    assert!(tells_of_commits(&mut rig, leader));
 }
