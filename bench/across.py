@@ -1,6 +1,7 @@
 """Measures a bank on separate machines: a list of runs, each on a new bank, back to back.
 
   prepare  makes a folder with a bank for each run. Copy it, and the programs, to every host.
+  archive  runs an S3 server, on a host of its own, until it is stopped. It needs `weed` on the PATH.
   host     runs one host's part. Start it on all hosts at about the same time; their clocks must agree.
   report   prints the results, which the first generator's host collects.
 
@@ -23,6 +24,7 @@ import contextlib
 import json
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -34,6 +36,7 @@ from typing import Any
 import across_report
 from across_floor import Relay
 from across_hosts import Host, Meter, Rendezvous, Run, choose, parse_hosts, parse_run
+from archive import plan_archive, s3_server
 from faults import Node, metrics, read_nodes, sleep_until
 
 MIX = "--retries=0.02 --rivals=0.005 --hot=0.002 --audit=0.01"
@@ -42,6 +45,7 @@ CERTIFICATE = (
     "-subj /CN=bench -addext basicConstraints=critical,CA:FALSE -addext"
 )
 START_S_MAX = 30
+ARCHIVE_PORT = 8333
 LEDGER_PORT = 7100
 LEDGER_WARM_UP_S = 2
 # From when the last generator is ready until the timed phase, in which they connect.
@@ -69,9 +73,18 @@ def prepare(args: argparse.Namespace) -> None:
         plan = [sys.executable, str(Path(__file__).with_name("plan.py")), f"--tls={folder}", f"--data={args.data}"]
         lines = "".join(f"{host.zone} {host.name} {' '.join(host.nodes)}\n" for host in used)
         (bank / "bank.toml").write_text(subprocess.check_output(plan, input=lines, text=True))
+        if args.archive:
+            plan_archive(bank, args.archive, ARCHIVE_PORT, 'at_risk = "unlimited"')
         subprocess.run([program, "init", f"--dir={bank}"], check=True, stdout=DEVNULL)
     settings = {"programs": programs, "generator": args.generator, "data": args.data, "load": args.load}
     (folder / "runs.json").write_text(json.dumps({"hosts": hosts, "runs": args.runs, **settings}))
+
+
+def serve_archive(args: argparse.Namespace) -> None:
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.suppress(KeyboardInterrupt), s3_server(args.host, ARCHIVE_PORT):
+        print("ready", flush=True)
+        signal.pause()
 
 
 def become_ready(nodes: list[Node], seconds: float) -> bool:
@@ -309,6 +322,10 @@ def main() -> None:
     setup.add_argument("--generator", default="new", metavar="NAME", help="the program that sends every run's load")
     setup.add_argument("--data", default="/var/lib/tallow", help="where nodes keep their state during a run")
     setup.add_argument("--load", default=f"--http2 --streams=512 --connections=24 {MIX}", help="flags for `load run`")
+    setup.add_argument("--archive", metavar="HOST", help="where `archive` runs [default: the banks have none]")
+    archive = commands.add_parser("archive", help="run the S3 server")
+    archive.set_defaults(act=serve_archive)
+    archive.add_argument("--host", required=True, help="this host, as the others name it")
     host = commands.add_parser("host", help="run one host's part")
     host.set_defaults(act=run_host)
     host.add_argument("folder", type=Path)

@@ -32,11 +32,11 @@ def free_ports(count: int) -> list[int]:
         return [stack.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
 
 
-def takes_writes(port: int) -> bool:
+def takes_writes(host: str, port: int) -> bool:
     """It takes one write, and then none while it makes its volumes."""
     try:
         for number in range(50):
-            request = urllib.request.Request(f"http://127.0.0.1:{port}/bank/ready/{number}", b"yes", method="PUT")
+            request = urllib.request.Request(f"http://{host}:{port}/bank/ready/{number}", b"yes", method="PUT")
             urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=30).close()
     except OSError:
         return False
@@ -44,10 +44,10 @@ def takes_writes(port: int) -> bool:
 
 
 @contextlib.contextmanager
-def s3_server() -> Iterator[int]:
-    """Gives the port of a server on loopback that checks no credentials."""
-    ports = free_ports(8)
-    command = ["weed", "server", "-dir=.", "-ip=127.0.0.1", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024"]
+def s3_server(host: str = "127.0.0.1", first_port: int | None = None) -> Iterator[int]:
+    """Gives the port of a server that checks no credentials. It takes seven more ports."""
+    ports = list(range(first_port, first_port + 8)) if first_port else free_ports(8)
+    command = ["weed", "server", "-dir=.", f"-ip={host}", "-master.telemetry=false", "-master.volumeSizeLimitMB=1024"]
     command += ["-volume.max=64", "-s3", "-s3.port.iceberg=0", "-s3.config=s3.json"]
     command += ["-filer.localSocket=filer.sock", "-s3.localSocket=s3.sock"]
     for part, port, grpc in zip(["s3", "master", "volume", "filer"], ports[:4], ports[4:], strict=True):
@@ -61,7 +61,7 @@ def s3_server() -> Iterator[int]:
         ) as weed:
             try:
                 deadline = time.monotonic() + 120
-                while not takes_writes(ports[0]):
+                while not takes_writes(host, ports[0]):
                     if weed.poll() is not None or time.monotonic() > deadline:
                         raise RuntimeError("the S3 server did not start")
                     time.sleep(0.5)
@@ -107,15 +107,20 @@ def run(tallow: str, folder: Path, *words: str) -> None:
         raise RuntimeError(f"{words} failed: {done.stdout}{done.stderr}")
 
 
-def add_archive(tallow: str, folder: Path, port: int, *lines: str) -> None:
+def plan_archive(folder: Path, host: str, port: int, *lines: str) -> None:
+    """Adds that server to the plan, or a folder if the port is 0."""
     (folder / "credentials").touch(0o600)
     (folder / "credentials").write_text("aws_access_key_id = bench\naws_secret_access_key = bench\n")
-    place = [f"url = 's3://bank/{folder.name}'", f"endpoint = 'http://127.0.0.1:{port}'", "credentials = 'credentials'"]
+    place = [f"url = 's3://bank/{folder.name}'", f"endpoint = 'http://{host}:{port}'", "credentials = 'credentials'"]
     if not port:
         (folder / "bucket").mkdir()
         place = [f"url = 'file://{folder}/bucket'"]
     with (folder / "bank.toml").open("a") as plan:
         print("\n[archive]", *place, *lines, sep="\n", file=plan)
+
+
+def add_archive(tallow: str, folder: Path, port: int, *lines: str) -> None:
+    plan_archive(folder, "127.0.0.1", port, *lines)
     run(tallow, folder, "apply")
 
 

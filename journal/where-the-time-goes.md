@@ -86,3 +86,8 @@ python3 bench/across.py prepare runs --hosts hosts --program new=/opt/tallow \
     "--load=--http2 --streams=4096 --retries=0.02 --rivals=0.005 --hot=0.002 --audit=0.01" new,15,peak,50000,20,zone-down,--connections=14
 python3 bench/across.py report --detail results.jsonl    # once every host has run its part
 ```
+
+## With gateways that hold requests
+
+**The questions.** Refusals and detours gave way first. Gateways now hold what they used to refuse, and status queries travel in batches. Does the peak still collapse in two runs of three, and what gives way now?
+Packets took a quarter of the signing machines, so do half as many machines of twice the size clear more? These runs have an archive too.
