@@ -284,7 +284,8 @@ def run_host(args: argparse.Namespace) -> None:
     hosts = [host for host in hosts if host.has("load") or not args.generators_only]
     first = next((host for host in hosts if host.has("load")), hosts[0])
     meet = Rendezvous(first.name, args.port, args.host == first.name, len(hosts))
-    args.out.mkdir(parents=True, exist_ok=True)
+    for folder in (args.out, Path(settings["data"])):
+        folder.mkdir(parents=True, exist_ok=True)
     for number, run in enumerate(Run(*it) for it in settings["runs"]):
         began = time.time()
         with contextlib.ExitStack() as stack:

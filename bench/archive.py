@@ -111,7 +111,11 @@ def plan_archive(folder: Path, host: str, port: int, *lines: str) -> None:
     """Adds that server to the plan, or a folder if the port is 0."""
     (folder / "credentials").touch(0o600)
     (folder / "credentials").write_text("aws_access_key_id = bench\naws_secret_access_key = bench\n")
-    place = [f"url = 's3://bank/{folder.name}'", f"endpoint = 'http://{host}:{port}'", "credentials = 'credentials'"]
+    place = [
+        f"url = 's3://bank/{folder.parent.name}-{folder.name}'",
+        f"endpoint = 'http://{host}:{port}'",
+        "credentials = 'credentials'",
+    ]
     if not port:
         (folder / "bucket").mkdir()
         place = [f"url = 'file://{folder}/bucket'"]

@@ -91,3 +91,57 @@ python3 bench/across.py report --detail results.jsonl    # once every host has r
 
 **The questions.** Refusals and detours gave way first. Gateways now hold what they used to refuse, and status queries travel in batches. Does the peak still collapse in two runs of three, and what gives way now?
 Packets took a quarter of the signing machines, so do half as many machines of twice the size clear more? These runs have an archive too.
+
+**The peak no longer collapses: six runs of six cleared it, five of them at over 98%. Its p99 was 150 to 430 ms, or 1.9 to 3.5 times a bare pipeline's.** The machines were half as many, twice as large and less noisy than before,
+so the gain is not the program's alone. The program is a release build of ebb3ac4a. This table is the worse of the two runs with one signer on each machine in which the bare pipeline ran.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|--:|--:|
+| **A million payments, offered over 20 s:** seconds until a generator's last answer | | | 20.1 | 20.1 | 20.1 | 20.0 |
+| **One payment, in ms,** from when it was due | 46 | 311 | | | | 19 and 148 |
+| Of that, inside the bank | 38 | 184 | 35 | 75 | 75 | |
+| Queued at the gateway, or failed over | 0 | 11 | 0 | 2 | 2 | 0 |
+| To the signer and back | 6 | 34 | 5 | 28 | 28 | 0 |
+| Decoding and verifying coins | 6 | 20 | 6 | 8 | 8 | Under 0.1 |
+| To the stores and back, and in them | 7 | 48 | 7 | 13 | 14 | One round trip |
+| Verifying locks | 1 | 9 | 1 | 2 | 2 | Under 0.1 |
+| To the leader and back | 7 | 38 | 7 | 10 | 10 | One round trip |
+| Committing | 5 | 5 | 5 | 5 | 5 | One round trip and a sync |
+| Signing | 4 | 19 | 4 | 6 | 6 | Under 0.1 |
+
+| Percent of the cores | Computing | System calls | Packets, outside our processes | Stolen by the host | Idle | Threads awaiting a core | Disk busy, % of the time | Our µs a payment |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 signing machines | 29 | 7 | 18 | 15 | 32 | 20 | 1 | 403 |
+| 4 stores | 13 | 6 | 13 | 11 | 57 | 6 | 5 | 60 |
+| The leader | 9 | 7 | 26 | 3 | 54 | 5 | 16 | 13 |
+| Its follower | 5 | 8 | 19 | 9 | 59 | 2 | 26 | 10 |
+| 6 generators | 17 | 6 | 12 | 11 | 55 | 3 | 0 | 220 |
+
+A payment with its queries took 486 µs, against the least of 102. **The machines mostly waited, for the slowest hosts.** The three slowest gateways were on hosts that stole 43% and 48% of their time.
+Their signers shed work to other machines, but the gateways kept their full share, since clients spread requests without regard to delay. In the run whose one noisy host was in the first zone, the second zone's p99 was 54 to 57 ms and the first's 188 to 214.
+Two generators' own hosts lost up to 35%, and that wait counts too.
+
+| Signers on an 8-core machine | Traffic | Offered, thousands a second | Cleared | Median, ms | p99, ms | The bare pipeline's | Stolen, % |
+|---|---|--:|--:|--:|--:|---|--:|
+| One, of 5 threads | The peak's mix, 10 s | 5 | 5.0 | 13 | 33 | Not run | 3 |
+| | The peak, 20 s | 50 | 49.3 | 29 | 156 | Not run | 5 |
+| | | 50 | 49.7 | 46 | 311 | 19, 148 | 12 |
+| | | 50 | 49.7 | 53 | 225 | 23, 119 | 13 |
+| | Its mix, 10 s | 70 | 69.4 | 105 | 250 | 21, 80 | 8 |
+| | Wallet payments alone, 8 s | 160 | 159.2 | 39 | 123 | 16, 57 | 7 |
+| | One-coin payments in batches of 64, 10 s | 1,000 | 564 | 1,368 | 9,110 | 22, 140 | 5 |
+| Three, of 2 threads | The peak, 20 s | 50 | 49.7 | 43 | 150 | 21, 67 | 9 |
+| | | 50 | 47.9 | 58 | 430 | 25, 124 | 12 |
+| | | 50 | 49.6 | 37 | 305 | 17, 155 | 11 |
+| | Its mix, 10 s | 90 | 61.6 | 844 | 3,801 | 29, 101 | 8 |
+| | One-coin payments in batches of 64, 10 s | 1,000 | 627 | 1,040 | 5,341 | 38, 154 | 9 |
+
+No answer was wrong, and every audit passed. What gives way now:
+
+1. **A gateway on a slow host** keeps its share of the requests.
+2. **A signer's main thread** was 70% to 78% busy at the peak, while its five computing threads used one core between them. Three signers on a machine cost 18% more for each payment, and were no quicker.
+3. **The first second** had a p99 of 328 to 614 ms, since the bank starts cold.
+4. **Overload in batches.** At a million a second, gateways used as much processor time as signers. The 56 signing cores cleared 564,000, where six machines of 0.5.0 had cleared 990,000 when they were not overloaded. That difference is not traced.
+
+The hosts were 22 AMD EPYC VMs with IFMA. Each of two zones had a sequencer, two stores, three 8-core machines with `signer:5 gateway:2 gateway:2`, one 4-core machine with `signer:3 gateway:2`, and three 8-core generators.
+One more ran SeaweedFS, with `at_risk = "unlimited"`. The runs were `new,9,peak,50000,20,zone-down,--connections=28` and the like, with `--archive`. They took 31 core-hours.
