@@ -129,19 +129,24 @@ Two generators' own hosts lost up to 35%, and that wait counts too.
 | | | 50 | 49.7 | 53 | 225 | 23, 119 | 13 |
 | | Its mix, 10 s | 70 | 69.4 | 105 | 250 | 21, 80 | 8 |
 | | Wallet payments alone, 8 s | 160 | 159.2 | 39 | 123 | 16, 57 | 7 |
-| | One-coin payments in batches of 64, 10 s | 1,000 | 564 | 1,368 | 9,110 | 22, 140 | 5 |
+| | One-coin payments in JSON batches of 64, 10 s | 1,000 | 564 | 1,368 | 9,110 | 22, 140 | 5 |
 | Three, of 2 threads | The peak, 20 s | 50 | 49.7 | 43 | 150 | 21, 67 | 9 |
 | | | 50 | 47.9 | 58 | 430 | 25, 124 | 12 |
 | | | 50 | 49.6 | 37 | 305 | 17, 155 | 11 |
 | | Its mix, 10 s | 90 | 61.6 | 844 | 3,801 | 29, 101 | 8 |
-| | One-coin payments in batches of 64, 10 s | 1,000 | 627 | 1,040 | 5,341 | 38, 154 | 9 |
+| | One-coin payments in JSON batches of 64, 10 s | 1,000 | 627 | 1,040 | 5,341 | 38, 154 | 9 |
 
 No answer was wrong, and every audit passed. What gives way now:
 
 1. **A gateway on a slow host** keeps its share of the requests.
 2. **A signer's main thread** was 70% to 78% busy at the peak, while its five computing threads used one core between them. Three signers on a machine cost 18% more for each payment, and were no quicker.
 3. **The first second** had a p99 of 328 to 614 ms, since the bank starts cold.
-4. **Overload in batches.** At a million a second, gateways used as much processor time as signers. The 56 signing cores cleared 564,000, where six machines of 0.5.0 had cleared 990,000 when they were not overloaded. That difference is not traced.
+4. **Batches in JSON.** Gateways used as much processor time as signers, and the 56 signing cores cleared 564,000 a second. The 990,000 of 0.5.0 were in binary batches, which we did not send here.
 
 The hosts were 22 AMD EPYC VMs with IFMA. Each of two zones had a sequencer, two stores, three 8-core machines with `signer:5 gateway:2 gateway:2`, one 4-core machine with `signer:3 gateway:2`, and three 8-core generators.
 One more ran SeaweedFS, with `at_risk = "unlimited"`. The runs were `new,9,peak,50000,20,zone-down,--connections=28` and the like, with `--archive`. They took 31 core-hours.
+
+### Faults, the storm and binary batches
+
+**The questions.** One machine shows the waits in a zone's failure only at a twentieth of the peak. Does a bank of three whole zones hold no payment for over 500 ms when its leader's zone is killed or frozen at the peak?
+Does the storm still clear in 20 s, now that gateways hold requests? Do six signing machines clear a million a second in binary batches?
