@@ -1,6 +1,6 @@
 # graft-4: a dead store that has no range left still blocks an upgrade or a restore
 
-**Found by** a model that tested a bank of real processes. It is open, and nothing is lost.
+**Found by** a model that tested a bank of real processes. Nothing was lost.
 
 **How it showed.** A store died in each of two zones, and spares took over, so every range had three copies. Each of these was seen once.
 
@@ -9,6 +9,7 @@
 
 **Cause.** A dead store stays a member. `upgrade` allows members that are down in one zone only, and `recover` takes the operator's word only if every node answers.
 
-**A fix** would have `upgrade` pass over stores that have no range. `recover` may be right to ask, since such a store's disk can still know of spends, but should name the remedy.
+**Fix.** `status` calls a node `idle` if it is a store with no range, or a sequencer whose zone votes without it, and `upgrade` passes over those.
+`recover` still asks them, since a store without a range follows the log and can know of later spends. It now says that an empty disk will do.
 
-**No test yet.**
+**Test.** `an_upgrade_does_without_stopped_spares_and_nodes_that_were_healed_away`.

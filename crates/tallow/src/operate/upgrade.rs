@@ -234,11 +234,13 @@ impl<'a> Upgrade<'a> {
         if absent().any(|node| !matches!(node.health, Health::Down | Health::Stopped)) {
             return Ok(false);
         }
-        let down = || absent().filter(|node| node.health == Health::Down);
-        let Some(zone) = report.zones.iter().find(|zone| down().all(|node| node.zone == zone.name)) else {
-            bail!("no node was switched, since that takes two whole zones, and these are down: {names}")
-        };
-        if !zone.survives_loss {
+        let down = || absent().filter(|node| node.health == Health::Down && !node.idle);
+        let zones = Vec::from_iter(report.zones.iter().filter(|zone| down().all(|node| node.zone == zone.name)));
+        ensure!(
+            !zones.is_empty(),
+            "no node was switched, since that takes two whole zones, and these are down: {names}"
+        );
+        if !zones.iter().any(|zone| zone.survives_loss) {
             return Ok(false);
         }
         warn_of_absence(silent);
@@ -268,7 +270,7 @@ impl<'a> Upgrade<'a> {
     }
 
     /// Returns how many nodes run the program. A run that `is_resumed` does not know which were down at the switch, and so
-    /// does without the silent nodes of one zone, and without stopped spares.
+    /// does without the silent nodes of one zone, and without stopped spares and nodes whose work others have taken over.
     fn await_return(&self, is_resumed: bool) -> Result<usize> {
         let (mut wait, mut silence) = (Wait::new("the program to run on", self.patience), Silence::new());
         loop {
@@ -280,9 +282,14 @@ impl<'a> Upgrade<'a> {
                     (!is_up || sight.programs.and_then(|it| it.running) != Some(self.program)).then_some(sight.node.1)
                 });
             let behind = Vec::from_iter(behind);
-            let zones = BTreeSet::from_iter(behind.iter().filter(|node| !node.may_stop()).map(|node| &node.zone));
+            let needed = Vec::from_iter(behind.iter().copied().filter(|node| !node.may_stop()));
+            let are_in_one_zone = || {
+                let nodes = status::look(self.operator).map(|report| report.nodes).unwrap_or_default();
+                let needed = needed.iter().filter(|node| !nodes.iter().any(|it| it.name == node.name && it.idle));
+                BTreeSet::from_iter(needed.map(|node| &node.zone)).len() <= 1
+            };
             let behind = Vec::from_iter(behind.iter().map(|node| node.name.as_str()));
-            if is_resumed && is_long && !behind.is_empty() && behind == silent && zones.len() <= 1 {
+            if is_resumed && is_long && !behind.is_empty() && behind == silent && are_in_one_zone() {
                 warn_of_absence(&silent);
             } else if !behind.is_empty() {
                 wait.pause(&behind)?;

@@ -8,7 +8,7 @@ use std::process::{Command, Stdio};
 use tallow::Process;
 use tallow_wallet::Client;
 
-fn node<'a>(status: &'a Value, name: &str) -> &'a Value {
+pub fn node<'a>(status: &'a Value, name: &str) -> &'a Value {
     let nodes = status["nodes"].as_array().into_iter().flatten();
     nodes.into_iter().find(|node| node["name"] == name).unwrap_or(&Value::Null)
 }
@@ -18,7 +18,7 @@ fn owns_all(bank: &Bank, store: &str) -> bool {
 }
 
 /// Runs a node's own command, as its machine would.
-fn start(bank: &Bank, name: &str) -> Process {
+pub fn start(bank: &Bank, name: &str) -> Process {
     let command = bank.node(name).command;
     Process::spawn(Command::new(&command[0]).args(&command[1..]).stderr(Stdio::null())).unwrap()
 }

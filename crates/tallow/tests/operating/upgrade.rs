@@ -92,12 +92,40 @@ fn a_bank_with_spares_is_upgraded_while_a_zone_is_down() {
     let bank = Bank::start(&["--no-restart", "--sequencers=2"]);
     let (paid, next) = (Paid::new(&bank.client(), bank.issue(1)), release(&bank, "next", 1));
     bank.nodes().iter().filter(|node| node.name.starts_with("c-")).for_each(|node| bank.end(&node.name, Signal::KILL));
-    let has_four = |page: String| page.contains("\ntallow_sequencer_voters 4\n");
-    until("the spares to vote", || page(&bank.node("a-sequencer"), "/metrics").is_some_and(has_four));
+    let has_five = |page: String| page.contains("\ntallow_sequencer_voters 5\n");
+    until("the spares to vote", || page(&bank.node("a-sequencer"), "/metrics").is_some_and(has_five));
     let said = run(TALLOW.as_ref(), &bank, &["upgrade", "--patience=2min", "next"]);
     assert!(said.contains("10 nodes run the new program"), "{said}");
     paid.still_stands(&bank.gateways()[..2]);
     run(&next, &bank, &["issue", "1"]);
+}
+
+/// graft-4
+#[test]
+fn an_upgrade_does_without_stopped_spares_and_nodes_that_were_healed_away() {
+    let bank = Bank::start(&["--no-restart", "--sequencers=2", "--spare-stores=1", "--heal-after=2s"]);
+    let spares = crate::changes::machine("peak", "c", &["signer", "gateway"]);
+    bank.edit_plan(|plan| plan + &spares.replace("role =", "spare = true, role ="));
+    bank.apply();
+    let (paid, next) = (Paid::new(&bank.client(), bank.issue(1)), release(&bank, "next", 1));
+    let healed = ["a-store", "b-store", "b-sequencer", "c-sequencer-2"];
+    healed.iter().chain(&["peak-signer", "peak-gateway"]).for_each(|node| bank.end(node, Signal::KILL));
+    until("the bank to heal", || {
+        let status = bank.status();
+        let is_idle = |name| crate::healing::node(&status, name)["idle"] == true;
+        healed.into_iter().all(is_idle)
+    });
+    for program in [TALLOW.as_ref(), next.as_path()] {
+        let said = run(program, &bank, &["upgrade", "--patience=2min", "next"]);
+        assert!(said.contains("14 nodes run the new program"), "{said}");
+    }
+    let _running = ["peak-signer", "peak-gateway"].map(|name| crate::healing::start(&bank, name));
+    until("the spares to follow", || {
+        let status = bank.status();
+        let program = |name| crate::healing::node(&status, name)["program"].clone();
+        [program("peak-signer"), program("peak-gateway")] == [program("a-signer"), program("a-signer")]
+    });
+    paid.still_stands(&bank.gateways()[..3]);
 }
 
 /// switch-1: its callers hung up, it took them for gone, and its new program could not finish their requests.

@@ -174,9 +174,9 @@ impl Look<'_> {
     }
 
     fn node(&self, member: &Member) -> NodeStatus {
+        let idle = self.is_idle(member);
         let (health, position, detail) = self.examine(member).unwrap_or_else(|| {
-            let is_idle = member.role == Role::Store && self.view.placement.followed_by(member.id).is_empty();
-            (Health::Down, None, if is_idle { "has no range" } else { "" }.into())
+            (Health::Down, None, if idle && member.role == Role::Store { "has no range" } else { "" }.into())
         });
         NodeStatus {
             id: member.id.0,
@@ -186,6 +186,7 @@ impl Look<'_> {
             address: member.address.clone(),
             health: if health == Health::Down && self.may_stop(member) { Health::Stopped } else { health },
             spare: self.spares.contains(&member.name),
+            idle,
             lag: position.map(|position| match self.lead_of(member.id) {
                 Some(lead) => 0i64.saturating_sub_unsigned(lead),
                 None => 0i64.saturating_add_unsigned(self.position.saturating_sub(position)),
@@ -193,6 +194,16 @@ impl Look<'_> {
             detail,
             version: None,
             program: None,
+        }
+    }
+
+    fn is_idle(&self, member: &Member) -> bool {
+        let replicas = self.bank.elected().map(|(_, leader)| &leader.replicas[..]).unwrap_or_default();
+        let voters = || replicas.iter().filter(|it| it.voter).filter_map(|it| self.view.member(it.node));
+        match member.role {
+            Role::Store => self.view.placement.followed_by(member.id).is_empty(),
+            Role::Sequencer => voters().any(|it| it.zone == member.zone) && voters().all(|it| it.id != member.id),
+            _ => false,
         }
     }
 

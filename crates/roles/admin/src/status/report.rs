@@ -134,6 +134,8 @@ pub struct NodeStatus {
     pub health: Health,
     /// Whether the plan has it as a spare.
     pub spare: bool,
+    /// Whether others of its zone do its work: it is a store with no range, or a sequencer whose zone votes without it.
+    pub idle: bool,
     /// How many entries it is behind, if it follows the log. It is negative for a store that is ahead of the log.
     pub lag: Option<i64>,
     /// More about it, for people.

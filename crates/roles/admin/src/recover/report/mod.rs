@@ -153,7 +153,10 @@ impl RecoveryReport {
             Doubt::Abandoned => {
                 "a recovery was interrupted, and two logs can no longer show that they were current".into()
             }
-            Doubt::Silence => "a node that is not answering may know of later spends".into(),
+            Doubt::Silence => {
+                "a node that is not answering may know of later spends (start it, on an empty disk if its own is lost)"
+                    .into()
+            }
             Doubt::Uncounted => "the books do not count all of the records that are kept".into(),
             Doubt::Unreadable => {
                 "copies are damaged, and no count has shown that they have every record between them".into()
