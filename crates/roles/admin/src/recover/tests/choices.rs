@@ -74,7 +74,8 @@ fn a_sequencer_without_a_vote_does_not_stand_in_for_a_voter_that_is_not_fenced()
 
     let report = &mut bank.log_of(1).report;
     (report.voters, report.voters_since) = ([1, 2].map(NodeId).into(), 9);
-    assert!(bank.plan().is_ok(), "one of two voters is enough");
+    assert!(matches!(bank.plan(), Err(Blocker::Quorum(_))), "nodes 2 and 3 may have recovered in just this way");
+    assert_eq!(bank.plan_for(&roster).unwrap().exposure(), Exposure::Nothing, "one of two voters is enough");
     bank.log_of(1).report.is_proven = false;
     assert!(matches!(bank.plan(), Err(Blocker::Quorum(_))), "an old disk cannot know that there are only two");
 }
