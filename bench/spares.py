@@ -3,9 +3,11 @@
 
     python3 bench/spares.py target/release/tallow                   # two sequencers in each zone
     python3 bench/spares.py target/release/tallow --sequencers 1    # only the calm figures, to compare
+    python3 bench/spares.py target/release/tallow --peak            # at half of the ceiling, on 24 cores or more
 
-It runs the bank and the loads of lead.py. It kills the leader's zone, and 5 s later the next leader dies, reboots or
-comes back empty. At last a leader is lost for good. A zone that is killed is left out of that try's figures.
+It runs the bank and the loads of lead.py, with disks in $TMPDIR. It kills the leader's zone, and 5 s later the next
+leader dies, reboots or comes back empty. At last a leader is lost for good. A zone that is killed is left out of that
+try's figures.
 It exits with 1 if an answer is wrong, a payment fails or waits over 1 s, or the voters take over 5 s to change.
 """
 
@@ -18,7 +20,7 @@ import time
 import urllib.request
 from typing import Any
 
-from lead import ZONES, Bank, Loads
+from lead import ZONES, Bank, Loads, ceiling
 from slow_bank import sleep_until
 
 CALM_SECONDS, GAP_SECONDS, TRY_SECONDS, WAIT_MAX_MS = 8, 5, 12, 1000
@@ -39,11 +41,11 @@ def power_off(bank: Bank, names: list[str]) -> None:
 
 
 def healing_time(bank: Bank) -> float:
-    """Waits until every voter is a sequencer that runs."""
+    """Waits until the voters that run could lose one more and still be a majority."""
     start, running = time.monotonic(), bank.sequencers()
     while time.monotonic() < start + GAP_SECONDS:
         voting = sum(metric(bank, name, "sequencer_votes") for name in running)
-        if all(metric(bank, name, "sequencer_voters") == voting for name in running):
+        if all(2 * (voting - 1) > metric(bank, name, "sequencer_voters") for name in running):
             break
         time.sleep(0.05)
     return time.monotonic() - start
@@ -79,10 +81,14 @@ def main() -> int:
     parser.add_argument("--rate", type=int, default=3000, help="wallet-shaped payments a second")
     parser.add_argument("--calm", action="store_true", help="strike nothing")
     parser.add_argument("--port", type=int, default=21_000, help="the first of 200")
-    args = parser.parse_args(namespace=argparse.Namespace(peak=False))
+    parser.add_argument("--peak", action="store_true", help="find the ceiling, from --rate up, and offer half of it")
+    args = parser.parse_args()
     fates = [] if args.calm or args.sequencers == 1 else FATES
     with contextlib.ExitStack() as stack:
         bank = Bank(args, 0, stack, args.sequencers)
+        if args.peak:
+            args.rate = ceiling(bank, args.rate) / 2
+            print(f"Half of the ceiling is {args.rate:.0f} payments a second.")
         loads = Loads(bank, args.rate, CALM_SECONDS + TRY_SECONDS * len(fates))
         leader, sent = bank.leader(), []
         for second in (2, CALM_SECONDS - 1):

@@ -20,13 +20,15 @@ So the voters have to change between the two failures, and a bank of six can sur
 |---|---|--:|--:|---|
 | Three zones | 1+1+1 | 2 | 1 | A zone |
 | Three zones | 2+2+2 | 4 | 2 | A zone, or any two machines |
+| Two zones | 2+2, and the silent zone's one | 3 | 2 | Any machine, or any zone once the silent one is back |
 | Two zones | 2+2 | 3 | 2 | Any machine |
 | Two zones | 2+1 | 2 | **2** | Not allowed: one zone could commit alone |
 | Two zones | 1+1 | 2 | 1 | A restart on any disk |
 
 A joint membership needs a majority of both lists, so it spans two zones if either does.
 
-**The change has a price that no design avoids.** Once A and B commit without C, C cannot stand in for B, by the same argument. A bank without spares pays that after a minute, and one with spares after 2 s.
+We first wrote here that the change has a price that no design avoids: once A and B commit without C, C cannot stand in for B. That was wrong, and [five voters](#five-voters) avoid it.
+The two designs below were compared when both still went to 2+2 after 2 s.
 
 ## Two designs
 
@@ -67,9 +69,7 @@ The leader has one rule, in `voters.rs`: it works out the voters that the workin
 
 **Learners left the log.** A learner has no part in safety, so the leader now takes every listed sequencer without a vote for one. No format changed, and the contest for the one learner's place, which once ran for ever, cannot happen.
 
-**The rule for rejoining did not change.** "All of the voters but one are proven" holds for four voters too, and after a zone and one machine the three others are. Two would do for four voters, but not for the five nodes of a joint membership, and a report does not say which it is.
-
-**The wait is 2 s.** It leaves room for an election within the 5 s that we allow, and outlasts the longest election time-out. A needless swap within a zone costs two entries. A needless move to 2+2 costs the price above until the zone is back.
+**The wait is 2 s.** It leaves room for an election within the 5 s that we allow, and outlasts the longest election time-out. A needless swap within a zone costs two entries. A needless move to five voters costs far zones a second round trip until the zone is back.
 
 These had quietly assumed that a zone has one sequencer:
 
@@ -77,16 +77,35 @@ These had quietly assumed that a zone has one sequencer:
 |---|---|---|
 | `/ready` | A zone that had just returned was ready before it voted, so a rolling restart could stop the next zone too soon. | A sequencer is ready only while its zone has a vote. |
 | `recover`'s proof | It counted all voters but one, so with 2+2 and one zone left it would have called a loss unknown. | The voters that are missing must be in one zone. |
-| `recover`'s quorum | With a proof, it did without silent sequencers in two zones. One run could then make voters of A1 and C1, and a second of A2 and B1, and neither would meet the other. We found this by reasoning, and no simulated run has shown it. | With spares, it needs every sequencer of two zones. A bank with one extra sequencer keeps the old rule, as a replacement always has. |
+| `recover`'s quorum | With a proof, it did without silent sequencers in two zones. One run could then make voters of A1 and C1, and a second of A2 and B1, and neither would meet the other. We found this by reasoning, and no simulated run has shown it. | With spares, it needs every sequencer of two zones. With one extra sequencer it does so while the voters are a pair, since only then can both halves have a proof. A test had asserted that very case to be allowed. |
 | "History lost" | A commit that only a spare held counted as in reach, though a spare cannot be elected. | Only voters count, so `status` sends the operator to `recover`, which reads the spare. |
 | Rival generations | A sequencer took any peer for a sign that it was not alone. | The peer must be in another zone. |
 | A signer's local follower | It was the zone's first sequencer, which may now be the spare. | Each sequencer says whether it is a spare. |
 | The hold | A spare that restarted out of the voters' reach said that the bank was held. The random test of the group found it. | It says whom it waits for. |
 
+## Five voters
+
+A tester cut the leader's links to one zone and then killed the leader's zone. [That stopped a bank with spares](bugs/relay-2-a-leaders-bad-link-costs-a-zone-its-vote.md), and not one without.
+
+| Option | Why not, or why |
+|---|---|
+| Ask the other voters whom they hear, and hand over to one that hears all | It adds a rule and a message. A zone that was really away for 3 s still could not stand in, so spares would still weaken the bank. |
+| Wait longer before going to 2+2 | It gives up the second failure at 5 s. |
+| **Add the spares' votes, and take none away: 2+2+1** | Three of five span two zones. The four that work can lose one, and any two zones are a majority. The silent zone loses its vote after the same minute as without spares. |
+
+The first proof showed only that {A1, A2, B1} and {B2, C1, C2} cannot both be quorums. We had read it as forbidding {B1, B2, C1} too, which meets every quorum of A and B.
+
+**The rule for rejoining became the general one.** It said "all of the voters but one are proven", which a rebooted node cannot meet while the fifth voter is away. It now says that every majority has a proven voter, or
+two that have reported, and a report gives the size of a majority. Nothing changes for three voters or two. Of four, one may now reboot while another is dead, which used to stop the bank.
+
+During a change the smaller majority counts. The larger looks right, since a joint membership needs both, but a leader commits by the old list until it has applied the change. The model finds two histories with the larger.
+
+The change turned up one more fault, by reading. A spare hears only the leader, so one that was elected took every other voter to have been silent since its own start, and would have ended the minute at once. Its count now begins with its vote.
+
 ## Evidence
 
-**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 4, 4 to 3, 4 to 2, and a swap with a power cut are safe in all of their 108 million states.
-It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if two proven voters are enough, or if a change skips the joint list.
+**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 5, 5 to 3, 5 to 4, 4 to 3, 4 to 2, and a power cut during a swap or among five are safe in all of their states.
+It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if it hears one voter too few or goes by the larger majority, or if a change skips the joint list.
 We expected it also to break if a node ignored lists that are not yet committed, and for a swap it does not. The code keeps that rule.
 Our first worlds let the leader change back and forth and append at any time, and ran out of memory.
 
@@ -106,5 +125,6 @@ Both seeds pass now, though the changes may also have moved their schedules. The
 ## What is left
 
 - Nothing was measured near the ceiling, on real disks, or between machines. The faults above were kills, which close connections. A silent loss adds an election time-out, and only simulated runs had those.
-- With four voters of which one is dead, a reboot of another stops the bank until the dead one is back, unless a minute has passed and the voters are a pair. Recovery's rule, that the missing voters be in one zone, would cover some of those cases.
-- After a power cut every voter must return, even if its spare does.
+- In the first minute without a zone, with one of the four dead, a reboot of another stops the bank until one of the absent is back.
+- A link that stays bad for over a minute still costs a zone its vote, with spares or without. The leader could hand over to a voter that hears all three zones.
+- After a power cut all three voters must return, even if a spare does.

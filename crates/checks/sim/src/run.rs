@@ -110,7 +110,7 @@ impl<S: Scenario> Run<S> {
 
         // If the other zones can do without the outcast already, it is gone before the heal reaches it.
         self.nemesis.heal(&mut self.world);
-        if let Some(zone) = self.nemesis.choose_outcast(&mut self.world) {
+        if let Some(zone) = self.spoil_link()?.or_else(|| self.nemesis.choose_outcast(&mut self.world)) {
             let healed_at = self.world.now();
             self.until(PATIENCE, |run| {
                 (!run.nemesis.can_spare(&zone, &run.world)).then(|| format!("a node outside {zone} has not recovered"))
@@ -153,7 +153,26 @@ impl<S: Scenario> Run<S> {
         self.world.violation.take().map_or_else(|| self.world.observer.check_unjudged(), Err)
     }
 
-    /// With a zone lost, the voters must become four, and payments must clear without any one of them and without an operator.
+    /// Leaves the leader with a bad link to one zone for longer than spares wait. That zone must keep a vote, since the
+    /// leader's own zone, which this returns, is lost next (relay-2).
+    fn spoil_link(&mut self) -> Result<Option<String>, Violation> {
+        if !self.world.setup.has_bad_link || self.world.setup.disaster.is_some() {
+            return Ok(None);
+        }
+        let mut wait = |time| {
+            let until = self.world.now() + time;
+            self.until(Duration::MAX, |run| (run.world.now() < until).then(String::new))
+        };
+        wait(Duration::from_secs(1))?;
+        let until = self.world.now() + Duration::from_secs(3);
+        let Some(zone) = self.nemesis.spoil_leaders_link(until, &mut self.world) else { return Ok(None) };
+        self.until(Duration::MAX, |run| (run.world.now() < until).then(String::new))?;
+        let voters = self.world.log().settled_voters().unwrap_or_default();
+        require!(!matches!(voters.len(), 2 | 4), Stuck, "a bad link has left only the voters {voters:?}");
+        Ok(Some(zone))
+    }
+
+    /// With a zone lost, four voters must be left, and payments must clear without any one of them and without an operator.
     fn lose_one_more(&mut self) -> Result<(), Violation> {
         let is_busy = |run: &Self| run.nemesis.operator.is_changing_nodes();
         self.until(PATIENCE, |run| {

@@ -37,6 +37,8 @@ pub struct Setup {
     pub heal_after: Option<Duration>,
     /// How many spare sequencers each zone starts with.
     pub spares: [usize; 3],
+    /// Whether the leader cannot reach one zone's sequencers for some seconds, just before its own zone is lost.
+    pub has_bad_link: bool,
     /// The links between nodes while faults are on.
     pub inside: Weather,
     /// How far apart the zones are. Clients are near every gateway.
@@ -138,6 +140,7 @@ impl Setup {
             has_gentle_terms: false,
             stores_per_zone: random.pick(&[1, 1, 2]),
             spares: [0; 3],
+            has_bad_link: false,
             inside: Weather::draw(random, 6),
             outside: Weather::draw(random, 20),
             hint_percent: random.pick(&[0, 50, 100, 100]),
@@ -186,7 +189,8 @@ impl Setup {
     /// The same bank with spare sequencers: most often one in each zone.
     pub fn with_spares(self) -> Self {
         let choices = [[1, 1, 1], [1, 1, 1], [1, 1, 1], [1, 1, 1], [2, 1, 1], [1, 1, 0]];
-        Self { spares: Rng::with_seed(self.seed.rotate_left(16)).pick(&choices), ..self }
+        let mut random = Rng::with_seed(self.seed.rotate_left(16));
+        Self { spares: random.pick(&choices), has_bad_link: random.percent(25), ..self }
     }
 
     pub(crate) fn has_spares(&self) -> bool {

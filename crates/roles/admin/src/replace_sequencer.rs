@@ -82,11 +82,11 @@ impl Procedure for ReplaceSequencer {
     }
 }
 
-/// Whether both are among the four voters of two zones. Neither may leave then, or the other zone would hold a majority.
+/// Whether both vote because a third zone is silent. Neither may leave then, or the other zone would hold a majority.
 fn both_vote_for_a_lost_zone(pair: [NodeId; 2], replicas: &[Replica], view: &View) -> bool {
     let voters = Vec::from_iter(replicas.iter().filter(|it| it.voter).map(|it| it.node));
     let zones = BTreeSet::from_iter(voters.iter().filter_map(|&voter| Some(&view.member(voter)?.zone)));
-    voters.len() == 4 && zones.len() == 2 && pair.iter().all(|node| voters.contains(node))
+    voters.len() == zones.len() + 2 && pair.iter().all(|node| voters.contains(node))
 }
 
 #[cfg(test)]

@@ -6,11 +6,12 @@
 //! | Working sequencers | Voters | The bank then survives |
 //! |---|---|---|
 //! | In three zones | One in each | Any zone |
-//! | Two in each of two zones | Those four | Any one of them |
-//! | Otherwise, in two zones | One in each | A restart of either on any disk, since every commit is on both |
+//! | Two in each of two zones | Those four, and the silent zone's voter | Any one of the four, or any zone once the silent one is back |
+//! | The same, after a long silence | Those four | Any one of them, or a restart of a whole zone on any disks |
+//! | Otherwise, after a long silence | One in each of two zones | A restart of either on any disk, since every commit is on both |
 //!
-//! A zone that has lost its vote cannot stand in for another until it has been given it back. So the leader goes to a
-//! pair, which spares no machine, only after a long silence.
+//! A zone that has lost its vote cannot stand in for another until it has been given it back. So a zone loses its last
+//! vote only after a long silence, with spares or without. Until then, spares only add votes (relay-2).
 //!
 //! Every change goes through a joint membership, and a spare gets a vote only once it has rejoined and caught up.
 
@@ -90,32 +91,39 @@ fn better_voters(config: &Config, view: &View, group: &Group, cx: &Context) -> O
     // Voters keep their votes, the leader first. Of two spares, the newer may be replacing the older.
     working.sort_by_key(|&node| Reverse((node == group.id(), current.contains(&node), node)));
 
-    let voters = choose(working.into_iter().filter_map(|node| Some((&*view.member(node)?.zone, node))))?;
-    let is_due =
-        voters.len() > 2 || silent.iter().all(|&voter| group.is_silent_for(voter, config.demote_after, cx.now));
+    let mut awaited = silent;
+    awaited.retain(|&voter| !group.is_silent_for(voter, config.demote_after, cx.now));
+
+    let placed = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().filter_map(|&it| Some((&*view.member(it)?.zone, it))));
+    let voters = choose(&placed(&working), &placed(&awaited))?;
     let is_change = voters.len() != current.len() || voters.iter().any(|voter| !current.contains(voter));
     // A joint membership that needs an absent node could be neither finished nor undone.
-    (is_change && is_due && voters.iter().all(|&voter| group.is_in_contact(voter))).then_some(voters)
+    let is_fit = |voter: &NodeId| *voter == group.id() || awaited.contains(voter) || has_caught_up(*voter, group);
+    (is_change && voters.iter().all(is_fit)).then_some(voters)
 }
 
-/// Chooses voters among the working sequencers, which come with their zones and the most preferred first.
-fn choose<'a>(working: impl Iterator<Item = (&'a str, NodeId)>) -> Option<Vec<NodeId>> {
+/// Chooses voters among sequencers, which come with their zones. The `working` ones come with the most preferred first.
+/// The `awaited` ones are voters that have not been silent for long.
+fn choose(working: &[(&str, NodeId)], awaited: &[(&str, NodeId)]) -> Option<Vec<NodeId>> {
     let mut by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    working.for_each(|(zone, node)| by_zone.entry(zone).or_default().push(node));
+    working.iter().for_each(|&(zone, node)| by_zone.entry(zone).or_default().push(node));
     let each = match by_zone.len() {
         membership::ZONES => 1,
-        2 => by_zone.values().map(Vec::len).fold(2, usize::min),
+        2 if by_zone.values().all(|nodes| nodes.len() >= 2) => 2,
+        2 if awaited.is_empty() => 1,
         _ => return None,
     };
-    let mut voters = Vec::from_iter(by_zone.into_values().flat_map(|nodes| nodes.into_iter().take(each)));
+    let of_silent_zone = awaited.iter().find(|(zone, _)| !by_zone.contains_key(zone)).map(|&(_, node)| node);
+    let chosen = by_zone.into_values().flat_map(|nodes| nodes.into_iter().take(each));
+    let mut voters = Vec::from_iter(chosen.chain(of_silent_zone));
     voters.sort_unstable();
     Some(voters)
 }
 
 /// A sequencer acknowledges entries only after it has rejoined, and the leader forgets them whenever it starts again.
-fn has_caught_up(spare: NodeId, group: &Group) -> bool {
+fn has_caught_up(node: NodeId, group: &Group) -> bool {
     let needed = group.state().membership_since.max(group.state().position().saturating_sub(SPARE_LAG_MAX));
-    group.matched(spare).is_some_and(|matched| matched >= needed) && group.is_in_contact(spare)
+    group.matched(node).is_some_and(|matched| matched >= needed) && group.is_in_contact(node)
 }
 
 #[cfg(test)]
@@ -125,15 +133,20 @@ mod tests {
     #[test]
     fn no_zone_ever_holds_a_majority_and_two_whole_zones_always_spare_a_machine() {
         let zone = |node: NodeId| ["a", "b", "c"][node.0 as usize % 3];
-        for working in 0..1 << 9 {
-            let working = Vec::from_iter((0..9).filter(|node| working >> node & 1 == 1).map(NodeId));
+        let nodes = |set: u32| Vec::from_iter((0..9).filter(|node| set >> node & 1 == 1).map(NodeId));
+        let placed = |nodes: &[NodeId]| Vec::from_iter(nodes.iter().map(|&node| (zone(node), node)));
+        let sets = (0..1 << 9).flat_map(|working| (0..1 << 9).map(move |awaited| (working, awaited)));
+        for (working, awaited) in sets.filter(|(working, awaited)| working & awaited == 0) {
+            let (working, awaited) = (nodes(working), nodes(awaited));
             let count = |nodes: &[NodeId]| ["a", "b", "c"].map(|of| nodes.iter().filter(|it| zone(**it) == of).count());
             let zones_with = |least| count(&working).into_iter().filter(|&count| count >= least).count();
-            let Some(voters) = choose(working.iter().map(|&node| (zone(node), node))) else {
-                assert!(zones_with(1) < 2);
+            let Some(voters) = choose(&placed(&working), &placed(&awaited)) else {
+                assert!(zones_with(1) < 2 || zones_with(2) < 2 && !awaited.is_empty());
                 continue;
             };
             assert!(count(&voters).into_iter().all(|count| 2 * count <= voters.len()), "{voters:?}");
+            let keeps_vote = |node: &NodeId| voters.iter().any(|voter| zone(*voter) == zone(*node));
+            assert!(awaited.iter().all(keeps_vote), "{voters:?} leave out a zone of {awaited:?}");
             assert_eq!(voters.len() > 2, zones_with(1) == 3 || zones_with(2) == 2, "{voters:?} of {working:?}");
         }
     }

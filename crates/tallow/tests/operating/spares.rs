@@ -51,7 +51,7 @@ fn with_at_risk_a_power_cut_needs_no_operator_even_while_a_zone_is_down() {
     rig.await_health();
 
     rig.power_off("c");
-    ["a-sequencer", "b-sequencer"].into_iter().for_each(|name| await_voters(&rig, name, 4.0));
+    ["a-sequencer", "b-sequencer"].into_iter().for_each(|name| await_voters(&rig, name, 5.0));
     // Its commit shows that the change has ended, and the next that all four know so.
     rig.issue(1);
     rig.issue(1);
@@ -61,16 +61,15 @@ fn with_at_risk_a_power_cut_needs_no_operator_even_while_a_zone_is_down() {
     paid.still_stands(&rig.gateways()[..2]);
 }
 
-/// The price of moving the votes. Every commit of the four is in both of their zones, so either is proof.
+/// relay-2
 #[test]
-fn a_zone_that_lost_its_vote_stands_in_for_another_after_a_recovery_that_loses_nothing() {
+fn a_zone_that_was_away_stands_in_for_another_with_no_operator() {
     let mut rig = Rig::take_over(Bank::start(FLAGS));
     rig.end("c", rustix::process::Signal::KILL);
-    await_voters(&rig, "a-sequencer", 4.0);
+    await_voters(&rig, "a-sequencer", 5.0);
     let (paid, coins) = (Paid::new(&rig.client(), rig.issue(1)), rig.issue(2));
     rig.power_off("b");
     rig.start("c");
-    rig.run(&["recover"]);
     assert_eq!(verdict(&rig.client(), &coins, PATIENCE), Some(200));
     rig.start("b");
     rig.await_health();

@@ -285,16 +285,33 @@ impl Nemesis {
         world.setup.has_spares() && left.iter().all(has_two)
     }
 
-    /// The voters, once four outside the lost zone have settled and none of them is recovering.
+    /// The four voters outside the lost zone, once they have settled and none of them is recovering.
     pub fn four_voters(&self, world: &World) -> Option<Vec<NodeId>> {
         let is_left = |id: &NodeId| Some(&world.nodes[id].member.zone) != self.outcast.as_ref();
         // A change takes effect at each node when it hears of the commit.
-        let knows = |id: &NodeId| {
-            world.observer.voters.report(*id).is_some_and(|it| it.voters.len() == 4 && it.voters.iter().all(is_left))
-        };
-        let is_fit = |id: &NodeId| is_left(id) && knows(id) && world.observer.is_whole(*id) && world.is_ready(*id);
-        let voters = world.log().settled_voters().filter(|voters| voters.len() == 4 && voters.iter().all(is_fit))?;
-        (!self.operator.is_changing_nodes() && self.rescuer.unfinished().is_none()).then(|| voters.into())
+        let voters = world.log().settled_voters()?;
+        let knows =
+            |id: &NodeId| world.observer.voters.report(*id).is_some_and(|it| it.voters == voters && it.majority == 3);
+        let is_fit = |id: &NodeId| knows(id) && world.observer.is_whole(*id) && world.is_ready(*id);
+        let left = Vec::from_iter(voters.iter().copied().filter(is_left));
+        let is_calm = !self.operator.is_changing_nodes() && self.rescuer.unfinished().is_none();
+        (is_calm && left.len() == 4 && left.iter().all(is_fit)).then_some(left)
+    }
+
+    /// Cuts the leader off from the sequencers of one other zone, if the bank could do without the leader's zone.
+    /// Returns the leader's zone.
+    pub fn spoil_leaders_link(&mut self, until: Duration, world: &mut World) -> Option<String> {
+        let leader = world.nodes[&world.observer.leader()?].member.clone();
+        let (far, is_calm) = (any_zone(world), !self.operator.is_changing_nodes());
+        let is_fit = |id: &NodeId| world.observer.is_whole(*id) && world.is_ready(*id);
+        let is_whole = world.log().settled_voters().is_some_and(|it| it.len() == 3 && it.iter().all(is_fit));
+        if far == leader.zone || !is_calm || !is_whole || !self.can_spare(&leader.zone, world) {
+            return None;
+        }
+        world.coverage.hit("run: the leader's link to a zone is bad");
+        let unreached = world.ids(|member| member.role == Role::Sequencer && member.zone == far);
+        strike::cut_both_ways(vec![leader.id], unreached, until, world);
+        Some(leader.zone)
     }
 
     /// One of these dies until the next [`Nemesis::heal`], reboots, or comes back with an empty disk.

@@ -130,7 +130,8 @@ impl World {
         let since = reports.iter().map(|(_, it)| (it.lineage.generation, it.voters_since)).max().unwrap_or_default();
         let is_lost = |voter: &NodeId| Some(&*self.nodes[voter].member.zone) == outcast;
         self.log().membership_set_at(since.1).is_some_and(|membership| {
-            [&membership.voters, &membership.outgoing].iter().any(|list| list.len() != 3 && list.iter().any(is_lost))
+            let mut lists = [&membership.voters, &membership.outgoing].into_iter();
+            lists.any(|list| matches!(list.len(), 2 | 4) && list.iter().any(is_lost))
         })
     }
 

@@ -79,7 +79,7 @@ impl World {
             config.recent_bytes = self.random.pick(&[64, 512, 8 << 10]);
             config.uncommitted_bytes_max = self.random.pick(&[256, 4 << 10, 1 << 20]);
         }
-        if !self.setup.is_timed && self.random.percent(50) {
+        if !self.setup.is_timed && !self.setup.has_bad_link && self.random.percent(50) {
             // No fault lasts the minute that a real bank waits.
             config.demote_after = self.random.millis(200, 2000);
         }

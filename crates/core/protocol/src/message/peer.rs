@@ -117,6 +117,8 @@ pub struct Report {
     pub voters_since: Position,
     /// Everyone who votes as of that change, or of a later one in its log.
     pub voters: Vec<NodeId>,
+    /// The fewest of those voters that can commit an entry, under any of those changes.
+    pub majority: u32,
 }
 
 /// A Raft message.

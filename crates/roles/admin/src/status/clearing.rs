@@ -39,17 +39,22 @@ impl Look<'_> {
         Some(format!("{reason} (start any node that is down, or run `tallow recover`)"))
     }
 
-    /// Says so if the bank has only two voters and one of them is silent, since the third sequencer cannot stand in.
+    /// Says so if only two zones vote and half of their voters are silent, since the third zone cannot stand in.
     fn missing_voter(&self) -> Option<String> {
         let statuses = self.view.members_with(Role::Sequencer).filter_map(|member| self.bank.sequencer(member.id));
         let newest = statuses.max_by_key(|status| (status.ledger.view.generation, status.committed))?;
         let voters: Vec<NodeId> = newest.replicas.iter().filter(|it| it.voter).map(|it| it.node).collect();
-        let silent =
-            voters.iter().find(|&&voter| self.bank.sequencer(voter).is_none()).filter(|_| voters.len() == 2)?;
-        let name = self.bank.name(*silent);
-        Some(format!(
-            "{name} is one of only two voters, since the third was demoted (start it, or run `tallow recover`)"
-        ))
+        let silent = voters.iter().filter(|&&voter| self.bank.sequencer(voter).is_none());
+        match (&Vec::from_iter(silent.map(|&voter| self.bank.name(voter)))[..], voters.len()) {
+            ([name, ..], 2) => Some(format!(
+                "{name} is one of only two voters, since the third was demoted (start it, or run `tallow recover`)"
+            )),
+            ([one, other], 4) => Some(format!(
+                "{one} and {other} are two of four voters, since the third zone lost its vote (start them, or run \
+                 `tallow recover`)"
+            )),
+            _ => None,
+        }
     }
 
     pub(super) fn zone(&self, lost: &str) -> ZoneStatus {

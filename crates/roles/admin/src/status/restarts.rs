@@ -1,6 +1,6 @@
 //! Works out which restarts of sequencers would stop payments now.
 //!
-//! A starting sequencer rejoins at once if every other voter can vouch for the log. Otherwise it must rule out an old
+//! A starting sequencer rejoins at once if every majority has another voter that can vouch for the log. Otherwise it must rule out an old
 //! disk by its marker, by the other voters' reports and by a roll call of stores and signers.
 
 use super::Look;
@@ -18,7 +18,11 @@ impl Look<'_> {
             self.bank.sequencer(*node).is_some_and(|it| matches!(it.standing, Standing::Leader | Standing::Follower))
         };
         let voters = leader.replicas.iter().filter(|replica| replica.voter).map(|replica| replica.node);
-        let (working, absent): (Vec<_>, Vec<_>) = voters.partition(votes);
+        let (working, mut absent): (Vec<_>, Vec<_>) = voters.partition(votes);
+        // The absent voters matter only if they and the one that restarts could have been a majority.
+        if absent.len() < (working.len() + absent.len()) / 2 {
+            absent.clear();
+        }
         let is_short = |range: &Range| range.replicas.iter().filter_map(|&store| self.bank.store(store)).count() < 2;
         let lacks_stores = self.view.placement.ranges.iter().any(is_short);
         let stores = self.view.members_with(Role::Store).filter(|it| self.bank.store(it.id).is_none());

@@ -135,6 +135,9 @@ impl Group {
         if self.is_elected() {
             return self.run_leader_timers(cx);
         }
+        if !self.node.is_voter() {
+            self.contacts.note_spare(self.clock.awake());
+        }
         self.ping(cx);
         let is_due = self.election.take_due(self.election_time(cx.now), self.clock.awake(), &mut cx.random);
         // While our own vote is still being synced, the election that it belongs to has not had its chance.

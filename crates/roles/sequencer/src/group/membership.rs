@@ -19,6 +19,14 @@ pub(crate) fn is_voter(membership: &Membership, node: NodeId) -> bool {
     membership.voters.contains(&node) || membership.outgoing.contains(&node)
 }
 
+/// The fewest votes that make a majority of either of its lists.
+///
+/// A joint membership needs both majorities. But a leader commits by the outgoing list alone until it has applied that entry.
+pub(crate) fn least_majority(membership: &Membership) -> u32 {
+    let lists = [&membership.voters, &membership.outgoing].into_iter().filter(|voters| !voters.is_empty());
+    lists.map(|voters| voters.len() as u32 / 2 + 1).min().expect("there is always a voter")
+}
+
 /// Everyone who is sent the log.
 pub(crate) fn replicas(membership: &Membership, view: &View) -> BTreeSet<NodeId> {
     voters(membership).into_iter().chain(view.members_with(Role::Sequencer).map(|member| member.id)).collect()

@@ -53,10 +53,20 @@ fn a_spare_follows_the_log_and_completes_no_majority() {
 
 #[test]
 fn five_seconds_after_a_zone_any_one_machine_may_die_reboot_or_come_back_empty() {
+    any_one_machine_may_go(false);
+}
+
+#[test]
+fn so_it_may_after_a_minute_when_the_zone_has_lost_its_vote() {
+    any_one_machine_may_go(true);
+}
+
+fn any_one_machine_may_go(is_late: bool) {
     for (victim, fate) in (0..4).flat_map(|victim| (0..3).map(move |fate| (victim, fate))) {
         let (mut rig, lost) = without_a_zone(10 * victim as u64 + fate);
         let four = sorted(VOTERS.into_iter().filter(|&voter| voter != lost).flat_map(zone));
-        assert_eq!(voters(&mut rig), four);
+        rig.run(ms(if is_late { 60_000 } else { 0 }));
+        assert_eq!(voters(&mut rig), sorted(four.iter().copied().chain((!is_late).then_some(lost))));
         rig.commit(1..2);
         let (victim, start) = (four[victim], rig.now);
         rig.cut_power(victim);
@@ -71,6 +81,50 @@ fn five_seconds_after_a_zone_any_one_machine_may_die_reboot_or_come_back_empty()
         rig.settle();
         four.iter().filter(|&&id| fate > 0 || id != victim).for_each(|&id| assert_eq!(rig.keys(id), keys_of(0..3)));
     }
+}
+
+/// relay-2
+#[test]
+fn a_zone_that_the_leader_cannot_reach_stands_in_for_the_leaders_own() {
+    let mut rig = with_spares(11);
+    let [leader, _, far] = rig.roles();
+    rig.cuts.extend(zone(far).into_iter().flat_map(|id| [(leader, id), (id, leader)]));
+    rig.run(ms(17_000));
+    rig.commit(1..2);
+    lose_zone(&mut rig, leader);
+    assert!(rig.until(ms(1000), |rig| rig.find_leader()).is_some(), "the bank has stopped");
+    rig.commit(2..3);
+    rig.settle();
+    assert_eq!(rig.keys(far), keys_of(0..3));
+}
+
+/// A spare hears only the leader, so it cannot know for how long another voter has been silent.
+#[test]
+fn a_former_spare_that_leads_gives_a_silent_zone_its_minute() {
+    let mut rig = with_spares(12);
+    rig.run(ms(70_000));
+    let [leader, other, away] = rig.roles();
+    zone(away).into_iter().for_each(|id| rig.isolate(id));
+    rig.run(ms(5000));
+    while VOTERS.contains(&rig.leader()) {
+        let former = rig.leader();
+        rig.isolate(former);
+        rig.run(ms(1000));
+        rig.cuts.retain(|(from, to)| zone(away).contains(from) || zone(away).contains(to));
+        rig.run(ms(500));
+    }
+    rig.run(ms(5000));
+    assert_eq!(voters(&mut rig), sorted([zone(leader), zone(other)].concat().into_iter().chain([away])));
+}
+
+#[test]
+fn of_four_voters_one_may_reboot_while_another_is_dead() {
+    let (mut rig, _) = without_a_zone(13);
+    rig.run(ms(60_000));
+    let four = voters(&mut rig);
+    four[..2].iter().for_each(|&id| rig.cut_power(id));
+    rig.start(four[0]);
+    rig.commit(1..2);
 }
 
 #[test]
@@ -88,6 +142,7 @@ fn one_zone_of_the_four_voters_commits_nothing() {
 #[test]
 fn a_zone_that_is_back_is_ready_only_once_another_may_go() {
     let (mut rig, lost) = without_a_zone(3);
+    rig.run(ms(60_000));
     rig.commit(1..50);
     zone(lost).into_iter().for_each(|id| rig.start(id));
     rig.until(ms(5000), |rig| zone(lost).into_iter().find(|&id| rig.node(id).is_ready())).expect("it is ready");

@@ -9,11 +9,17 @@ pub(in crate::group) struct Contacts {
     heard_at: BTreeMap<NodeId, Duration>,
     /// For each voter that this process has never heard, how long a peer had not heard it either when this one started.
     silent_before: BTreeMap<NodeId, Duration>,
+    /// When this node was last a spare. Only the leader talks Raft to a spare, so the others' silence meant nothing then.
+    spare_at: Duration,
 }
 
 impl Contacts {
     pub fn hear(&mut self, node: NodeId, now: Duration) {
         self.heard_at.insert(node, now);
+    }
+
+    pub fn note_spare(&mut self, now: Duration) {
+        self.spare_at = now;
     }
 
     pub fn heard_at(&self, node: NodeId) -> Option<Duration> {
@@ -22,7 +28,7 @@ impl Contacts {
 
     /// For how long this process has not heard the peer.
     pub fn own_silence_of(&self, node: NodeId, now: Duration) -> Duration {
-        now - self.heard_at(node).unwrap_or_default()
+        now - self.heard_at(node).unwrap_or_default().max(self.spare_at)
     }
 
     /// The same, with the time before it started.

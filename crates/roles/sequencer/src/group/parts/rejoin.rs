@@ -3,10 +3,10 @@
 //! An old disk has valid checksums, and Raft would let it vote as if it had never promised anything. So a starting
 //! sequencer stays out of Raft until one of these holds:
 //!
-//! - **All of the voters but one are proven,** and it does not count itself. Whatever it helped to commit is then on
-//!   one of them. While the [voters](crate::voters) are a pair, that is only the other.
-//! - **Every other voter has reported,** at most one knows that it lost entries, and the furthest log holds every
-//!   commit that the [roll call](super::roll) turns up.
+//! - **Every majority has a proven voter,** and it does not count itself. Whatever it helped to commit is then on
+//!   one of them. Of three [voters](crate::voters) that takes both others, of a pair the other, and of five any three.
+//! - **Every majority has two voters that have reported,** at most one knows that it lost entries, and the furthest log
+//!   holds every commit that the [roll call](super::roll) turns up. Of three voters that takes all, and of five any four.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
 //!
 //! The last two also need a sequencer that [vouches](tallow_protocol::vouchers) for the bank, unless the bank has never run. Disks
@@ -79,7 +79,8 @@ pub(in crate::group) fn assess(
     // newest voters that anyone knows of either settles the question or turns up newer ones.
     let since = reports.values().map(|report| report.voters_since).max();
     let newest = reports.values().filter(|report| Some(report.voters_since) == since);
-    let mut voters: Vec<NodeId> = newest.flat_map(|report| report.voters.iter().copied()).collect();
+    let mut voters: Vec<NodeId> = newest.clone().flat_map(|report| report.voters.iter().copied()).collect();
+    let majority = newest.map(|report| report.majority as usize).min().unwrap_or_default();
     voters.sort_unstable();
     voters.dedup();
 
@@ -89,16 +90,16 @@ pub(in crate::group) fn assess(
     let fence = reports.values().map(|report| report.fence).max().unwrap_or_default();
     let admission = Admission { term, floor, fence };
 
-    // Every quorum has two voters, so it has a proven one if all but one are.
-    if heard().filter(|(voter, report)| *voter != id && report.is_proven).count() + 1 >= voters.len() {
+    let unproven = voters.len() - heard().filter(|(voter, report)| *voter != id && report.is_proven).count();
+    if unproven < majority {
         return Ok(admission);
     }
     let silent: Vec<NodeId> = voters.iter().copied().filter(|voter| !reports.contains_key(voter)).collect();
     if !has_marker {
-        if !silent.is_empty() {
+        if silent.len() + 2 > majority {
             return Err(Obstacle::Silent(silent));
         }
-        // A committed entry was on two voters, so it is in danger only if two have lost it.
+        // A committed entry was on two of these voters, so it is in danger only if two have lost it.
         let lost_beyond = heard().filter(|(_, report)| report.lost.is_some_and(|lost| lost > floor));
         let damaged: Vec<NodeId> = lost_beyond.map(|(voter, _)| voter).collect();
         if damaged.len() > 1 {
@@ -135,7 +136,7 @@ mod tests {
 
     fn report(last: u64, lost: Option<LogId>) -> Report {
         let (history, voters) = (History::before_chain(last), nodes(&[1, 2, 3]));
-        Report { term: last, last: id(last), history, lost, voters, ..Report::default() }
+        Report { term: last, last: id(last), history, lost, voters, majority: 2, ..Report::default() }
     }
 
     fn proven(last: u64) -> Report {
@@ -194,6 +195,21 @@ mod tests {
         let newer = Report { voters_since: 8, voters: nodes(&[1, 2, 4]), ..proven(9) };
         let reports = [(1, report(5, None)), (2, newer), (3, proven(6))];
         assert_eq!(judge(1, false, &reports, Some(0)), Err(Obstacle::Silent(nodes(&[4]))));
+    }
+
+    #[test]
+    fn of_five_voters_three_are_proof_and_four_are_enough_for_a_roll_call() {
+        let with = |majority, last, proofs: &[bool]| {
+            let voters = nodes(&[1, 2, 3, 4, 5]);
+            let of = |&is_proven| Report { is_proven, voters: voters.clone(), majority, ..report(5, None) };
+            judge(1, false, &Vec::from_iter((1..).zip(proofs.iter().map(of))), last)
+        };
+        assert_eq!(with(3, None, &[false, true, true, true]), Ok(5));
+        assert_eq!(with(3, None, &[false, false, true, true]), Err(Obstacle::Silent(nodes(&[10]))));
+        assert_eq!(with(3, Some(5), &[false; 4]), Ok(5));
+        assert_eq!(with(3, Some(5), &[false, true, true]), Err(Obstacle::Silent(nodes(&[4, 5]))));
+        // While they take over from three, two of those may still commit by themselves.
+        assert_eq!(with(2, Some(5), &[false, true, true, true]), Err(Obstacle::Silent(nodes(&[5]))));
     }
 
     #[test]
