@@ -41,7 +41,7 @@ pub async fn ask(store: &AmazonS3, folder: &Path, client: ClientBuilder) -> io::
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{RealBucket, S3Access};
+    use crate::{RealBucket, S3Access, S3Credentials};
     use std::io::{BufRead, BufReader, Write};
     use std::sync::{Arc, mpsc};
     use tallow_archive::Bucket;
@@ -70,8 +70,8 @@ mod tests {
                 }
             }
         });
-        let (region, key_id, secret) = ("here".into(), "id".into(), "secret".into());
-        let access = S3Access { endpoint, region, key_id, secret, has_independent_clock: true };
+        let (region, credentials) = ("here".into(), S3Credentials::key("id", "secret"));
+        let access = S3Access { endpoint, region, credentials, has_independent_clock: true };
         let certificate = reqwest::Certificate::from_der(made.cert.der()).unwrap();
         (RealBucket::new("s3://bank/tallow", Some(&access)).unwrap(), certificate, requests)
     }
@@ -110,8 +110,8 @@ mod tests {
     #[test]
     fn a_server_has_no_clock_unless_that_is_declared_and_it_speaks_tls() {
         for (endpoint, has_independent_clock) in [("https://127.0.0.1:1", false), ("http://127.0.0.1:1", true)] {
-            let (endpoint, region, key_id, secret) = (endpoint.into(), "here".into(), "id".into(), "secret".into());
-            let access = S3Access { endpoint, region, key_id, secret, has_independent_clock };
+            let (endpoint, region, credentials) = (endpoint.into(), "here".into(), S3Credentials::key("id", "secret"));
+            let access = S3Access { endpoint, region, credentials, has_independent_clock };
             assert_eq!(RealBucket::new("s3://bank", Some(&access)).unwrap().time().unwrap(), None);
         }
     }

@@ -1,10 +1,9 @@
 //! How an operator names a bucket.
 
+use crate::S3Credentials;
 use serde::{Deserialize, Serialize};
-use std::fmt;
 use std::path::PathBuf;
 use url::Url;
-use zeroize::Zeroize;
 
 /// What an archive's URL names.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,16 +44,15 @@ impl Place {
 }
 
 /// How to reach an S3 server.
-#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct S3Access {
     /// Such as `https://s3.eu-west-1.amazonaws.com`. The bucket's name goes in the path.
     pub endpoint: String,
     /// The region that requests are signed for.
     pub region: String,
-    /// The access key's id.
-    pub key_id: String,
-    /// Its secret.
-    pub secret: String,
+    /// What signs them.
+    #[serde(flatten)]
+    pub credentials: S3Credentials,
     /// Whether the plan declares that the server takes its time from no source that the bank's machines use.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_independent_clock: bool,
@@ -67,18 +65,6 @@ impl S3Access {
         (text.starts_with("https://") || text.starts_with("http://"))
             && text.bytes().all(|byte| byte.is_ascii_graphic())
             && Url::parse(text).is_ok_and(is_plain)
-    }
-}
-
-impl fmt::Debug for S3Access {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} at {}", self.key_id, self.endpoint)
-    }
-}
-
-impl Drop for S3Access {
-    fn drop(&mut self) {
-        self.secret.zeroize();
     }
 }
 

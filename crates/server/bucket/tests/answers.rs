@@ -6,7 +6,7 @@ use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
 use tallow_archive::{Bucket, UNREADABLE};
-use tallow_bucket::{RealBucket, S3Access};
+use tallow_bucket::{RealBucket, S3Access, S3Credentials};
 
 /// The server takes `pause` for each 64 KiB that it reads of a body, and for each byte that it writes of one.
 fn serve(stream: &TcpStream, status: &str, body: &str, pause: Duration) -> std::io::Result<()> {
@@ -36,8 +36,7 @@ fn bucket_at(endpoint: String) -> RealBucket {
     let access = S3Access {
         endpoint,
         region: "here".into(),
-        key_id: "id".into(),
-        secret: "secret".into(),
+        credentials: S3Credentials::key("id", "secret"),
         has_independent_clock: false,
     };
     RealBucket::new("s3://bank", Some(&access)).unwrap()

@@ -2,12 +2,12 @@
 
 use crate::error::{At, Error};
 use crate::keys::Secret;
-use crate::{PlannedArchive, Vault, credentials, files};
+use crate::{PlannedArchive, PlannedCredentials, Vault, credentials, files};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tallow_archive::{Archive, Key};
-use tallow_bucket::{Place, RealBucket, S3Access};
+use tallow_bucket::{Place, RealBucket, S3Access, S3Credentials};
 
 const FILE: &str = "archive.json";
 
@@ -33,12 +33,16 @@ impl ArchiveAccess {
     /// release 0.6.0 [gains one](Vault::add_archive_secret), once.
     pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
         let access = |s3: &crate::plan::PlannedS3| {
-            let (key_id, secret) = credentials::read(&s3.credentials)?;
+            let credentials = match &s3.credentials {
+                PlannedCredentials::File(path) => {
+                    credentials::read(path).map(|(id, secret)| S3Credentials::key(id, secret))?
+                }
+                PlannedCredentials::Role(identity) => S3Credentials::Role(identity.clone()),
+            };
             Ok::<_, Error>(S3Access {
                 endpoint: s3.endpoint.clone(),
                 region: s3.region.clone(),
-                key_id,
-                secret,
+                credentials,
                 has_independent_clock: s3.has_independent_clock,
             })
         };
@@ -77,7 +81,7 @@ impl ArchiveAccess {
         self.key == other.key
     }
 
-    /// Whether it has the same server, region and access key.
+    /// Whether it has the same server, region and credentials.
     pub fn calls_like(&self, other: &Self) -> bool {
         self.s3 == other.s3
     }

@@ -20,7 +20,7 @@ fn parse(text: &str) -> Result<(String, String), String> {
     };
     if let Some((number, _)) = values("aws_session_token").next() {
         return Err(format!(
-            "line {number} has a session token, which would expire; give the bank an access key of its own"
+            "line {number} has a session token, which would expire; give the bank an access key of its own, or a `role`"
         ));
     }
     let only = |name| match Vec::from_iter(values(name))[..] {

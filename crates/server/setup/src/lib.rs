@@ -42,7 +42,7 @@ pub use files::{read_secret, write_atomically};
 pub use folder::{BankFolder, admin_settings};
 pub use keys::SignerKeys;
 pub use last_seen::Kept;
-pub use plan::{HealAfter, Plan, PlannedArchive, PlannedNode, PlannedS3};
+pub use plan::{HealAfter, Plan, PlannedArchive, PlannedCredentials, PlannedNode, PlannedS3};
 pub use roster::Roster;
 pub use treasury::KeyRotation;
 pub use vault::Vault;

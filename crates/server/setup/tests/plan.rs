@@ -154,3 +154,21 @@ fn only_a_server_behind_tls_can_have_an_independent_clock() {
     }
     assert!(plan(&server("https")).unwrap().archive.unwrap().s3.unwrap().has_independent_clock);
 }
+
+#[test]
+fn a_role_needs_its_own_server_and_excludes_an_access_key() {
+    let s3 = |lines: &str| format!("url = 's3://bank'\nendpoint = 'https://s3.example'\n{lines}\n#");
+    let (url, role) = ("url = \"file:", "role = 'arn:aws:iam::1:role/bank'");
+    for (lines, cause) in [
+        (role.into(), "https `sts_endpoint`"),
+        (format!("{role}\nsts_endpoint = 'http://sts.example'"), "https `sts_endpoint`"),
+        (format!("{role}\ncredentials = 'key'"), "not both"),
+        (format!("{role}\ntoken_file = 'token'"), "absolute path"),
+        ("role = ''".into(), "an ARN"),
+        ("sts_endpoint = 'https://sts.example'".into(), "only for a `role`"),
+        (String::new(), "`credentials` or a `role`"),
+    ] {
+        refuses(url, &s3(&lines), "[archive]", cause);
+    }
+    Plan::parse(&EXAMPLE.replacen(url, &s3(&format!("{role}\nsts_endpoint = 'https://sts.example'")), 1)).unwrap();
+}

@@ -11,7 +11,7 @@ use std::fs::{self, File};
 use std::process::Command;
 use tallow::Process;
 use tallow_archive::Bucket;
-use tallow_bucket::{RealBucket, S3Access};
+use tallow_bucket::{RealBucket, S3Access, S3Credentials};
 use tempfile::TempDir;
 
 /// SeaweedFS, which creates a bucket at the first write to it.
@@ -44,8 +44,7 @@ impl Server {
             has_independent_clock: false,
             endpoint: format!("http://127.0.0.1:{}", ports[0]),
             region: "us-east-1".into(),
-            key_id,
-            secret,
+            credentials: S3Credentials::key(key_id, secret),
         };
         let server = Self { process: Process::spawn(&mut command).unwrap(), access, _folder: folder };
         let bucket = server.bucket();
@@ -61,7 +60,9 @@ impl Server {
 
     /// Puts the archive in the bank's plan.
     pub fn plan_for(&self, bank: &Bank) {
-        let S3Access { endpoint, key_id, secret, .. } = &self.access;
+        let S3Access { endpoint, credentials: S3Credentials::Key { key_id, secret }, .. } = &self.access else {
+            unreachable!()
+        };
         let credentials = format!("[default]\r\naws_access_key_id = {key_id}\r\naws_secret_access_key={secret}\r\n");
         tallow_setup::write_atomically(&bank.dir().join("credentials"), credentials.as_bytes()).unwrap();
         let section =
@@ -137,7 +138,7 @@ fn an_s3_server_keeps_the_contract_and_no_error_passes_for_an_absent_object() {
         ]
     };
     let mut wrong = server.access.clone();
-    wrong.secret = "wrong".into();
+    wrong.credentials = S3Credentials::key("tallow", "wrong");
     assert_eq!(fails(&RealBucket::new("s3://bank/a folder", Some(&wrong)).unwrap()), [true; 4]);
     assert!(RealBucket::new("s3://no-such-bucket", Some(&server.access)).unwrap().list("k").is_err());
     drop(server);

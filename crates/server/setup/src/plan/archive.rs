@@ -3,12 +3,14 @@
 use super::{Checker, Plan, syntax};
 use crate::Error;
 use std::path::{Path, PathBuf};
-use tallow_bucket::{Place, S3Access};
+use tallow_bucket::{Place, S3Access, WebIdentity};
 use toml::Spanned;
 
 const BASE_SECONDS: u64 = 7 * 24 * 60 * 60;
 /// Servers other than Amazon's mostly ignore the region, and take this one.
 const REGION: &str = "us-east-1";
+/// Where nodes find the token for a role, unless the plan says.
+pub(super) const TOKEN_FILE: &str = "/run/tallow-archive/token";
 
 /// Where a bank keeps its archive.
 #[derive(Clone, Debug, PartialEq)]
@@ -35,10 +37,41 @@ pub struct PlannedS3 {
     pub endpoint: String,
     /// The region that requests are signed for.
     pub region: String,
-    /// The file that holds the access key.
-    pub credentials: PathBuf,
+    /// What signs the requests.
+    pub credentials: PlannedCredentials,
     /// Whether its clock may confirm those of the bank's machines.
     pub has_independent_clock: bool,
+}
+
+/// Where the credentials for an S3 server come from.
+#[derive(Clone, Debug, PartialEq)]
+pub enum PlannedCredentials {
+    /// The file that holds an access key.
+    File(PathBuf),
+    /// A role.
+    Role(WebIdentity),
+}
+
+/// The plan must name the token's server too, so that no default sends a token anywhere.
+fn credentials(table: &syntax::Archive) -> Result<Option<PlannedCredentials>, &'static str> {
+    let syntax::Archive { credentials, role, sts_endpoint, token_file, .. } = table;
+    let token_file = token_file.as_deref().unwrap_or(TOKEN_FILE);
+    match (credentials, role, sts_endpoint) {
+        (Some(_), Some(_), _) => Err("give either a file of `credentials` or a `role`, and not both"),
+        (_, None, _) if sts_endpoint.is_some() || table.token_file.is_some() => {
+            Err("`sts_endpoint` and `token_file` are only for a `role`")
+        }
+        (file, None, _) => Ok(file.clone().map(PlannedCredentials::File)),
+        (_, Some(role), _) if !role.starts_with("arn:") || !role.bytes().all(|byte| byte.is_ascii_graphic()) => {
+            Err("`role` must be an ARN such as \"arn:aws:iam::123456789012:role/tallow\"")
+        }
+        _ if !token_file.starts_with('/') => Err("`token_file` must be an absolute path on the nodes' machines"),
+        (_, Some(role), Some(server)) if server.starts_with("https://") && S3Access::is_endpoint(server) => {
+            let (role, sts_endpoint, token_file) = (role.clone(), server.clone(), token_file.into());
+            Ok(Some(PlannedCredentials::Role(WebIdentity { role, sts_endpoint, token_file })))
+        }
+        _ => Err("a `role` needs an https `sts_endpoint`, such as \"https://sts.eu-west-1.amazonaws.com\""),
+    }
 }
 
 impl Plan {
@@ -71,15 +104,15 @@ impl Checker<'_> {
             }
         }
         let (table, span) = file.archive_table()?;
-        let syntax::Archive { url, endpoint, region, credentials, key_number, base_every, at_risk, independent_clock } =
-            table;
+        let syntax::Archive { url, endpoint, region, key_number, base_every, at_risk, independent_clock, .. } = table;
+        let credentials = credentials(table).map_err(|cause| self.refuse(span.clone(), cause)).ok()?;
         let s3 = match (Place::parse(url), endpoint, credentials) {
             (Err(cause), ..) => Err(cause),
             _ if *independent_clock && !endpoint.as_ref().is_some_and(|it| it.starts_with("https://")) => {
                 Err("`independent_clock` needs an https `endpoint`, since a folder has no clock of its own, and anyone on the way could forge a time over http".into())
             }
             (Ok(Place::Folder(_)), None, None) if region.is_none() => Ok(None),
-            (Ok(Place::Folder(_)), ..) => Err("a folder has no `endpoint`, `region` or `credentials`".into()),
+            (Ok(Place::Folder(_)), ..) => Err("a folder has no `endpoint`, `region`, `credentials` or `role`".into()),
             (_, Some(endpoint), _) if !S3Access::is_endpoint(endpoint) => {
                 Err("`endpoint` must be a URL such as \"https://s3.eu-west-1.amazonaws.com\"".into())
             }
@@ -89,10 +122,10 @@ impl Checker<'_> {
             (_, Some(endpoint), Some(credentials)) => Ok(Some(PlannedS3 {
                 endpoint: endpoint.trim_end_matches('/').into(),
                 region: region.as_deref().unwrap_or(REGION).into(),
-                credentials: credentials.clone(),
+                credentials,
                 has_independent_clock: *independent_clock,
             })),
-            _ => Err("an S3 archive needs the server's `endpoint`, and a file of `credentials`".into()),
+            _ => Err("an S3 archive needs the server's `endpoint`, and a file of `credentials` or a `role`".into()),
         };
         let base_every = base_every.clone().map(|text| Spanned::new(span.clone(), text));
         let base_seconds = self.seconds(&base_every).unwrap_or(BASE_SECONDS);

@@ -6,7 +6,7 @@ mod syntax;
 mod terms;
 mod topology;
 
-pub use archive::{PlannedArchive, PlannedS3};
+pub use archive::{PlannedArchive, PlannedCredentials, PlannedS3};
 
 use crate::PublicTls;
 use crate::error::{At, Error, Mistake};
@@ -128,8 +128,9 @@ impl Plan {
             .and_then(|text| Self::parse(&text))
             .map_err(|mistakes| Error::Plan { path: path.to_owned(), mistakes })?;
         plan.public_authority = plan.public_authority.map(|file| path.parent().unwrap_or(path).join(file));
-        if let Some(s3) = plan.archive.as_mut().and_then(|archive| archive.s3.as_mut()) {
-            s3.credentials = path.parent().unwrap_or(path).join(&s3.credentials);
+        let s3 = plan.archive.as_mut().and_then(|archive| archive.s3.as_mut());
+        if let Some(PlannedS3 { credentials: PlannedCredentials::File(file), .. }) = s3 {
+            *file = path.parent().unwrap_or(path).join(&*file);
         }
         Ok(plan)
     }
