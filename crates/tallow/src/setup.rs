@@ -81,7 +81,15 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
          \x20 machines/   a folder for each machine\n\n\
          Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER",
         folder.path().display()
-    ))
+    ))?;
+    remind_of_key_source(&folder.plan()?)
+}
+
+/// Call it when the vault has keys that the signers lack.
+pub fn remind_of_key_source(plan: &Plan) -> Result<()> {
+    let reminder =
+        "The bundles hold no keys, so also put vault/keys.json where [keys] in bank.toml has the signers get it.";
+    plan.key_source.as_ref().map_or(Ok(()), |_| print(reminder))
 }
 
 pub fn create_bank(folder: &BankFolder, start_within: Duration) -> Result<()> {

@@ -1,13 +1,13 @@
 //! The folder from which one node starts.
 
 use crate::error::{At, Error};
-use crate::{SignerKeys, files};
+use crate::{KeySource, SignerKeys, files};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Component, Path, PathBuf};
 use tallow_protocol::{
-    Member, Role, View,
+    Fingerprint, Member, Role, View,
     old::{v1, v4, v5},
 };
 use tallow_runtime::{Credentials, Identity, KeyedCertificate};
@@ -59,6 +59,12 @@ pub struct NodeSettings {
     /// Whether a gateway says that the bank's money is only for trying things out.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_demo: bool,
+    /// Where a signer gets its keys, if the bundle has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key_source: Option<KeySource>,
+    /// The seeds that the vault has, and that such a source should therefore give.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub seeds: Vec<Fingerprint>,
     /// Addresses to dial in place of members' own, by name.
     pub routes: BTreeMap<String, String>,
     /// The members when the bundle was written.
@@ -139,9 +145,17 @@ impl Bundle {
         read_credentials(&self.path, identity)
     }
 
-    /// A signer's secrets.
+    /// A signer's secrets. Call it only on that signer's machine, since it may run the plan's command.
     pub fn signer_keys(&self) -> Result<SignerKeys, Error> {
-        SignerKeys::read(&self.path)
+        self.settings.key_source.as_ref().map_or_else(|| SignerKeys::read(&self.path), KeySource::fetch)
+    }
+
+    /// The seeds that a signer's bundle holds, or lists for its source of keys.
+    pub fn seeds(&self) -> Result<Vec<Fingerprint>, Error> {
+        match self.settings.key_source {
+            Some(_) => Ok(self.settings.seeds.clone()),
+            None => SignerKeys::read(&self.path).map(|keys| keys.seeds()),
+        }
     }
 }
 

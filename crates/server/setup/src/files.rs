@@ -122,8 +122,12 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
 }
 
 pub(crate) fn read_secret_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {
+    parse_secret_json(path, &read_secret(path)?)
+}
+
+pub(crate) fn parse_secret_json<T: DeserializeOwned>(path: &Path, text: &str) -> Result<T, Error> {
     // The parser's own message may quote the secret.
-    parse_json(path, &read_secret(path)?, |error| format!("it is damaged, near line {}", error.line()))
+    parse_json(path, text, |error| format!("it is damaged, near line {}", error.line()))
 }
 
 fn parse_json<T: DeserializeOwned>(path: &Path, text: &str, why: fn(serde_json::Error) -> String) -> Result<T, Error> {

@@ -156,7 +156,8 @@ impl BankFolder {
             let path = self.bundle_path(node);
             vault.certify(&path, Identity { bank, role: member.role, id: member.id })?;
             bundle::write_genesis(&path, &vault.genesis)?;
-            if member.role == Role::Signer {
+            let key_source = plan.key_source.clone().filter(|_| member.role == Role::Signer);
+            if member.role == Role::Signer && key_source.is_none() {
                 vault.keys.write(&path)?;
             }
             ArchiveAccess::write(
@@ -179,11 +180,16 @@ impl BankFolder {
                 trusted_proxies: if member.role == Role::Gateway { plan.trusted_proxies.clone() } else { Vec::new() },
                 public_tls: plan.public_tls.clone().filter(|_| member.role == Role::Gateway),
                 is_demo: plan.dev && member.role == Role::Gateway,
+                seeds: key_source.as_ref().map(|_| vault.keys.seeds()).unwrap_or_default(),
+                key_source,
                 routes: routes(plan, &vault.roster),
                 members: vault.roster.members().to_vec(),
             };
             // Last, because this file is what makes the folder a bundle.
             files::write_json(&path.join(bundle::SETTINGS), &settings)?;
+            if settings.key_source.is_some() && path.join(SignerKeys::FILE).exists() {
+                files::remove(&path.join(SignerKeys::FILE))?;
+            }
         }
         Ok(())
     }

@@ -59,8 +59,8 @@ impl Watcher {
 
     fn reload(&mut self) -> Result<bool> {
         // A name that was removed and then taken back has a new id. Ids only rise, so an old bundle never counts.
-        if let Some(successor) = Bundle::open(&self.bundle.path).ok().filter(|it| it.member.id > self.bundle.member.id)
-        {
+        let fresh = Bundle::open(&self.bundle.path).ok();
+        if let Some(successor) = fresh.as_ref().filter(|it| it.member.id > self.bundle.member.id) {
             return Ok(successor.credentials().map(|_| true)?);
         }
         let credentials = self.bundle.credentials()?;
@@ -76,10 +76,12 @@ impl Watcher {
                 tracing::info!("took up a new public certificate");
             }
         }
-        if self.bundle.member.role != Role::Signer {
+        // Keys from outside the bundle are watched apart, since their source may be slow.
+        let bundle = fresh.as_ref().unwrap_or(&self.bundle);
+        if self.bundle.member.role != Role::Signer || bundle.settings.key_source.is_some() {
             return Ok(false);
         }
-        let keys = self.bundle.signer_keys()?;
+        let keys = bundle.signer_keys()?;
         ensure!(keys.belong_to(&self.bundle.genesis.charter), "the keys belong to another bank");
         let bundled = keys.seeds();
         let is_whole = self.seeds.iter().all(|seed| bundled.contains(seed));

@@ -74,6 +74,7 @@ fn seed(operator: Operator) -> Result<()> {
     let seed = vault.add_seed()?;
     vault::publish(&operator, &vault)?;
     print("Back up vault/ now. Then copy machines/ to the machines; each signer takes up the new seed by itself.")?;
+    crate::setup::remind_of_key_source(&operator.plan)?;
     let operator = Operator { patience: COPY_PATIENCE, ..operator };
     operator.acting_as(Role::Vault)?.run(WithoutSpares(Change::Reseed(seed), operator.plan.spares()))?;
     operator.folder.keep_last_seen_in_vault()?;

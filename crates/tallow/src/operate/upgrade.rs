@@ -94,7 +94,7 @@ fn check_bundles(
             let authorities = bundle.credentials()?.access().borrow().authorities.clone();
             ensure!(!view.registry.access.authorities.is_newer_than(&authorities), "its certificates are old");
             if *role == Role::Signer {
-                let seeds = bundle.signer_keys()?.seeds();
+                let seeds = bundle.seeds()?;
                 ensure!(view.needed_epochs().all(|epoch| seeds.contains(&epoch.seed)), "it lacks a seed");
             } else if *role != Role::Gateway && archive.is_some() {
                 let access = ArchiveAccess::read(&bundle.path)?.context("it lacks the bank's archive")?;

@@ -1,7 +1,9 @@
 //! Replacing, backing up and restoring keys.
 
-use crate::bank::{Bank, Paid, copy_folder, exchange, fail, until};
+use crate::bank::{Bank, Paid, TALLOW, copy_folder, exchange, fail, until};
+use rustix::process::Signal;
 use std::fs;
+use std::process::Command;
 use std::time::Duration;
 use tallow_wallet::Outcome;
 use tempfile::TempDir;
@@ -26,6 +28,34 @@ fn certificates_are_replaced_without_a_restart_or_a_failed_payment() {
     });
     bank.await_health();
     fail(old.path(), &["status"], "your certificate was refused");
+}
+
+#[test]
+fn signers_take_their_keys_and_a_new_seed_from_a_command_and_outlast_its_failure() {
+    let bank = Bank::start(&[]);
+    let (vault, manager) = (bank.dir().join("vault/keys.json"), bank.dir().join("manager"));
+    let log_has = |text: &str| fs::read_to_string(bank.dir().join("logs/a-signer.log")).unwrap().contains(text);
+    fs::copy(&vault, &manager).unwrap();
+    bank.edit_plan(|plan| format!("{plan}\n[keys]\ncommand = ['/bin/cat', {manager:?}]\n"));
+    bank.run(&["bundles"]);
+    assert!(!bank.dir().join("machines/a/a-signer/keys.json").exists());
+    bank.nodes().iter().filter(|it| it.role == "signer").for_each(|it| bank.end(&it.name, Signal::KILL));
+    bank.await_health();
+    let paid = Paid::new(&bank.client(), bank.issue(3));
+
+    let mut rotation = Command::new(TALLOW);
+    let mut rotation = tallow::Process::spawn(rotation.current_dir(bank.dir()).args(["rotate", "seed"])).unwrap();
+    until("a signer to miss the seed", || log_has("its source of keys lacks it"));
+    fs::remove_file(&manager).unwrap();
+    until("the command to fail", || log_has("the command for the keys failed"));
+    paid.still_stands(&bank.gateways());
+    assert!(rotation.is_running() && !log_has("restarting"));
+
+    fs::copy(&vault, &manager).unwrap();
+    until("the rotation to end", || !rotation.is_running());
+    assert!(bank.run(&["changes"]).contains("moved to the seed"));
+    paid.still_stands(&bank.gateways());
+    Paid::new(&bank.client(), bank.issue(3));
 }
 
 #[test]

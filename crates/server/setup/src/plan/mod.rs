@@ -8,8 +8,8 @@ mod topology;
 
 pub use archive::{PlannedArchive, PlannedCredentials, PlannedS3};
 
-use crate::PublicTls;
 use crate::error::{At, Error, Mistake};
+use crate::{KeySource, PublicTls};
 use ipnet::IpNet;
 use std::collections::BTreeSet;
 use std::net::{IpAddr, SocketAddr};
@@ -42,6 +42,8 @@ pub struct Plan {
     pub declines_archive: bool,
     /// How long a store is silent before others take its ranges, if the file says.
     pub heal_after: Option<HealAfter>,
+    /// Where signers get their keys, if not from their bundles.
+    pub key_source: Option<KeySource>,
     /// In the order of the file.
     pub nodes: Vec<PlannedNode>,
     /// Mistakes that earlier releases accepted, so that a running bank may have them.
@@ -229,6 +231,7 @@ impl Checker<'_> {
             archive: self.archive(file),
             declines_archive: file.no_archive().is_some() || file.bank.archive.is_some(),
             heal_after: self.heal_after(&file.bank),
+            key_source: file.keys.as_ref().and_then(|keys| self.key_source(keys)),
             nodes,
             hazards: std::mem::take(&mut self.hazards),
         }
@@ -244,6 +247,20 @@ impl Checker<'_> {
             self.refuse(given.span(), "`heal_after` must be at least a minute, so that a restart moves no ranges");
         }
         Some(HealAfter::Seconds(seconds))
+    }
+
+    fn key_source(&mut self, keys: &Spanned<syntax::Keys>) -> Option<KeySource> {
+        let cause = match (&keys.get_ref().file, &keys.get_ref().command) {
+            (Some(file), None) if file.is_absolute() => return Some(KeySource::File(file.clone())),
+            (None, Some(words)) if words.first().is_some_and(|program| program.starts_with('/')) => {
+                return Some(KeySource::Command(words.clone()));
+            }
+            (Some(_), None) => "`file` must be an absolute path on the signers' machines",
+            (None, Some(_)) => "`command` must begin with the absolute path of a program on the signers' machines",
+            _ => "[keys] takes either a `file` or a `command`",
+        };
+        self.refuse(keys.span(), cause);
+        None
     }
 
     fn public_tls(&mut self, public: &Spanned<syntax::Public>) -> Option<PublicTls> {

@@ -26,6 +26,7 @@ pub struct File {
     #[serde(default)]
     pub limits: Limits,
     pub public: Spanned<Public>,
+    pub keys: Option<Spanned<Keys>>,
     pub machine: Vec<Machine>,
     archive: Option<Spanned<ArchiveOrWord>>,
 }
@@ -164,6 +165,13 @@ pub struct Public {
     pub trusted_proxies: Vec<Spanned<String>>,
     pub url: Option<Spanned<String>>,
     pub authority: Option<PathBuf>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Keys {
+    pub file: Option<PathBuf>,
+    pub command: Option<Vec<String>>,
 }
 
 #[derive(Deserialize)]
