@@ -59,7 +59,11 @@ enum Command {
     Chaos(tallow_chaos::Args),
 
     /// Print a bank.toml that explains every setting
-    Example,
+    Example {
+        /// Print one for a bank on Kubernetes
+        #[arg(long)]
+        kubernetes: bool,
+    },
     /// Look for mistakes in a bank.toml, list its nodes, and work out the disk and memory for a rate
     Check {
         /// The file
@@ -70,6 +74,8 @@ enum Command {
     },
     /// Create the bank in bank.toml: its keys, its certificates and a bundle for each node
     Init(setup::InitOptions),
+    /// Print the Kubernetes objects that run the bank in bank.toml, with its bundles as Secrets
+    Manifests(setup::ManifestsOptions),
     /// Give a new bank's sequencers their first, empty log; it works once
     Format(node::format::Machine),
     /// Run a machine's nodes, and restart any that die
@@ -187,7 +193,9 @@ impl Cli {
             }
             Command::Load(args) => operate::load(&args)?,
             Command::Chaos(args) => return tallow_chaos::run(args),
-            Command::Example => print(tallow_setup::EXAMPLE.trim_end())?,
+            Command::Example { kubernetes: false } => print(tallow_setup::EXAMPLE.trim_end())?,
+            Command::Example { kubernetes: true } => print(tallow_setup::KUBERNETES_EXAMPLE.trim_end())?,
+            Command::Manifests(options) => setup::manifests(options)?,
             Command::Check { file, traffic } => setup::check(&file, &traffic)?,
             Command::Init(options) => setup::init(options)?,
             Command::Format(machine) => node::format::run(&machine)?,

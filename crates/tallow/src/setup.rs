@@ -9,6 +9,7 @@ use std::path::Path;
 use std::time::{Duration, SystemTime};
 use tallow_admin::Permit;
 use tallow_cashu::amount;
+use tallow_manifests::Manifests;
 use tallow_setup::{BankFolder, Plan, PlannedNode};
 
 #[derive(Debug, clap::Args)]
@@ -18,6 +19,34 @@ pub struct InitOptions {
     /// How long the bundles can create the bank, at most 30 days; until then, a stray copy of them could do so a second time
     #[arg(long, value_name = "TIME", default_value = "3days", value_parser = tallow_time::parse_duration)]
     start_within: Duration,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ManifestsOptions {
+    #[command(flatten)]
+    bank: Folder,
+    /// Print only the Jobs that give a new bank its first log. Run them once, and keep them out of anything that is applied again
+    #[arg(long, conflicts_with = "only")]
+    new_bank: bool,
+    /// Print only the Secrets, or only the rest, which is safe to keep in version control
+    #[arg(long, value_name = "PART", value_parser = ["secrets", "rest"])]
+    only: Option<String>,
+}
+
+pub fn manifests(ManifestsOptions { bank, new_bank, only }: ManifestsOptions) -> Result<()> {
+    let folder = bank.open()?;
+    let plan = folder.plan()?;
+    let manifests = Manifests::new(&folder, &plan)?;
+    if !new_bank && manifests.has_permits() {
+        eprintln!("note: no command here has seen this bank run; a new bank needs `tallow manifests --new-bank` first");
+    }
+    let yaml = match only.as_deref() {
+        _ if new_bank => manifests.new_bank()?,
+        Some("secrets") => manifests.secrets()?,
+        Some(_) => manifests.without_secrets()?,
+        None => manifests.all()?,
+    };
+    print(yaml.trim_end())
 }
 
 pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
@@ -72,6 +101,13 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
     terms::check(&folder.plan()?, &folder.plan_path(), None)?;
     create_bank(&folder, start_within)?;
     let start_within = tallow_time::format_duration(start_within);
+    let plan = folder.plan()?;
+    let next = match plan.kubernetes {
+        Some(_) => format!("Within {start_within}, run:  tallow manifests --new-bank | kubectl create -f -"),
+        None => format!(
+            "Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER"
+        ),
+    };
     print(format_args!(
         "Created a bank in {}.\n\n\
          \x20 vault/      signing keys and the certificate authority: back it up now, and keep it off the nodes\n\
@@ -79,10 +115,10 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
          \x20 admin/      the certificate that can accept a loss: guard it, and give people their own by `tallow operators add`\n\
          \x20 auditor/    the certificate for status and audit, which can change nothing\n\
          \x20 machines/   a folder for each machine\n\n\
-         Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER",
+         {next}",
         folder.path().display()
     ))?;
-    remind_of_key_source(&folder.plan()?)
+    remind_of_key_source(&plan)
 }
 
 /// Call it when the vault has keys that the signers lack.

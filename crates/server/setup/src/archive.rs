@@ -7,9 +7,9 @@ use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use tallow_archive::{Archive, Key};
-use tallow_bucket::{Place, RealBucket, S3Access, S3Credentials};
+use tallow_bucket::{Place, RealBucket, S3Access, S3Credentials, WebIdentity};
 
-const FILE: &str = "archive.json";
+pub(crate) const FILE: &str = "archive.json";
 
 /// Whoever has it can read the archive, and forge a restore.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -74,6 +74,11 @@ impl ArchiveAccess {
     /// Whether it names the place that a plan does.
     pub fn is_at(&self, planned: &PlannedArchive) -> bool {
         self.url == planned.url && self.s3.as_ref().map(|it| &it.endpoint) == planned.s3.as_ref().map(|it| &it.endpoint)
+    }
+
+    /// The role that it takes, if it has no access key.
+    pub fn role(&self) -> Option<&WebIdentity> {
+        if let S3Credentials::Role(identity) = &self.s3.as_ref()?.credentials { Some(identity) } else { None }
     }
 
     /// Whether it encrypts with the same key.

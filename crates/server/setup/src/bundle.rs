@@ -145,6 +145,21 @@ impl Bundle {
         read_credentials(&self.path, identity)
     }
 
+    /// The files that the node runs from, by name. They include neither a permit nor a program.
+    pub fn files_to_run(&self) -> Result<BTreeMap<String, Vec<u8>>, Error> {
+        self.files(&[SETTINGS, GENESIS, AUTHORITIES, IDENTITY, SignerKeys::FILE, crate::archive::FILE])
+    }
+
+    /// The files that `tallow format` reads.
+    pub fn files_to_format(&self) -> Result<BTreeMap<String, Vec<u8>>, Error> {
+        self.files(&[SETTINGS, GENESIS, crate::permit::FILE])
+    }
+
+    fn files(&self, names: &[&str]) -> Result<BTreeMap<String, Vec<u8>>, Error> {
+        let paths = names.iter().map(|name| (name, self.path.join(name))).filter(|(_, path)| path.exists());
+        paths.map(|(name, path)| Ok((name.to_string(), std::fs::read(&path).at(&path)?))).collect()
+    }
+
     /// A signer's secrets. Call it only on that signer's machine, since it may run the plan's command.
     pub fn signer_keys(&self) -> Result<SignerKeys, Error> {
         self.settings.key_source.as_ref().map_or_else(|| SignerKeys::read(&self.path), KeySource::fetch)

@@ -44,10 +44,12 @@ pub use folder::{BankFolder, admin_settings};
 pub use key_source::KeySource;
 pub use keys::SignerKeys;
 pub use last_seen::Kept;
-pub use plan::{HealAfter, Plan, PlannedArchive, PlannedCredentials, PlannedNode, PlannedS3};
+pub use plan::{HealAfter, Kubernetes, Plan, PlannedArchive, PlannedCredentials, PlannedNode, PlannedS3, Pod};
 pub use roster::Roster;
 pub use treasury::KeyRotation;
 pub use vault::Vault;
 
 /// A `bank.toml` that explains every setting.
 pub const EXAMPLE: &str = include_str!("example.toml");
+/// One for a bank on Kubernetes.
+pub const KUBERNETES_EXAMPLE: &str = include_str!("kubernetes.toml");

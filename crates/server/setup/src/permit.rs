@@ -11,7 +11,7 @@ use std::path::{self, Path, PathBuf};
 use tallow_admin::Permit;
 use tallow_protocol::{Fingerprint, Timestamp};
 
-const FILE: &str = "permit.json";
+pub(crate) const FILE: &str = "permit.json";
 
 #[derive(Serialize, Deserialize)]
 struct PermitFile {

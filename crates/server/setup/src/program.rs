@@ -30,9 +30,14 @@ pub fn fingerprint(file: &File) -> io::Result<Fingerprint> {
     Ok(Hex(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
 }
 
+/// The same for the file at a path.
+pub fn fingerprint_at(path: &Path) -> Result<Fingerprint, Error> {
+    File::open(path).and_then(|file| fingerprint(&file)).at(path)
+}
+
 /// Whether the file at this path is that program, whole.
 pub fn is_at(path: &Path, program: Fingerprint) -> bool {
-    File::open(path).and_then(|file| fingerprint(&file)).is_ok_and(|found| found == program)
+    fingerprint_at(path).is_ok_and(|found| found == program)
 }
 
 /// Where a bundle has this program, if it has.
@@ -48,6 +53,12 @@ pub fn named_by(path: &Path) -> Option<Fingerprint> {
 /// The programs that are staged in a bundle, by their names.
 pub fn staged_in(bundle: &Path) -> Result<BTreeMap<Fingerprint, PathBuf>, Error> {
     Ok(files::list(bundle, |_| true)?.into_iter().filter_map(|path| Some((named_by(&path)?, path))).collect())
+}
+
+/// The programs in a folder of a container's image, whatever their names. A folder that does not exist has none.
+pub fn in_image(folder: &Path) -> Result<BTreeMap<Fingerprint, PathBuf>, Error> {
+    let paths = if folder.exists() { files::list(folder, |_| true)? } else { Vec::new() };
+    paths.into_iter().filter(|path| path.is_file()).map(|path| Ok((fingerprint_at(&path)?, path))).collect()
 }
 
 /// The last switch that the node in `data_dir` has made in this bank.
@@ -86,7 +97,7 @@ impl BankFolder {
     ///
     /// Machines share copies by hard links. The nodes of one machine must not, since each may need to own its file.
     pub fn stage(&self, source: &Path) -> Result<Fingerprint, Error> {
-        let program = File::open(source).and_then(|file| fingerprint(&file)).at(source)?;
+        let program = fingerprint_at(source)?;
         let mut copies = BTreeMap::new();
         let drafts = self.path().join(DRAFTS);
         files::create_folder(&drafts).at(&drafts)?;

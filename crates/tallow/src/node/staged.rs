@@ -1,4 +1,4 @@
-//! The programs that are staged in a node's bundle, and whether each would run here.
+//! The programs that are staged in a node's bundle or image, and whether each would run here.
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,32 @@ pub fn own_release() -> Release {
 pub fn own_path() -> PathBuf {
     // Linux adds " (deleted)" to the name in both cases.
     std::env::current_exe().ok().filter(|path| path.exists()).unwrap_or_else(|| "/proc/self/exe".into())
+}
+
+/// Where a node finds other programs than its own.
+#[derive(Clone)]
+pub struct Places {
+    bundle: PathBuf,
+    /// These are read once, since an image never changes under its container.
+    in_image: BTreeMap<Fingerprint, PathBuf>,
+}
+
+impl Places {
+    pub fn new(bundle: &Path, image_folder: Option<&Path>) -> Result<Self> {
+        Ok(Self {
+            bundle: bundle.into(),
+            in_image: image_folder.map(program::in_image).transpose()?.unwrap_or_default(),
+        })
+    }
+
+    /// Where the node has this program, if it has.
+    pub fn path_of(&self, program: Fingerprint) -> PathBuf {
+        self.in_image.get(&program).cloned().unwrap_or_else(|| program::path_in(&self.bundle, program))
+    }
+
+    fn list(&self) -> Result<BTreeMap<Fingerprint, PathBuf>> {
+        Ok(program::staged_in(&self.bundle)?.into_iter().chain(self.in_image.clone()).collect())
+    }
 }
 
 /// The program of this process.
@@ -91,7 +117,7 @@ impl Programs {
                     .label("version", release);
             }
             if *program != running {
-                let help = "The wire version of a program in its bundle, or 0 if that has failed its check.";
+                let help = "The wire version of a program in its bundle or image, or 0 if that has failed its check.";
                 let sample = metrics.gauge("staged_program", help, verdict.as_ref().map_or(0, |it| it.wire).into());
                 sample.label("program", program).label("fault", verdict.clone().err().unwrap_or_default());
             }
@@ -115,12 +141,12 @@ impl Programs {
     }
 }
 
-/// Checks each program that arrives in the bundle, on a thread of its own, and again whenever `round` rises.
+/// Checks each program that is in the image or arrives in the bundle, on a thread of its own, and again whenever `round` rises.
 ///
 /// `is_wanted` says that the node needs to know its own program even if none arrives. `can_restart` is this process's own part
 /// in each check.
 pub fn watch(
-    bundle: PathBuf,
+    places: Places,
     own: OwnProgram,
     round: Arc<AtomicU64>,
     is_wanted: impl Fn() -> bool + Send + 'static,
@@ -132,7 +158,7 @@ pub fn watch(
         let round = round.load(Relaxed);
         kept.retain(|(reached_in, _), _| *reached_in == round);
         // Under systemd a bundle cannot be read between its copy and the reload.
-        let paths = program::staged_in(&bundle).ok()?;
+        let paths = places.list().ok()?;
         let running = (!paths.is_empty() || is_wanted()).then(|| own.fingerprint()).flatten();
         let staged =
             paths.into_iter().filter(|(program, _)| Some(*program) != running).filter_map(|(program, path)| {

@@ -3,7 +3,7 @@
 //! A node runs the program that the bank's last switch names, or a later release. One that lacks that program goes on with its own
 //! and raises an alarm, since a restored bank may have no copy of it. But no release opens data that a later one has run on.
 
-use super::staged::{self, OwnProgram, Programs, own_release};
+use super::staged::{self, OwnProgram, Places, Programs, own_release};
 use crate::logs;
 use anyhow::{Context, Error, Result, ensure};
 use std::cell::Cell;
@@ -44,6 +44,7 @@ pub const OVERDUE: &str = "tallow_program_overdue 1";
 #[derive(Clone)]
 pub struct Upgrade {
     bundle: Bundle,
+    places: Places,
     remote: Remote,
     summons: watch::Receiver<Summons>,
     programs: watch::Receiver<Programs>,
@@ -58,6 +59,7 @@ impl Upgrade {
     /// If the node has switched to another program, it runs that, and does not return. Call it before any data is opened.
     pub fn begin(
         bundle: &Bundle,
+        places: Places,
         remote: &Remote,
         can_restart: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<Self> {
@@ -66,13 +68,13 @@ impl Upgrade {
         let last =
             last.inspect_err(|error| tracing::warn!(%error, "cannot read which program to run; the log will tell"));
         if let Ok(Some(switch @ Switch { to: program, release, .. })) = last {
-            let path = program::path_in(&bundle.path, program);
+            let path = places.path_of(program);
             if !switch.yields_to(own_release()) && own.fingerprint() != Some(program) && program::is_at(&path, program)
             {
                 if release == own_release() {
                     tracing::error!(%program, "passing over the installed build for the bank's; to change builds, run `tallow upgrade`");
                 } else {
-                    tracing::warn!(%program, %release, "the installed release is older, so it runs the one in its bundle");
+                    tracing::warn!(%program, %release, "the installed release is older, so it runs the one in its bundle or image");
                 }
                 return Err(exec(path.as_os_str(), port));
             }
@@ -87,10 +89,10 @@ impl Upgrade {
         let (summons, heard, round) =
             (remote.switching.summons(), remote.switching.summons(), Arc::<AtomicU64>::default());
         let is_wanted = move || heard.borrow().switch.is_some();
-        let programs = staged::watch(bundle.path.clone(), own, round.clone(), is_wanted, can_restart)?;
+        let programs = staged::watch(places.clone(), own, round.clone(), is_wanted, can_restart)?;
         let (has_inherited, handover) = (port.is_some(), port.map(Handover::inherit).unwrap_or_default().into());
         let (bundle, remote) = (bundle.clone(), remote.clone());
-        Ok(Self { bundle, remote, summons, programs, round, asked_at: Rc::default(), handover, has_inherited })
+        Ok(Self { bundle, places, remote, summons, programs, round, asked_at: Rc::default(), handover, has_inherited })
     }
 
     /// Has every staged program checked afresh, and returns the [round](Programs::round) in which that is done.
@@ -147,7 +149,7 @@ impl Upgrade {
                 Some((Duty::Done, switch)) => self.note(switch),
                 Some((Duty::Await, Switch { to, .. })) => tracing::error!(
                     "the bank has moved to the program {to}, and this node has no such program staged that passes its check; \
-                     run `tallow upgrade` again and copy its bundle"
+                     run `tallow upgrade` again and copy its bundle, or give it an image that has the program"
                 ),
                 Some((Duty::None, _)) | None => {}
             }
@@ -211,7 +213,7 @@ impl Upgrade {
     /// Returns only if it fails.
     pub fn run(&self, program: Fingerprint) -> Error {
         tracing::info!(%program, "running the new program");
-        exec(program::path_in(&self.bundle.path, program).as_os_str(), self.handover.take_listener())
+        exec(self.places.path_of(program).as_os_str(), self.handover.take_listener())
     }
 }
 

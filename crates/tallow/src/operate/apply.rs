@@ -88,7 +88,10 @@ pub fn run(options: Options) -> Result<()> {
         |member: &Member| vault.genesis.members.contains(member) || running.iter().any(|node| node.id == member.id);
     let new = plan.nodes.iter().zip(&wanted).filter(|(_, member)| !is_settled(member));
     for machine in new.map(|(node, _)| &node.machine).collect::<BTreeSet<_>>() {
-        print(format_args!("Now copy machines/{machine} to that machine, and have `tallow start` run there."))?;
+        print(match plan.kubernetes {
+            Some(_) => format!("Now apply the output of `tallow manifests`, which starts the new pods of {machine}."),
+            None => format!("Now copy machines/{machine} to that machine, and have `tallow start` run there."),
+        })?;
     }
     archive.carry_out(&Operator { patience: options.patience, ..operator.clone() })?;
     if let Some(planned) = plan.archive.as_ref().filter(|planned| planned.key_number > 1) {
@@ -109,7 +112,9 @@ pub fn run(options: Options) -> Result<()> {
     let matches = view.members.len() == wanted.len() && wanted.iter().all(|member| view.member(member.id).is_some());
     ensure!(matches, "another operator has changed the members meanwhile; see `tallow apply --dry-run`");
     operator.await_archive()?;
-    print("The bank matches bank.toml. Copy machines/ to the machines, so that each knows the members when it starts.")
+    let next =
+        plan.kubernetes.as_ref().map_or("Copy machines/ to the machines", |_| "Apply `tallow manifests` to the pods");
+    print(format_args!("The bank matches bank.toml. {next}, so that each knows the members when it starts."))
 }
 
 /// `tallow bundles`.

@@ -50,7 +50,10 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
         None => (operator.roster()?, true),
     };
     let present = view.as_ref().and_then(|view| Some(view.controls.switch.as_ref()?.to));
-    let (program, nodes) = (folder.stage(&path)?, presence::planned(plan, &members));
+    // A Secret has no room for a program, so pods find theirs in their image.
+    let is_by_image = plan.kubernetes.is_some();
+    let program = if is_by_image { program::fingerprint_at(&path) } else { folder.stage(&path) }?;
+    let nodes = presence::planned(plan, &members);
     let mut upgrade = Upgrade { operator: &operator, program, nodes, patience };
 
     let is_resumed = view.is_none() || present == Some(program);
@@ -60,9 +63,12 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
         }
         let present = Vec::from_iter(present);
         folder.unstage_all_but(&[&present[..], &[program]].concat())?;
-        print(format_args!(
-            "The program {program} is in the bundles. Copy machines/ to the machines; each node checks it."
-        ))?;
+        print(match is_by_image {
+            true => format!("Each node checks the program {program}, once its pod has an image with that file."),
+            false => {
+                format!("The program {program} is in the bundles. Copy machines/ to the machines; each node checks it.")
+            }
+        })?;
         let release = upgrade.await_checks().inspect_err(|_| _ = folder.unstage_all_but(&present))?;
         // A log that has lost its end may have lost a switch too, and the time is past that one's number.
         let switch = Switch { number: SystemTime::UNIX_EPOCH.elapsed()?.as_secs(), to: program, release };
@@ -76,7 +82,8 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
     if may_have_archive {
         upgrade.await_archive()?;
     }
-    print(format_args!("{count} nodes run the new program. Now install it as `tallow`, here and on every machine."))
+    let there = if is_by_image { "in the image that bank.toml names" } else { "on every machine" };
+    print(format_args!("{count} nodes run the new program. Now install it as `tallow`, here and {there}."))
 }
 
 /// Refuses bundles that are older than the bank, since they are about to be copied over the nodes' own. Returns their nodes.
@@ -115,8 +122,11 @@ fn check_bundles(
 }
 
 /// Finds the file of the program that the bank has switched to, for new bundles. The machines may not have it installed yet, and a
-/// copy of bundles without it would then delete their only one. It is not needed once no node runs it.
+/// copy of bundles without it would then delete their only one. It is not needed once no node runs it, or on Kubernetes.
 pub fn find_program(Operator { folder, plan, .. }: &Operator, wanted: Fingerprint) -> Result<Option<PathBuf>> {
+    if plan.kubernetes.is_some() {
+        return Ok(None);
+    }
     let staged = folder.bundle_paths().unwrap_or_default().into_iter().map(|bundle| program::path_in(&bundle, wanted));
     let found = staged.chain([own_path()]).find(|path| program::is_at(path, wanted));
     let runs_it = |page: &String| Programs::parse(page).running == Some(wanted);

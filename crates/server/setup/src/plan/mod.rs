@@ -1,12 +1,14 @@
 //! A bank's `bank.toml`, checked and with its defaults filled in.
 
 mod archive;
+mod kubernetes;
 mod nodes;
 mod syntax;
 mod terms;
 mod topology;
 
 pub use archive::{PlannedArchive, PlannedCredentials, PlannedS3};
+pub use kubernetes::{Kubernetes, Pod};
 
 use crate::error::{At, Error, Mistake};
 use crate::{KeySource, PublicTls};
@@ -44,6 +46,8 @@ pub struct Plan {
     pub heal_after: Option<HealAfter>,
     /// Where signers get their keys, if not from their bundles.
     pub key_source: Option<KeySource>,
+    /// The cluster, if the nodes are its pods.
+    pub kubernetes: Option<Kubernetes>,
     /// In the order of the file.
     pub nodes: Vec<PlannedNode>,
     /// Mistakes that earlier releases accepted, so that a running bank may have them.
@@ -103,6 +107,8 @@ pub struct PlannedNode {
     pub log_budget_bytes: Option<u64>,
     /// Whether it is a store that gets no range until another is lost, or a signer or gateway that need not run.
     pub is_spare: bool,
+    /// Its place on Kubernetes.
+    pub pod: Option<Pod>,
     span: Range<usize>,
 }
 
@@ -213,14 +219,15 @@ impl Checker<'_> {
         }
         let public = file.public.get_ref();
         let public_tls = self.public_tls(&file.public);
+        let kubernetes = file.kubernetes.as_ref().map(|table| self.kubernetes(table.get_ref()));
         let sound_so_far = self.mistakes.len();
-        let nodes = self.nodes(&file.machine, public_tls.is_some());
+        let nodes = self.nodes(&file.machine, public_tls.is_some(), kubernetes.as_ref());
         if self.mistakes.len() == sound_so_far {
             self.topology(&nodes);
         }
         let front = public.url.as_ref().map(|url| self.url(url));
         let regular = nodes.iter().filter(|node| !node.is_spare);
-        Plan {
+        let plan = Plan {
             unit: unit.as_ref().map_or("sat", |unit| unit.get_ref()).into(),
             terms: self.terms(file),
             dev: *dev,
@@ -232,9 +239,14 @@ impl Checker<'_> {
             declines_archive: file.no_archive().is_some() || file.bank.archive.is_some(),
             heal_after: self.heal_after(&file.bank),
             key_source: file.keys.as_ref().and_then(|keys| self.key_source(keys)),
+            kubernetes,
             nodes,
             hazards: std::mem::take(&mut self.hazards),
+        };
+        if self.mistakes.is_empty() {
+            self.fits_kubernetes(file, &plan);
         }
+        plan
     }
 
     fn heal_after(&mut self, bank: &syntax::Bank) -> Option<HealAfter> {

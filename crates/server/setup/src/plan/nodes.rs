@@ -1,6 +1,6 @@
 //! Checks each machine and node, and fills in their defaults.
 
-use super::{Checker, PlannedNode, syntax};
+use super::{Checker, Kubernetes, PlannedNode, Pod, syntax};
 use crate::error::Mistake;
 use crate::roster::node_role;
 use bytesize::{ByteSize, GIB, MIB};
@@ -20,9 +20,25 @@ const MEMORY_BYTES: u64 = GIB;
 /// The program, a copy and a recount take up to 200 MiB of a store's memory, however little it has.
 const MEMORY_BYTES_MIN: u64 = 256 * MIB;
 const BUDGET_BYTES_MIN: u64 = 16 * MIB;
+/// A pod cannot see its share of its host's cores, so it gets this many threads unless the plan says.
+const POD_THREADS: usize = 2;
+/// The pods of a StatefulSet each mount the bundles of all.
+const REPLICAS_MAX: usize = 32;
+
+/// What a node's settings follow from, beside its own lines.
+struct Site<'a> {
+    machine: &'a syntax::Machine,
+    public_tls: bool,
+    cluster: Option<&'a Kubernetes>,
+}
 
 impl Checker<'_> {
-    pub(super) fn nodes(&mut self, machines: &[syntax::Machine], public_tls: bool) -> Vec<PlannedNode> {
+    pub(super) fn nodes(
+        &mut self,
+        machines: &[syntax::Machine],
+        public_tls: bool,
+        cluster: Option<&Kubernetes>,
+    ) -> Vec<PlannedNode> {
         let (mut nodes, mut lines) = (Vec::new(), BTreeMap::new());
         for machine in machines {
             let name = self.name(&machine.name);
@@ -30,16 +46,42 @@ impl Checker<'_> {
             if let Some(first) = lines.insert(name.clone(), self.line(&machine.name.span())) {
                 self.refuse(machine.name.span(), format!("the machine on line {first} is also called {name}"));
             }
-            if !is_host(machine.address.get_ref()) {
-                let cause = format!("{:?} is not a machine's IP address or host name", machine.address.get_ref());
-                self.refuse(machine.address.span(), cause + "; ports belong to nodes");
+            match (&machine.address, cluster) {
+                (_, Some(_)) => self.machine_of_pods(machine),
+                (None, _) => self.refuse(machine.name.span(), "this machine needs an `address`"),
+                (Some(address), _) if !is_host(address.get_ref()) => {
+                    let cause = format!("{:?} is not a machine's IP address or host name", address.get_ref());
+                    self.refuse(address.span(), cause + "; ports belong to nodes");
+                }
+                _ => {}
             }
-            nodes.extend(machine.node.iter().filter_map(|node| self.node(machine, node, public_tls)));
+            let site = Site { machine, public_tls, cluster };
+            for node in &machine.node {
+                let replicas = node.replicas.as_ref().map_or(1, |it| (*it.get_ref()).clamp(1, REPLICAS_MAX));
+                nodes.extend((0..replicas).filter_map(|ordinal| self.node(&site, node, ordinal)));
+            }
         }
         nodes
     }
 
-    fn node(&mut self, machine: &syntax::Machine, node: &syntax::Node, public_tls: bool) -> Option<PlannedNode> {
+    /// Refuses `replicas` and `disk` where they mean nothing. `is_scaled` says that an autoscaler starts and stops the node.
+    fn pod_settings(&mut self, node: &syntax::Node, is_pod: bool, is_scaled: bool) {
+        match &node.replicas {
+            Some(given) if !is_scaled => {
+                self.refuse(given.span(), "only a spare signer or gateway on Kubernetes has `replicas`");
+            }
+            Some(given) if !(1..=REPLICAS_MAX).contains(given.get_ref()) => {
+                self.refuse(given.span(), format!("`replicas` must be from 1 to {REPLICAS_MAX}"));
+            }
+            _ => {}
+        }
+        if let Some(given) = node.disk.as_ref().filter(|_| !is_pod) {
+            self.refuse(given.span(), "only a node on Kubernetes has a `disk`");
+        }
+    }
+
+    fn node(&mut self, site: &Site, node: &syntax::Node, ordinal: usize) -> Option<PlannedNode> {
+        let Site { machine, public_tls, cluster } = *site;
         let Some(role) = node_role(node.role.get_ref()) else {
             let cause = format!("{:?} is not a role: use gateway, signer, sequencer or store", node.role.get_ref());
             self.refuse(node.role.span(), cause);
@@ -67,14 +109,28 @@ impl Checker<'_> {
             return None;
         };
 
-        let host = machine.address.get_ref();
+        let is_scaled = cluster.is_some() && spare.is_some() && matches!(role, Role::Signer | Role::Gateway);
+        self.pod_settings(node, cluster.is_some(), is_scaled);
+        let usual_name = format!("{}-{}{}", machine.name.get_ref(), if is_scaled { "spare-" } else { "" }, role.name());
+        let given_name = node.name.as_ref().map_or(usual_name, |name| self.name(name));
+        let log_budget_bytes = node.log_budget.as_ref().map(|budget| self.size(budget, BUDGET_BYTES_MIN));
+        let pod = cluster.map(|_| Pod {
+            name: format!("{given_name}-{ordinal}"),
+            set: given_name.clone(),
+            disk_bytes: node.disk.as_ref().map_or(usual_disk_bytes(role, log_budget_bytes), |it| self.size(it, GIB)),
+        });
+        // Such a pod finds its bundle by its own name.
+        let name = pod.as_ref().filter(|_| is_scaled).map_or(given_name, |pod| pod.name.clone());
+
+        let host = &match cluster {
+            Some(cluster) => format!("{name}.{}.svc", cluster.namespace),
+            None => machine.address.as_ref()?.get_ref().clone(),
+        };
         let private = machine.listen.or(host.parse().ok()).unwrap_or(Ipv4Addr::UNSPECIFIED.into());
         let everywhere = if private.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         let is_public = role == Role::Gateway && public_tls && !private.is_loopback();
         let address = node.address.as_ref().map_or_else(|| join(host, port), |address| self.address(address));
         let usual_url = format!("{}://{address}", if public_tls { "https" } else { "http" });
-        let usual_name = format!("{}-{}", machine.name.get_ref(), role.name());
-        let name = node.name.as_ref().map_or(usual_name, |name| self.name(name));
         Some(PlannedNode {
             role,
             machine: machine.name.get_ref().clone(),
@@ -85,10 +141,11 @@ impl Checker<'_> {
             listens_by_name: machine.listen.is_none() && private.is_unspecified() && node.listen != Some(private),
             url: (role == Role::Gateway).then(|| node.url.as_ref().map_or(usual_url, |url| self.url(url))),
             data_dir: self.data_dir(node.data.as_ref().or(machine.data.as_ref()), &name),
-            threads: node.threads.as_ref().map(|threads| *threads.get_ref()),
+            threads: node.threads.as_ref().map(|threads| *threads.get_ref()).or(cluster.map(|_| POD_THREADS)),
             memory_bytes: node.memory.as_ref().map_or(MEMORY_BYTES, |memory| self.size(memory, MEMORY_BYTES_MIN)),
-            log_budget_bytes: node.log_budget.as_ref().map(|budget| self.size(budget, BUDGET_BYTES_MIN)),
+            log_budget_bytes,
             is_spare: spare.is_some(),
+            pod,
             span: node.role.span(),
             name,
             address,
@@ -151,6 +208,14 @@ fn usual_port(role: Role) -> u16 {
         Role::Store => 7200,
         Role::Signer => 7300,
         _ => 3338,
+    }
+}
+
+fn usual_disk_bytes(role: Role, log_budget_bytes: Option<u64>) -> u64 {
+    match role {
+        Role::Sequencer => log_budget_bytes.unwrap_or(0).saturating_mul(2).max(32 * GIB),
+        Role::Store => 100 * GIB,
+        _ => GIB,
     }
 }
 

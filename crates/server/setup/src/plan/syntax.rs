@@ -27,6 +27,7 @@ pub struct File {
     pub limits: Limits,
     pub public: Spanned<Public>,
     pub keys: Option<Spanned<Keys>>,
+    pub kubernetes: Option<Spanned<Kubernetes>>,
     pub machine: Vec<Machine>,
     archive: Option<Spanned<ArchiveOrWord>>,
 }
@@ -176,10 +177,22 @@ pub struct Keys {
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
+pub struct Kubernetes {
+    pub namespace: Spanned<String>,
+    pub image: Spanned<String>,
+    pub storage_class: Option<Spanned<String>>,
+    pub zone_label: Option<Spanned<String>>,
+    #[serde(default)]
+    pub operators: Vec<Spanned<String>>,
+    pub secret_provider_class: Option<Spanned<String>>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Machine {
     pub name: Spanned<String>,
     pub zone: Spanned<String>,
-    pub address: Spanned<String>,
+    pub address: Option<Spanned<String>>,
     pub listen: Option<IpAddr>,
     pub data: Option<Spanned<PathBuf>>,
     pub node: Vec<Node>,
@@ -200,4 +213,6 @@ pub struct Node {
     pub memory: Option<Spanned<String>>,
     pub log_budget: Option<Spanned<String>>,
     pub spare: Option<Spanned<bool>>,
+    pub replicas: Option<Spanned<usize>>,
+    pub disk: Option<Spanned<String>>,
 }

@@ -62,7 +62,8 @@ impl Checker<'_> {
     fn clashes(&mut self, nodes: &[PlannedNode]) {
         let mut owners = BTreeMap::new();
         for node in nodes {
-            let port = |port: u16| (format!("port {port} of {}", node.machine), "port");
+            let host = if node.pod.is_some() { &node.name } else { &node.machine };
+            let port = |port: u16| (format!("port {port} of {host}"), "port");
             let claims = [
                 (format!("the name {}", node.name), "name"),
                 port(node.listen.port()),
