@@ -150,3 +150,16 @@ One more ran SeaweedFS, with `at_risk = "unlimited"`. The runs were `new,9,peak,
 
 **The questions.** One machine shows the waits in a zone's failure only at a twentieth of the peak. Does a bank of three whole zones hold no payment for over 500 ms when its leader's zone is killed or frozen at the peak?
 Does the storm still clear in 20 s, now that gateways hold requests? Do six signing machines clear a million a second in binary batches?
+
+These ran once each, unless two figures are given. Each of three zones had the machines above and two generators. The program was the same, no answer was wrong, and they took 20 core-hours.
+
+| Case | Target | Measured |
+|---|---|---|
+| The peak with no fault, longest wait in two spells of 2 s | | 140 and 350 ms |
+| Its leader's zone is killed for 4 s, twice | 500 ms | At most 238 ms, and 287 as it returns |
+| That zone is frozen for 4 s, twice | 500 ms | 395 and **598** ms, and at most 410 as it returns |
+| The storm of wallet payments, with a zone down | 20 s | **28.6 s** |
+| A million one-coin payments a second in binary batches, on six 8-core machines | 50 ms | 992,000 and 973,000, with a p99 of **438** and **434** ms |
+| The same on nine | | 995,000, with a p99 of 101 ms |
+
+The storm was back to its usual rate after 21 s, and signing machines were at most three quarters busy. The rest of the time went to stragglers: 42,590 connections and 14,443 requests timed out.
