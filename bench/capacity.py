@@ -1,4 +1,4 @@
-"""Measures the ceiling of a bank, and its processor time for each payment by role.
+"""Measures a bank's ceiling or its rate within a p99, and its processor time for each payment by role.
 
 Programs take turns, and each run has a new bank on the same cores. Every proof is checked. Linux only.
 A program may be followed by flags of `tallow dev`, in which {dir} is a new folder: "new=./tallow --archive=file://{dir}".
@@ -8,6 +8,7 @@ Traffic with ten or more polls for each payment is reported by the query.
 import argparse
 import contextlib
 import json
+import math
 import os
 import re
 import shlex
@@ -18,6 +19,8 @@ import tempfile
 import time
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import dataclass, field
+from itertools import cycle, pairwise
 from pathlib import Path
 from typing import NamedTuple
 
@@ -28,6 +31,12 @@ ROLES = ("curve", "signer", "gateway", "store", "sequencer")
 # A bank that clears less than this share of what is offered is at its ceiling.
 SATURATED = 0.93
 POLLS_MANY = 10
+MEDIAN = re.compile(r"p50 ([\d.]+)")
+# A search moves by the first step until it has both passed and failed, and then by the second.
+STEP_COARSE, STEP_FINE = 1.15, 1.05
+
+# The first rate of each kind of traffic and name of a program.
+Sides = dict[tuple[str, str], float]
 
 
 class Run(NamedTuple):
@@ -38,11 +47,14 @@ class Run(NamedTuple):
     cpu: dict[str, float]
     # The share of a core that the generator's busiest thread used.
     busiest: float
+    # The share of all cores' time that a virtual machine's host withheld.
+    stolen: float
 
 
 def cpu_used(roles: dict[int, str]) -> dict[str, float]:
-    """Microseconds so far by role, kernel included, and the time."""
+    """Microseconds so far by role, kernel included. Also the time, and the seconds stolen from each core."""
     used: defaultdict[str, float] = defaultdict(float, time=time.monotonic())
+    used["stolen"] = int(Path("/proc/stat").read_text().split()[8]) / os.sysconf("SC_CLK_TCK") / (os.cpu_count() or 1)
     for pid, role in roles.items():
         for thread in Path(f"/proc/{pid}/task").iterdir():
             try:
@@ -92,12 +104,13 @@ def load_command(
 
 
 def run(command: str, traffic: str, rate: float, args: argparse.Namespace) -> Run:
+    """With --within, a run ends once over 1% of its payments are known to be late, and its waits are then infinite."""
     with new_bank(command, args) as folder:
         roles = {node["pid"]: node["role"] for node in json.loads((folder / "cluster.json").read_text())["nodes"]}
         roles = {pid: role for pid, role in roles.items() if Path(f"/proc/{pid}").exists()}
-        load = load_command("run", traffic, rate, args.seconds, folder, args)
+        load = load_command("soak" if args.soak else "run", traffic, rate, args.seconds, folder, args)
         seconds: list[tuple[int, dict[str, float]]] = []
-        lines, profiler = [], None
+        lines, profiler, slow_seconds, is_lost = [], None, 0, False
         with subprocess.Popen(load, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as generator:
             for line in generator.stdout or []:
                 lines.append(line)
@@ -109,22 +122,61 @@ def run(command: str, traffic: str, rate: float, args: argparse.Namespace) -> Ru
                     if args.perf and not profiler:
                         record = f"perf record -q -F 2000 -p {','.join(map(str, roles))} -o"
                         profiler = subprocess.Popen([*record.split(), args.perf, "sleep", "2"])
+                    median = MEDIAN.search(line)
+                    slow_seconds += bool(args.within and (not median or float(median[1]) > args.within))
+                    if len(seconds) > 1 and slow_seconds / 2 > args.seconds / 100 and "BROKEN" not in line:
+                        is_lost = True
+                        generator.kill()
+                        break
         if profiler:
             profiler.wait()
-        if generator.returncode:
+        if generator.returncode and not is_lost:
             raise SystemExit("the load failed:\n" + "".join(lines[-20:]))
-        report = json.loads((folder / "report.json").read_text())
+        tally = None if is_lost else json.loads((folder / "report.json").read_text())["tally"]
     cleared = requests_each(traffic) * statistics.mean(count for count, _ in seconds[1:])
     first, last = seconds[0][1], seconds[-1][1]
     cpu = {role: (last[role] - first[role]) / max(1, cleared * (last["time"] - first["time"])) for role in ROLES}
-    tally = report["tally"]
-    return Run(cleared, tally["latency"]["payment"]["p50_ms"], report["p99_ms"], cpu, tally["busiest"])
+    stolen = (last["stolen"] - first["stolen"]) / (last["time"] - first["time"])
+    if tally is None:
+        return Run(cleared, math.inf, math.inf, cpu, 0, stolen)
+    p99_ms = max(kind["p99_ms"] for kind in tally["latency"].values())
+    return Run(cleared, tally["latency"]["payment"]["p50_ms"], p99_ms, cpu, tally["busiest"], stolen)
 
 
 def ceiling(program: str, traffic: str, offered: float, args: argparse.Namespace) -> Run:
     while (result := run(program, traffic, offered, args)).cleared > SATURATED * offered:
         offered *= 1.8
     return result
+
+
+@dataclass
+class Search:
+    """A staircase: a rate that passes is raised, and one that fails is lowered.
+
+    One run near the limit passes or fails by chance, and a bisection would never recover from that. The staircase keeps
+    crossing the limit, so each result is a rate that passed beside one step more that failed.
+    """
+
+    rate: float
+    tries: list[tuple[float, bool]] = field(default_factory=list)
+
+    def note(self, passed: bool) -> None:
+        self.tries.append((self.rate, passed))
+        step = STEP_FINE if len({it for _, it in self.tries}) > 1 else STEP_COARSE
+        self.rate *= step if passed else 1 / step
+
+    def results(self) -> list[float]:
+        """The rate that passed at each crossing but the first, whose step was coarse."""
+        return [min(one, other) for (one, was), (other, now) in pairwise(self.tries) if was != now][1:]
+
+
+def search(program: str, traffic: str, so_far: Search, args: argparse.Namespace) -> str:
+    """Makes the next try, and describes it."""
+    rate, result = so_far.rate, run(program, traffic, so_far.rate, args)
+    so_far.note(result.p99_ms <= args.within)
+    if so_far.rate < 1:
+        raise SystemExit(f"no rate keeps p99 within {args.within} ms")
+    return f"{'passed' if so_far.tries[-1][1] else 'failed'} {thousands([rate])}: {describe([result])}"
 
 
 def thousands(rates: list[float]) -> str:
@@ -140,7 +192,7 @@ def describe(runs: list[Run]) -> str:
         + f" p99 {statistics.median(it.p99_ms for it in runs):.1f}"
         + f" us {sum(cpu.values()):.1f}: "
         + " ".join(f"{role[:4]} {used:.1f}" for role, used in cpu.items())
-        + f" gen {max(it.busiest for it in runs):.0%}"
+        + f" gen {max(it.busiest for it in runs):.0%} stolen {max(it.stolen for it in runs):.1%}"
     )
 
 
@@ -153,8 +205,12 @@ def add_options(parser: argparse.ArgumentParser, seconds: int) -> None:
     parser.add_argument("--traffic", action="append", metavar="FLAGS", help="flags of `tallow load run`; may repeat")
     parser.add_argument("--generator", help="the program that makes the load (default: the last)")
     parser.add_argument("--dev", default="", metavar="FLAGS", help="flags of `tallow dev`")
-    parser.add_argument("--first-rate", type=float, default=40_000, help="where the search begins")
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument(
+        "--first-rate", type=float, action="append", help="where a search begins; may repeat, once for each --traffic"
+    )
+    parser.add_argument("--rounds", type=int, default=3, help="how many results each program needs")
+    parser.add_argument("--within", type=float, metavar="MS", help="find the highest rate with such a p99")
+    parser.add_argument("--soak", action="store_true", help="respend coins, for long runs of traffic without locks")
     parser.add_argument("--seconds", type=int, default=seconds, help="the length of a run, at least 3")
     parser.add_argument("--bank-cores", default="0-7")
     parser.add_argument("--one-signer", type=int, metavar="THREADS", help="run one signer, with so many threads")
@@ -171,6 +227,28 @@ def named_programs(args: argparse.Namespace) -> dict[str, str]:
     return programs
 
 
+def find_rates_within(programs: dict[str, str], sides: Sides, args: argparse.Namespace) -> list[str]:
+    searches = {side: Search(rate) for side, rate in sides.items()}
+    while unsettled := [(side, it) for side, it in searches.items() if len(it.results()) < args.rounds]:
+        for (traffic, name), so_far in unsettled:
+            print(name, traffic, search(programs[name], traffic, so_far, args), flush=True)
+    return [f"{name} {traffic} {thousands(it.results())}" for (traffic, name), it in searches.items()]
+
+
+def find_ceilings(programs: dict[str, str], sides: Sides, args: argparse.Namespace) -> list[str]:
+    """Or holds --rate."""
+    results: dict[tuple[str, str], list[Run]] = {side: [] for side in sides}
+    for _ in range(args.rounds):
+        for (traffic, name), runs in results.items():
+            if args.rate:
+                runs.append(run(programs[name], traffic, args.rate, args))
+            else:
+                offered = 1.3 * runs[-1].cleared if runs else sides[traffic, name]
+                runs.append(ceiling(programs[name], traffic, offered, args))
+            print(name, traffic, describe(runs[-1:]), flush=True)
+    return [f"{name} {traffic} {describe(runs)}" for (traffic, name), runs in results.items()]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add_options(parser, seconds=5)
@@ -180,17 +258,14 @@ def main() -> None:
     if args.seconds < 3:
         parser.error("--seconds must be at least 3")
     programs = named_programs(args)
-    results: dict[tuple[str, str], list[Run]] = {(it, name): [] for it in args.traffic or [""] for name in programs}
-    for _ in range(args.rounds):
-        for (traffic, name), runs in results.items():
-            if args.rate:
-                runs.append(run(programs[name], traffic, args.rate, args))
-            else:
-                runs.append(ceiling(programs[name], traffic, 1.3 * runs[-1].cleared if runs else args.first_rate, args))
-            print(name, traffic, describe(runs[-1:]), flush=True)
-    print(f"{processor()}, medians:")
-    for (traffic, name), runs in results.items():
-        print(name, traffic, describe(runs))
+    traffics, first_rates = args.traffic or [""], args.first_rate or [40_000]
+    if len(first_rates) not in (1, len(traffics)):
+        parser.error("give --first-rate once, or once for each --traffic")
+    if args.within and args.rate:
+        parser.error("--within searches for a rate, so it takes no --rate")
+    sides = {(it, name): rate for it, rate in zip(traffics, cycle(first_rates)) for name in programs}
+    summary = (find_rates_within if args.within else find_ceilings)(programs, sides, args)
+    print(f"{processor()}, medians:", *summary, sep="\n")
 
 
 if __name__ == "__main__":

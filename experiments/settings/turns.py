@@ -58,7 +58,7 @@ def main() -> None:
     [program], [traffic] = named_programs(args).values(), args.traffic or [""]
     os.environ["KNOBS"] = f"{args.scratch}/knobs"
     apply({}, [])
-    top = ceiling(program, traffic, args.first_rate, args)
+    top = ceiling(program, traffic, (args.first_rate or [40_000])[0], args)
     print(traffic, describe([top]))
     rate = args.share * top.cleared
     order = [0, *(it for _ in range(args.rounds) for it in random.sample(range(len(SETTINGS)), len(SETTINGS))), 0]
