@@ -26,6 +26,9 @@ pub(crate) enum Raw {
     /// The secret of the operation's input with this index. A coin is also verified against the key, which saves its
     /// payment a second wait for a thread.
     Secret(Arc<Operation>, usize, KeyName),
+    /// The same for the first input of a small swap that has so many inputs, and locks on some. If this coin is genuine, the
+    /// job also tries all of those locks, which saves the swap a third wait for a thread.
+    SecretAndLocks(Arc<Operation>, usize, KeyName),
     /// The output that became the recouped input with this index, if its factor is true.
     Origin(Arc<Operation>, usize),
     /// A serial or an output.
@@ -45,6 +48,8 @@ pub(crate) struct Decoded {
     pub key: Key,
     /// Whether it is the serial of a coin that the bank signed, or the origin that a valid factor gives.
     pub is_genuine: bool,
+    /// For [`Raw::SecretAndLocks`], whether every lock of the swap is known to be open, whatever the time.
+    pub are_locks_open: bool,
 }
 
 /// Something that must hold before a spend is claimed.
@@ -66,7 +71,11 @@ const LOCK_WEIGHT: usize = 8;
 
 impl Item for Raw {
     fn weight(&self) -> usize {
-        DECODE_WEIGHT + if self.is_secret() { VERIFY_WEIGHT } else { 0 }
+        match self {
+            Self::Point(..) => DECODE_WEIGHT,
+            Self::Secret(..) | Self::Origin(..) => DECODE_WEIGHT + VERIFY_WEIGHT,
+            Self::SecretAndLocks(_, input_count, _) => DECODE_WEIGHT + VERIFY_WEIGHT + input_count * LOCK_WEIGHT,
+        }
     }
 }
 
@@ -178,6 +187,7 @@ impl Tools {
             match item {
                 Raw::Origin(operation, index) => recouped.push(&Deal::expect(operation).inputs()[*index]),
                 Raw::Secret(operation, index, key) => inputs.push((&Deal::expect(operation).inputs()[*index], *key)),
+                Raw::SecretAndLocks(operation, _, key) => inputs.push((&Deal::expect(operation).inputs()[0], *key)),
                 Raw::Point(_, point) => encodings.push(point.0),
             }
         }
@@ -186,14 +196,39 @@ impl Tools {
         let mut parsed = self.backend.parse(&encodings).into_iter();
         let decode = |item: &Raw| {
             let (table, (point, is_genuine)) = match item {
-                Raw::Secret(..) => (Table::Serials, inputs.next()?),
+                Raw::Secret(..) | Raw::SecretAndLocks(..) => (Table::Serials, inputs.next()?),
                 Raw::Origin(..) => (Table::Outputs, origins.next()?),
                 // A fault in a square root could give the point's negative, whose signature would pass every check.
                 Raw::Point(table, sent) => (*table, (parsed.next()?.filter(|it| it.to_bytes() == sent.0)?, false)),
             };
-            Some(Decoded { point, key: self.secrets.record_key(table, &point), is_genuine })
+            Some(Decoded { point, key: self.secrets.record_key(table, &point), is_genuine, are_locks_open: false })
         };
-        items.iter().map(decode).collect()
+        let mut decoded: Vec<_> = items.iter().map(decode).collect();
+        self.try_locks(items, &mut decoded);
+        decoded
+    }
+
+    /// Marks the swaps whose locks are all open from the first second on. Any other swap has its locks judged after its read.
+    fn try_locks(&self, items: &[Raw], decoded: &mut [Option<Decoded>]) {
+        let (mut swaps, mut checks) = (Vec::new(), Vec::new());
+        for (item, decoded) in items.iter().zip(decoded) {
+            if let (Raw::SecretAndLocks(operation, ..), Some(first @ Decoded { is_genuine: true, .. })) =
+                (item, decoded)
+                && let Some(attempts) = Deal::expect(operation).usual_lock_attempts()
+            {
+                swaps.push((first, attempts.len()));
+                let check = |attempt| Check::Lock { attempt: Box::new(attempt), log_time: 0, names_opener: false };
+                checks.extend(attempts.into_iter().map(check));
+            }
+        }
+        if checks.is_empty() {
+            return;
+        }
+        let mut results = &self.check(&checks)[..];
+        for (first, count) in swaps {
+            let own = results.split_off(..count).expect("each lock has its result");
+            first.are_locks_open = own.iter().all(|result| *result == Checked::Holds);
+        }
     }
 
     /// Blinds each secret again with its factor, and says whether that is a valid one.

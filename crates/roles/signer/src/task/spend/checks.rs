@@ -7,7 +7,6 @@ use crate::task::spend::redemption;
 use crate::task::spend::verdict::Permit;
 use crate::task::{Known, Stop};
 use crate::work::{Check, Checked};
-use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::{Backing, Hex, bound_note_digest, lock, note_digest};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 
@@ -17,7 +16,7 @@ pub(in crate::task) fn signatures(draft: &Draft, deal: Deal, known: &Known) -> R
         return Err(Stop::Unsure(Outcome::Refused(deal.forged())));
     }
     // A retry may have any witness, so this waits for the read.
-    if deal.inputs().iter().flat_map(|input| &input.witness).any(|text| text.len() > WITNESS_BYTES_MAX) {
+    if deal.has_long_witness() {
         return Err(stays_locked(lock::Error::UnreadableWitness));
     }
     let notes = deal.inputs().iter().zip(&draft.points).filter_map(|(input, y)| {
@@ -29,7 +28,8 @@ pub(in crate::task) fn signatures(draft: &Draft, deal: Deal, known: &Known) -> R
     Ok(notes.chain(deal.authority()).chain(redemption::authority(deal, &draft.claim, known.view)).collect())
 }
 
-/// Lists the locks. They cost far more to check than coins do, so this follows [`signatures`].
+/// Lists the locks, unless they were found open when the coins were verified. Some cost far more to check than coins do, so this
+/// follows [`signatures`].
 ///
 /// A lock that is past its locktime makes the permit rest on the view.
 pub(in crate::task) fn locks(
@@ -38,7 +38,7 @@ pub(in crate::task) fn locks(
     deal: Deal,
     known: &Known,
 ) -> Result<Few<Check>, Stop> {
-    if draft.locks.is_empty() {
+    if draft.locks.is_empty() || draft.points[0].are_locks_open {
         return Ok(Few::new());
     }
     let attempts = deal.lock_attempts(&draft.locks).map_err(stays_locked)?;

@@ -12,6 +12,7 @@
 use crate::task::treasury::refund::{self, CoinsHash, Holder};
 use crate::task::{Known, Stop, blind_signature};
 use crate::work::Check;
+use tallow_cashu::limits::WITNESS_BYTES_MAX;
 use tallow_cashu::treasury::{
     Answer, Call, DepositRequest, MeltQuote, MeltQuoteResponse, MeltRequest, MintRequest, QuoteState, QuoteVersion,
     Redemption,
@@ -19,7 +20,7 @@ use tallow_cashu::treasury::{
 use tallow_cashu::{BlindSignature, BlindedMessage, Code, Denomination, Digest, Proof, Refusal, SpendId};
 use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_curve::Signed;
-use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
+use tallow_protocol::message::operation::{Doubt, Operation, Outcome, USUAL_PAIRS_MAX};
 use tallow_protocol::message::read::{Lookup, Scope};
 use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, TABS, Write, is_sales};
 
@@ -223,6 +224,19 @@ impl<'a> Deal<'a> {
             _ => (self.outputs(), None),
         };
         locks.attempts(&lock::Spend { inputs: self.inputs(), outputs, quote: quote.as_deref() })
+    }
+
+    /// The attempts at its locks, unless they cannot be read or one would cost more than is usual.
+    pub(crate) fn usual_lock_attempts(self) -> Option<Vec<lock::Attempt>> {
+        if self.has_long_witness() {
+            return None;
+        }
+        let attempts = self.lock_attempts(&lock::Locks::read(self.inputs())).ok()?;
+        attempts.iter().all(|attempt| attempt.work() <= USUAL_PAIRS_MAX).then_some(attempts)
+    }
+
+    pub(in crate::task) fn has_long_witness(self) -> bool {
+        self.inputs().iter().flat_map(|input| &input.witness).any(|text| text.len() > WITNESS_BYTES_MAX)
     }
 
     pub(in crate::task) fn forged(self) -> Refusal {

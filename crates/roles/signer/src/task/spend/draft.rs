@@ -16,7 +16,7 @@ use crate::work::{Decoded, Raw};
 use std::sync::Arc;
 use tallow_cashu::{Backing, Hex, SaleNames, lock};
 use tallow_curve::Point;
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::operation::{Operation, PAYMENT_ITEMS_MAX};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{BOOKS, CHANGE, Claim, Key, Kind, Provisos, TABS, Table, Timestamp, Write};
 
@@ -93,7 +93,12 @@ impl Offer {
         let deal = Deal::expect(operation);
         let has_change = self.change_record.as_ref().is_some_and(|it| it.change > 0);
         let outputs = if has_change { deal.blanks() } else { deal.outputs() };
-        let secret = |index| Raw::Secret(Arc::clone(operation), index, self.names[index]);
+        let is_small = deal.inputs().len() + outputs.len() <= PAYMENT_ITEMS_MAX;
+        let tries_locks = matches!(deal, Deal::Swap(_)) && is_small && !self.locks.is_empty();
+        let secret = |index| match index {
+            0 if tries_locks => Raw::SecretAndLocks(Arc::clone(operation), deal.inputs().len(), self.names[0]),
+            _ => Raw::Secret(Arc::clone(operation), index, self.names[index]),
+        };
         let outputs = outputs.iter().map(|output| Raw::Point(Table::Outputs, output.b));
         items.extend((0..deal.inputs().len()).map(secret).chain(outputs));
         if let Some(recoup) = &self.recoup {
