@@ -3,17 +3,19 @@
     unshare --net python3 bench/starve.py target/release/tallow
 
 It needs root, 8 cores, `tc` and a C compiler. A steady load of half the limit runs throughout, and bursts come on top.
-Every answer is checked. It prints a row for each run, and exits with 0 only if all met every target.
+Every answer is checked, and only those that reach a client count. It prints a row for each run, and exits with 0
+only if all met every target.
 """
 
 import argparse
 import contextlib
-import itertools
+import json
 import math
 import re
 import subprocess
 import sys
 import time
+from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -23,8 +25,7 @@ SHARE_MIN = 0.9
 PAUSE_MAX = 1.0
 RECOVERY_MAX = 2
 LEAD_SECONDS = 8
-BURST_SECONDS = 6
-CALM_SECONDS = 5
+CALM_SECONDS = 9
 # Few enough that none is shed, and enough to keep a starved bank full.
 IN_FLIGHT = 1536
 # A generator fills one connection before the next, so with many streams it loads one gateway at a time.
@@ -97,16 +98,17 @@ def find_limit(args: argparse.Namespace, bank: Bank, part: str) -> tuple[float, 
 
 
 def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]:
+    """A row of the table, and whether it meets the targets."""
     unstarved, limit = find_limit(args, bank, part)
     if limit > LIMIT_SHARE_MAX * unstarved:
         return f"{unstarved:,.0f} | {limit:,.0f} |{' |' * 6} NOT THE LIMIT", False
     # A payment that is shed is soon given up, or its retries would be a second burst.
     patience = "--patience=100ms"
-    turns = {times: LEAD_SECONDS + turn * (BURST_SECONDS + CALM_SECONDS) for turn, times in enumerate([3, 10])}
-    length = turns[10] + BURST_SECONDS + CALM_SECONDS
+    turns = {times: LEAD_SECONDS + turn * (args.seconds + CALM_SECONDS) for turn, times in enumerate([3, 10])}
+    length = turns[10] + args.seconds + CALM_SECONDS
     steady = Load(args.load, bank, length, limit / 2, "--threads=1", patience, *room_for(STEADY_IN_FLIGHT))
     loads = [
-        Load(args.load, bank, BURST_SECONDS, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
+        Load(args.load, bank, args.seconds, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
         for times in turns
     ]
     for load in [steady, *loads]:
@@ -122,12 +124,12 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
             samples.append((bank.cleared(), time.time()))
             time.sleep(SAMPLE_SECONDS)
     seconds = steady.finish()
-    for load in loads:
-        load.finish()
+    received = Counter[int]()
+    for tally in [seconds, *(load.finish() for load in loads)]:
+        received.update({second: figures["cleared"] for second, figures in tally.items()})
 
     def rate(begin: int) -> float:
-        inside = [sample for sample in samples if begin <= sample[1] <= begin + BURST_SECONDS]
-        return (inside[-1][0] - inside[0][0]) / (inside[-1][1] - inside[0][1])
+        return float(sum(received[second] for second in range(begin, begin + args.seconds)) / args.seconds)
 
     def p99(second: int) -> float:
         return math.inf if seconds[second]["failed"] else float(seconds[second]["latency"]["p99_ms"])
@@ -138,15 +140,18 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
     first_seen = dict(reversed(samples))
     pause = max(at - first_seen[count] for count, at in samples)
     cells, is_met = [f"{unstarved:,.0f}", f"{best:,.0f}", f"{usual:.0f}"], pause < PAUSE_MAX
-    for at in bursts.values():
-        calm = range(at + BURST_SECONDS, at + BURST_SECONDS + CALM_SECONDS - 1)
+    for times, at in bursts.items():
+        calm = range(at + args.seconds, at + args.seconds + CALM_SECONDS - 1)
         recovery = max((second + 1 - calm.start for second in calm if p99(second) > max(50, 2 * usual)), default=0)
         cells += [f"{rate(at) / best:.0%}", f"{recovery}{'+' if recovery == len(calm) else ''}"]
         is_met &= rate(at) >= SHARE_MIN * best and recovery <= RECOVERY_MAX
+        if args.json:
+            with args.json.open("a") as file:
+                result = {"part": part, "times": times, "best": best, "share": rate(at) / best, "recovery": recovery}
+                print(json.dumps(result), file=file)
     if args.verbose:
         print("limit", round(limit), "p99", *(f"{p99(second):.0f}" for second in range(start, end)), file=sys.stderr)
-        counts = [min(samples, key=lambda sample: abs(sample[1] - second))[0] for second in range(start, end)]
-        print("cleared", *(round(after - before) for before, after in itertools.pairwise(counts)), file=sys.stderr)
+        print("cleared", *(received[second] for second in range(start, end)), file=sys.stderr)
     return " | ".join([*cells, f"{pause:.1f}", "met" if is_met else "MISSED"]), is_met
 
 
@@ -156,6 +161,8 @@ def main() -> int:
     parser.add_argument("--load", help="the binary that makes the load [default: the first]")
     parser.add_argument("--part", nargs="+", choices=PARTS, default=PARTS)
     parser.add_argument("--runs", type=int, default=3)
+    parser.add_argument("--seconds", type=int, default=6, help="the length of each burst [default: %(default)s]")
+    parser.add_argument("--json", type=Path, help="a file that gets a line of figures for each burst")
     parser.add_argument("--verbose", action="store_true", help="also print each second's figures")
     args = parser.parse_args()
     args.load = args.load or args.tallow[0]
