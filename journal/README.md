@@ -142,7 +142,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The merchant server](merchant-server.md), and [the wallet's core under it](wallet-core-for-a-server.md)
 - [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)
 - [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)
-- [Our own HTTP connections](own-http.md), and [unequal gateways](unequal-gateways.md)
+- [Our own HTTP connections](own-http.md), [unequal gateways](unequal-gateways.md), and [detours only to signers that have time](detours.md)
 - [Cheaper requests at the front](cheaper-requests.md): status queries in batches, threads and naps, and what HTTP/2 costs
 - [Batches, status queries and real traffic](real-traffic.md), and [checking locks in batches](locks-in-batches.md)
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)

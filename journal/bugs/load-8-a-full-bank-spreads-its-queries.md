@@ -8,6 +8,8 @@
 
 **Tried.** [Three rules](../../experiments/detours/README.md), each of which fails a test of unequal load.
 
-**Test.** None is sure. `bench/across.py` shows it with the shape `peak` and `zone-down`.
+**Changed.** Work now goes [only to a signer that other gateways leave time](../detours.md). The bug stays open until a run on many machines shows the gain.
+
+**Test.** `no_work_goes_to_farther_signers_that_other_gateways_keep_as_busy` guards the rule. None is sure for the cost. `bench/across.py` shows it with the shape `peak` and `zone-down`.
 
 **No sure test:** only `bench/across.py` shows it.

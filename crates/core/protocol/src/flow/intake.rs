@@ -7,7 +7,7 @@ use std::time::Duration;
 
 const LANES: usize = Lane::ALL.len();
 /// The queue for a signer's threads. It keeps them busy with full batches, and a payment passes it up to three times.
-const THREADS_HORIZON: Duration = Duration::from_millis(20);
+pub const THREADS_HORIZON: Duration = Duration::from_millis(20);
 const THREADS_LEAST: u32 = 32;
 /// The threads' spare room lasts about this long. A gateway that is farther needs more of it to be on its way.
 const THREADS_ROUND_TRIP: Duration = Duration::from_millis(5);

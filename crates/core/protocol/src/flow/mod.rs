@@ -14,6 +14,6 @@ pub(crate) mod priority;
 mod stage;
 mod window;
 
-pub use intake::{Backlog, Charge, Intake, Lane, Rooms, has_queued};
+pub use intake::{Backlog, Charge, Intake, Lane, Rooms, THREADS_HORIZON, has_queued};
 pub use stage::{FLOOR_MAX, Stage};
 pub use window::Window;

@@ -62,6 +62,7 @@ pub(crate) struct Dispatcher {
     able_at: Duration,
     /// Whether there was an outage at the last tick.
     was_outage: bool,
+    detours: u64,
     failovers: u64,
     hedges: u64,
 }
@@ -82,6 +83,7 @@ impl Dispatcher {
             now: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
+            detours: 0,
             failovers: 0,
             hedges: 0,
         };
@@ -306,6 +308,7 @@ impl Dispatcher {
             metrics.gauge("gateway_window_work", help, window.into()).label("signer", signer.id);
         }
         metrics.gauge("gateway_held", "Operations without an outcome.", self.flights.len() as f64);
+        metrics.counter("gateway_detours", "Operations sent to a signer that is not among the nearest.", self.detours);
         metrics.counter("gateway_failovers", "Operations moved from a signer that failed them.", self.failovers);
         metrics.counter("gateway_hedges", "Late operations repeated to their signer.", self.hedges);
     }
@@ -479,6 +482,7 @@ impl Dispatcher {
 
     /// Gives an operation to a signer, and returns its work.
     fn send(&mut self, id: RequestId, index: usize, is_spare: bool, cx: &mut Context<NoJob>) -> u32 {
+        self.detours += u64::from(self.signers[index].distance > self.signers[0].distance);
         let (flight, signer) = (self.flights.get_mut(id).expect("only flights are queued"), &mut self.signers[index]);
         flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_spare };
         if is_spare {

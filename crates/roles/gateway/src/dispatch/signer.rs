@@ -9,6 +9,8 @@ use tallow_protocol::message::operation::{Moment, Operation, Pong, RequestId, Re
 use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits};
 
 const HALF_LIFE: Duration = Duration::from_millis(400);
+/// [`Signer::others_wait`] is the mean of about this long. A signer that is not in use gives four samples in it.
+const OTHERS_SPAN: Duration = Duration::from_secs(1);
 /// A signer that has said nothing for this long is down, however the others are doing.
 const SILENCE_MAX: Duration = Duration::from_millis(500);
 /// A signer is slow if it was late in this many of its last 16 rounds of pings. One hiccup does not reach that.
@@ -68,6 +70,8 @@ pub(super) struct Signer {
     floor: Duration,
     /// See [`Rooms::backlog`]. What we have sent since we heard of it is added, or all gateways would overrun the shortest.
     pub(super) backlog: Backlog,
+    /// The mean wait that other gateways' work has lately made there, and when it was last sampled.
+    others_wait: (Duration, Duration),
     /// The shortest round trip of a ping.
     round_trip_least: Option<Duration>,
     /// The latest. The signer gives more room for a longer one, so pings that a cut held back must not count for long.
@@ -104,6 +108,7 @@ impl Signer {
             windows: Default::default(),
             floor: Duration::ZERO,
             backlog: Backlog::default(),
+            others_wait: Default::default(),
             round_trip_least: None,
             round_trip: Duration::ZERO,
             link: Link::default(),
@@ -163,6 +168,11 @@ impl Signer {
         self.link.note_pong(round_trip, now);
         self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
         self.handle_rooms(&pong.rooms);
+        let (mean, sampled_at) = self.others_wait;
+        let gain = (now - sampled_at).div_duration_f64(OTHERS_SPAN).min(1.0);
+        // Our own work does not count, or a lone busy gateway would keep itself from filling a signer that nobody else needs.
+        let work = self.backlog.work.saturating_sub(self.windows[Lane::Payment as usize].outstanding);
+        self.others_wait = (mean.mul_f64(1.0 - gain) + Backlog { work, ..self.backlog }.wait().mul_f64(gain), now);
     }
 
     pub(super) fn handle_rooms(&mut self, rooms: &Rooms) {
@@ -178,6 +188,11 @@ impl Signer {
     /// The part of a payment's time that depends on the signer: the way there and back, and two waits for its threads.
     pub(super) fn delay(&self) -> Duration {
         2 * self.backlog.wait() + self.round_trip_least.unwrap_or_default()
+    }
+
+    /// How long other gateways' payments have lately made work wait for its threads.
+    pub(super) fn others_wait(&self) -> Duration {
+        self.others_wait.0
     }
 
     /// Ends a round of pings. `limit` is when a wait for a signer is late, and `stall_limit` when a signer's own is.

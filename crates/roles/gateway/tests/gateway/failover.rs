@@ -4,6 +4,7 @@ use crate::rig::{Rig, body, payment, point};
 use serde_json::json;
 use std::time::Duration;
 use tallow_gateway::{Answer, Gateway};
+use tallow_protocol::flow::{Charge, Lane};
 use tallow_protocol::message::operation::{Doubt, Outcome, Replies};
 use tallow_protocol::{Command, Event, Halt, Machine, NodeId, Peer, Role};
 
@@ -144,6 +145,37 @@ fn only_a_backlog_goes_to_farther_signers() {
     (0..3000).for_each(|n| _ = rig.start("/v1/swap", payment(n)));
     rig.run(1);
     assert!(rig.signers.iter().all(|signer| !signer.started.is_empty()));
+}
+
+/// load-8. Payments come in bursts that take the nearest signer 20 ms, or without a gap and faster than it can go.
+#[test]
+fn no_work_goes_to_farther_signers_that_other_gateways_keep_as_busy() {
+    let detours = |others_work: u32, burst_every: u64| {
+        let (mut rig, other) = (Rig::new(), Peer::dialled(NodeId(8)));
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 4);
+        let charge = Charge { lane: Lane::Payment, work: others_work };
+        for step in 0..5000 {
+            // The other gateway's queue comes and goes, so at times one of the two has none.
+            for (signer, offset) in rig.signers[1..].iter_mut().zip([0, 70]) {
+                if step % 140 == offset {
+                    signer.intake.admit(other, charge, rig.cx.now);
+                    signer.intake.enter_threads(charge, rig.cx.now);
+                } else if step > offset && (step - offset) % 140 == 90 {
+                    signer.intake.leave_threads(charge, None, rig.cx.now);
+                    signer.intake.release(other, charge, None, rig.cx.now);
+                }
+            }
+            if step >= 3000 && step % burst_every == 0 {
+                (0..40).for_each(|n| _ = rig.start("/v1/swap", payment(100 * step + n)));
+            }
+            rig.run(1);
+        }
+        rig.signers[1].started.len() + rig.signers[2].started.len()
+    };
+    for burst_every in [30, 10] {
+        assert!(detours(0, burst_every) > 100, "idle signers were not used");
+        assert_eq!(detours(100, burst_every), 0, "with a burst every {burst_every} ms");
+    }
 }
 
 #[test]
