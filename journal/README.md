@@ -99,7 +99,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [The runtime and the transport](runtime-and-transport.md)
 - [Scaling out](scaling-out.md)
 - [Where the slowest 1% wait](tail.md)
-- [Setting up and changing a bank](setting-up.md)
+- [Setting up and changing a bank](setting-up.md), and [running it on Kubernetes](kubernetes.md)
 - [Green only if a payment could clear](green-status.md)
 - [One wire version](wire-versions.md)
 - [Running the systemd unit](systemd-unit.md)
