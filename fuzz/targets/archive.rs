@@ -10,7 +10,7 @@ libfuzzer_sys::fuzz_target!(|objects: Vec<(u8, &str, &[u8])>| {
     archive.probe().unwrap();
     let key = bucket.names()[0].replace("/probe", "");
     for (kind, name, bytes) in objects {
-        let folder = ["log/000000/000", "log/000000", "bases", "pieces"][usize::from(kind % 4)];
+        let folder = ["log/000000/000", "log/000000", "bases", "pieces", "drafts", "index"][usize::from(kind % 6)];
         bucket.create(&format!("{key}/{folder}/{name}"), bytes.to_vec().into()).unwrap();
     }
     let found = archive.verify(|_| true, drop).unwrap();

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::time::Duration;
-use tallow_archive::Archive;
+use tallow_archive::{Archive, Schedule};
 use tallow_protocol::{Member, NodeId, Position, View};
 
 /// With its heads and witnesses' indexes, a chunk must fit in a message.
@@ -51,8 +51,8 @@ pub struct Config {
     pub trail_entries: Position,
     /// How long to wait for a chunk before asking again.
     pub fetch_timeout: Duration,
-    /// The archive that it starts with, and the seconds of log time after which each range gets a new base there.
-    pub archive: Option<(Archive, u64)>,
+    /// The archive that it starts with, and how often that gets bases and scrubs.
+    pub archive: Option<(Archive, Schedule)>,
     /// How long a replica leaves a base to the one before it in rank, while that shows no progress.
     pub base_patience: Duration,
 }

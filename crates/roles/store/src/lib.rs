@@ -34,7 +34,7 @@ mod summaries;
 
 pub use backup::Backup;
 pub use config::Config;
-pub use exporter::is_sound_chunk;
+pub use exporter::{Need as BaseNeed, Writer as BaseWriter, is_sound_chunk};
 pub use job::{Done, Job};
 pub use note::OpenError;
 pub use store::Store;

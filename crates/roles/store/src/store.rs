@@ -15,7 +15,7 @@ use crate::seen::SeenFile;
 use crate::{Config, Context, Done, Job, OpenError};
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_archive::Archive;
+use tallow_archive::{Archive, Schedule};
 use tallow_disk::{Disk, Sidestep};
 use tallow_protocol::message::copy::{DescentReply, Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Progress, Trimmed};
@@ -105,7 +105,7 @@ impl Store {
     }
 
     /// Moves to the [archive](Config::archive) of a new bundle, as soon as its call to the old one has ended.
-    pub fn set_archive(&mut self, archive: Option<(Archive, u64)>) {
+    pub fn set_archive(&mut self, archive: Option<(Archive, Schedule)>) {
         self.exporter.successor = Some(archive);
     }
 

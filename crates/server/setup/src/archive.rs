@@ -6,7 +6,7 @@ use crate::{PlannedArchive, PlannedCredentials, Vault, credentials, files};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use tallow_archive::{Archive, Key};
+use tallow_archive::{Archive, Key, Schedule};
 use tallow_bucket::{Place, RealBucket, S3Access, S3Credentials, WebIdentity};
 
 pub(crate) const FILE: &str = "archive.json";
@@ -19,7 +19,9 @@ pub struct ArchiveAccess {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     s3: Option<S3Access>,
     /// How often each range gets a new base, in seconds.
-    pub base_seconds: u64,
+    base_seconds: u64,
+    /// Within how many seconds every object is read. Releases before 0.7.0 left it out.
+    scrub_seconds: Option<u64>,
     /// What a new bank begins with. Afterwards only its log says.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub at_risk: Option<u64>,
@@ -51,6 +53,7 @@ impl ArchiveAccess {
             key: vault.archive_key(planned.key_number),
             s3: planned.s3.as_ref().map(access).transpose()?,
             base_seconds: planned.base_seconds,
+            scrub_seconds: Some(planned.scrub_seconds),
             at_risk: planned.at_risk,
             is_stamped: true,
         })
@@ -91,6 +94,12 @@ impl ArchiveAccess {
         self.s3 == other.s3
     }
 
+    /// How often stores write bases, and how fast they scrub.
+    pub fn schedule(&self) -> Schedule {
+        let scrub_seconds = self.scrub_seconds.unwrap_or(Schedule::default().scrub_seconds);
+        Schedule { base_seconds: self.base_seconds, scrub_seconds }
+    }
+
     /// It asks nothing of the bucket yet.
     pub fn open(&self) -> Result<Archive, Error> {
         let bucket = RealBucket::new(&self.url, self.s3.as_ref()).at(Path::new(&self.url))?;
@@ -99,6 +108,11 @@ impl ArchiveAccess {
 }
 
 impl PlannedArchive {
+    /// How often stores write bases, and how fast they scrub.
+    pub fn schedule(&self) -> Schedule {
+        Schedule { base_seconds: self.base_seconds, scrub_seconds: self.scrub_seconds }
+    }
+
     /// The folder of a `file://` archive. Nodes never create it, since a missing one may be a file system that is not mounted.
     pub fn folder(&self) -> Option<PathBuf> {
         if let Ok(Place::Folder(folder)) = Place::parse(&self.url) { Some(folder) } else { None }

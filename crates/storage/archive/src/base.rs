@@ -1,22 +1,25 @@
 //! Bases: all records of some slots, as one store had them.
 //!
-//! A base's pieces need no common position. Each was read at or after the end of one object of the log, so the base and the
-//! objects after that one hold every record of its slots, some of them twice.
+//! A base is an [`Index`](crate::Index) of pieces, most of which earlier bases uploaded. Its rows need no common position. Each table
+//! was read at or after the end of one object of the log, so the base and the objects after that one hold every record of its slots,
+//! some of them twice.
 
 use crate::log::{self, Tip};
 use crate::{Archive, Error, Flaw, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use tallow_protocol::{NodeId, SlotSet, Slots, Timestamp};
 
 pub(crate) const BASES: &str = "bases";
-pub(crate) const PIECES: &str = "pieces";
+/// The folder in which releases 0.5.0 and 0.6.0 wrote the chunks of their bases.
+pub(crate) const CHUNKS: &str = "pieces";
+/// The folder in which the writer of a base shows that it is at work.
+pub(crate) const DRAFTS: &str = "drafts";
 
 /// Names a base. A listing shows all of this, so no manifest need be read to choose among them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     /// It has every record that the log had as of this object.
     pub object: u64,
@@ -60,13 +63,18 @@ impl Base {
         format!("{BASES}/{self}")
     }
 
-    pub(crate) fn folder(&self) -> String {
-        format!("{PIECES}/{self}")
+    pub(crate) fn chunks(&self) -> String {
+        format!("{CHUNKS}/{self}")
     }
 
-    pub(crate) fn piece(&self, number: u64) -> String {
-        numbered::name(&self.folder(), number)
+    pub(crate) fn chunk(&self, number: u64) -> String {
+        numbered::name(&self.chunks(), number)
     }
+}
+
+/// The name of the note that a base is [worn](Catalogue::worn).
+pub(crate) fn worn_note(base: &Base) -> String {
+    format!("{BASES}/{base}.worn")
 }
 
 /// What an archive holds, by its listings.
@@ -78,6 +86,8 @@ pub struct Catalogue {
     pub bases: Vec<Base>,
     /// What [scrubs](crate::Scrub) have found.
     pub flaws: Vec<Flaw>,
+    /// The bases that have only one sound copy of some piece. They still count, but are due to be replaced.
+    pub worn: Vec<Base>,
     /// Whether the present chain began with the bank, and nothing of it can have been pruned.
     pub has_genesis: bool,
 }
@@ -106,14 +116,14 @@ impl Catalogue {
 
     /// The slots of which it has every record up to its last entry.
     pub fn complete(&self) -> SlotSet {
-        self.based_since(0)
+        self.chained_bases().map(|base| base.slots).chain(self.reaches_genesis().then_some(Slots::ALL)).collect()
     }
 
-    /// Those of them that a restore would read no log for from before this log time.
+    /// Those of them that need no new base: a restore would read no log from before this log time, and no worn base.
     pub fn based_since(&self, time: Timestamp) -> SlotSet {
         let is_young = self.reaches_genesis() && self.tip.state.chain.is_some_and(|chain| chain.began_at >= time);
-        let bases = self.chained_bases().filter(|base| base.time >= time).map(|base| base.slots);
-        bases.chain(is_young.then_some(Slots::ALL)).collect()
+        let bases = self.chained_bases().filter(|base| base.time >= time && !self.worn.contains(base));
+        bases.map(|base| base.slots).chain(is_young.then_some(Slots::ALL)).collect()
     }
 }
 
@@ -122,12 +132,19 @@ impl Archive {
     pub fn catalogue(&self) -> Result<Catalogue, Error> {
         // In this order no base is ahead of the tip, unless the bucket has gone back.
         let (names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
-        let (mut bases, flaws) = (newest_first(&names), names.iter().filter_map(|it| Flaw::parse(it)).collect());
+        let flaws = names.iter().filter_map(|it| Flaw::parse(it)).collect();
+        let worn = names.iter().filter_map(|it| Base::parse(it.strip_suffix(".worn")?)).collect();
+        let bases = self.anchored(newest_first(&names))?;
+        self.with_genesis(Catalogue { tip, bases, flaws, worn, has_genesis: false })
+    }
+
+    /// Those of these bases for which the log has the very object that they were begun after.
+    pub(crate) fn anchored(&self, mut bases: Vec<Base>) -> Result<Vec<Base>, Error> {
         let objects = BTreeSet::from_iter(bases.iter().map(|base| base.object));
         let paths = Vec::from_iter(objects.iter().map(|number| self.path(&log::name(*number))));
         let headers = BTreeMap::from_iter(objects.iter().zip(self.bucket.read_starts(&paths, seal::HEADER_BYTES)?));
         bases.retain(|base| base.follows(headers[&base.object].as_deref()));
-        self.with_genesis(Catalogue { tip, bases, flaws, has_genesis: false })
+        Ok(bases)
     }
 
     /// Fills in [`Catalogue::has_genesis`].
@@ -143,39 +160,19 @@ impl Archive {
         Ok(newest_first(&self.bucket.list(&self.path(folder))?))
     }
 
-    /// The bases that have pieces and are not finished, each with the number of its last piece.
+    /// The unfinished bases that no finished one has overtaken, each with its writer's count of heartbeats.
     pub fn drafts(&self, catalogue: &Catalogue) -> Result<Vec<(Base, u64)>, Error> {
-        let drafts = self.bases_in(PIECES)?.into_iter().filter(|base| !catalogue.bases.contains(base));
-        drafts.map(|base| Ok((base, self.last_number(&base.folder(), u64::MAX)?.unwrap_or(0)))).collect()
+        let is_overtaken = |draft: &Base| {
+            catalogue.bases.iter().any(|base| base.object >= draft.object && base.slots.overlap(draft.slots).is_some())
+        };
+        let drafts = self.bases_in(DRAFTS)?.into_iter().filter(|draft| !is_overtaken(draft));
+        drafts.map(|base| Ok((base, self.last_number(&format!("{DRAFTS}/{base}"), u64::MAX)?.unwrap_or(0)))).collect()
     }
 
-    /// Saves a piece: one chunk, in the storage engine's encoding. Pieces are numbered from one.
-    ///
-    /// After an error, repeat it with the same chunk, since the first try may have been saved.
-    pub fn write_piece(&self, base: &Base, number: u64, chunk: &Bytes) -> Result<(), Error> {
-        self.create(&base.piece(number), chunk).map(drop)
-    }
-
-    /// Makes a base count. The log must have reached the entry at which its last piece was read.
-    pub fn finish_base(&self, base: &Base, pieces: u64) -> Result<(), Error> {
-        // A bucket that has gone back meanwhile, or a pruning, has left a hole.
-        if !self.has_pieces(base, pieces)? {
-            return Err(Error::Damaged(base.folder()));
-        }
-        self.create(&base.manifest(), &pieces).map(drop)
-    }
-
-    /// Whether listings show the first so many pieces.
-    pub(crate) fn has_pieces(&self, base: &Base, pieces: u64) -> Result<bool, Error> {
-        let mut found = 0;
-        while found < pieces {
-            let numbers = self.numbers(&base.folder(), found + 1..=pieces, numbered::End::Lowest)?;
-            if numbers.last() != Some(&(found + numbers.len() as u64)) {
-                return Ok(false);
-            }
-            found += numbers.len() as u64;
-        }
-        Ok(true)
+    /// Shows the other stores that a base is being worked on, which may go for hours without an upload. Heartbeats are numbered
+    /// from one. The first must come before any piece, since pruning finds an abandoned base by it.
+    pub fn write_heartbeat(&self, base: &Base, number: u64) -> Result<(), Error> {
+        self.create(&numbered::name(&format!("{DRAFTS}/{base}"), number), &()).map(drop)
     }
 }
 

@@ -34,24 +34,54 @@ impl Archive {
         end: End,
     ) -> Result<Vec<u64>, Error> {
         let width = if step == FAN_OUT * FAN_OUT { 6 } else { 3 };
-        let mut parts = self.bucket.list(path)?;
-        parts.retain(|part| part.len() == width && part.bytes().all(|byte| byte.is_ascii_digit()));
-        parts.sort_unstable();
+        let mut parts = self.parts(path, width)?;
         if end == End::Highest {
             parts.reverse();
         }
-        let starts = parts.iter().filter_map(|part| Some((part, first + part.parse::<u64>().ok()? * step)));
+        let starts = parts.iter().map(|part| (part, first + part * step));
         let starts = starts.filter(|(_, start)| start <= range.end() && start + step > *range.start());
         if step == 1 {
             return Ok(starts.map(|(_, number)| number).collect());
         }
         for (part, start) in starts {
-            let numbers = self.numbers_under(&format!("{path}/{part}"), (start, step / FAN_OUT), range, end)?;
+            let numbers = self.numbers_under(&format!("{path}/{part:0width$}"), (start, step / FAN_OUT), range, end)?;
             if !numbers.is_empty() {
                 return Ok(numbers);
             }
         }
         Ok(Vec::new())
+    }
+
+    /// All numbers that exist, in order.
+    pub(crate) fn all_numbers(&self, folder: &str) -> Result<Vec<u64>, Error> {
+        let mut level = vec![(self.path(folder), 0)];
+        for width in [6, 3] {
+            let mut below = Vec::new();
+            for (path, high) in level {
+                let parts = self.parts(&path, width)?.into_iter();
+                below.extend(parts.map(|part| (format!("{path}/{part:0width$}"), high * FAN_OUT + part)));
+            }
+            level = below;
+        }
+        let mut all = Vec::new();
+        for (path, high) in level {
+            all.extend(self.parts(&path, 3)?.into_iter().map(|part| high * FAN_OUT + part));
+        }
+        Ok(all)
+    }
+
+    /// The names in one folder that are numbers of this width, in order.
+    fn parts(&self, path: &str, width: usize) -> Result<Vec<u64>, Error> {
+        let names = self.bucket.list(path)?.into_iter();
+        let names = names.filter(|name| name.len() == width && name.bytes().all(|byte| byte.is_ascii_digit()));
+        let mut parts = Vec::from_iter(names.filter_map(|name| name.parse().ok()));
+        parts.sort_unstable();
+        Ok(parts)
+    }
+
+    /// Whether listings show the numbers from one to `count`.
+    pub(crate) fn has_first(&self, folder: &str, count: u64) -> Result<bool, Error> {
+        Ok(self.all_numbers(folder)?.iter().filter(|number| (1..=count).contains(*number)).count() as u64 == count)
     }
 
     /// The highest number that exists, up to `limit`.
@@ -75,5 +105,6 @@ mod tests {
         assert_eq!([u64::MAX, 1_000_000, 999, 4].map(last), [Some(1_000_001), Some(1000), Some(999), None]);
         let lowest = |first| archive.numbers("a", first..=u64::MAX, End::Lowest).unwrap();
         assert_eq!([0, 1001].map(lowest), [vec![5, 999], vec![1_000_001]]);
+        assert_eq!(archive.all_numbers("a").unwrap(), [5, 999, 1000, 1_000_001]);
     }
 }

@@ -1,14 +1,56 @@
-//! Keeps the archive bounded: two bases of each slot, and the log since the older. Nothing else removes an object.
+//! Keeps the archive bounded: two bases of each slot, the log since the older, and the pieces that they list. Nothing else removes
+//! an object.
+//!
+//! Bases share pieces, and any store may be writing a base or pruning, however long ago it last looked. One rule makes that safe:
+//! **an index protects its pieces for as long as the log has the object that its base was begun after,** finished or not.
+//!
+//! - Pruning removes the log first, and only then lists the indexes. It removes no piece that a protecting index lists.
+//! - A writer saves its index first, and only then [checks](Archive::finish_base) that the log has the objects of its parents.
+//!
+//! So pruning sees either the new index or a parent's, or else the writer gives up. A piece that no such index lists can never be
+//! listed again, since names are not used twice, and its removal may take any time.
 
-use crate::base::{BASES, Base, Catalogue, PIECES};
-use crate::log::LOG;
+use crate::base::{BASES, Base, CHUNKS, Catalogue, DRAFTS, worn_note};
+use crate::index::{INDEX, Inspection, Manifest};
+use crate::log::{self, LOG};
 use crate::numbered::{self, End};
+use crate::piece::{COPIES, PieceId};
 use crate::{Archive, Error, Flaw, if_sound};
+use bytes::Bytes;
+use std::collections::BTreeSet;
 use tallow_protocol::{SlotSet, Slots};
 
+/// About how many calls to the bucket one step makes, and how many pieces it checks for each.
+const CALLS_PER_STEP: usize = 1000;
+const PIECES_PER_CALL: usize = 128;
+/// The folders in which each base has objects that no other base needs.
+const OWN_FOLDERS: [&str; 3] = [CHUNKS, DRAFTS, INDEX];
+
+/// The bases to keep, and the first object of the log to keep.
+type Needed = (Vec<Base>, u64);
+
+/// How far a store has got with pruning. The default has not begun.
+#[derive(Debug, Default)]
+pub struct Pruning {
+    plan: Option<Plan>,
+    /// What was needed when it last removed all that it could.
+    finished: Option<Needed>,
+}
+
+#[derive(Debug)]
+struct Plan {
+    needed: Needed,
+    /// The kept bases that it has yet to check. Nothing is removed before that.
+    unchecked: Vec<Base>,
+    /// The bases whose pieces and indexes it has yet to see to, once the log is removed.
+    dead: Option<Vec<Base>>,
+    /// Objects that nothing can need again, last first.
+    garbage: Vec<String>,
+}
+
 impl Catalogue {
-    /// The bases to keep and the first object of the log to keep, unless everything is needed.
-    pub(crate) fn needed(&self) -> Option<(Vec<Base>, u64)> {
+    /// What to keep, unless everything is needed.
+    pub(crate) fn needed(&self) -> Option<Needed> {
         let chain = self.tip.state.chain.filter(|_| self.complete().covers(Slots::ALL))?;
         let (mut once, mut twice, mut kept) = (SlotSet::default(), SlotSet::default(), Vec::new());
         for base in self.unflawed_bases().filter(|base| base.object <= self.tip.number) {
@@ -25,39 +67,158 @@ impl Catalogue {
 }
 
 impl Archive {
-    /// Removes up to a thousand objects of the log and of each base that no restore needs. Returns whether there may be more.
+    /// Takes one step in removing what no restore needs, and returns whether there may be more. Pass a recent catalogue each time.
     ///
     /// It goes by what listings show, and never by what they lack, so one that is wrongly empty removes nothing. If a base
-    /// that is to be kept lacks an object, it leaves a note of that, and removes nothing either.
-    pub fn prune(&self, catalogue: &Catalogue) -> Result<bool, Error> {
-        let Some((kept, log_from)) = catalogue.needed() else { return Ok(false) };
-        // A draft that is newer than what is kept may still be growing.
-        let is_dead = |base: &Base| !kept.contains(base) && (base.object < log_from || catalogue.bases.contains(base));
-        let dead_in = |folder| self.bases_in(folder).map(|bases| Vec::from_iter(bases.into_iter().filter(is_dead)));
-        let (manifests, pieces, log_through) = (dead_in(BASES)?, dead_in(PIECES)?, log_from.saturating_sub(1));
-        if manifests.is_empty() && pieces.is_empty() && self.numbers(LOG, 0..=log_through, End::Lowest)?.is_empty() {
+    /// that is to be kept lacks records, it leaves a note of that, and removes nothing either.
+    pub fn prune(&self, catalogue: &Catalogue, pruning: &mut Pruning) -> Result<bool, Error> {
+        let Some(needed) = catalogue.needed() else {
+            pruning.plan = None;
+            return Ok(false);
+        };
+        let has_flaw = |base: &Base| catalogue.flaws.contains(&Flaw::Base(*base));
+        pruning.plan.take_if(|plan| plan.needed.0.iter().any(has_flaw));
+        if pruning.plan.is_none()
+            && (pruning.finished.as_ref() == Some(&needed) || self.is_pruned(catalogue, &needed)?)
+        {
             return Ok(false);
         }
-        for base in &kept {
-            if !if_sound(self.read(&base.manifest()))?.map_or(Ok(false), |count| self.has_pieces(base, count))? {
-                return self.note_flaw(&Flaw::Base(*base)).map(|()| true);
-            }
+        let plan = || Plan { unchecked: needed.0.clone(), needed, dead: None, garbage: Vec::new() };
+        let (plan, mut calls) = (pruning.plan.get_or_insert_with(plan), 0);
+        while calls < CALLS_PER_STEP {
+            calls += match (plan.unchecked.last(), &mut plan.dead, plan.garbage.last()) {
+                (Some(base), ..) => match self.check(base)? {
+                    Some(pieces) => plan.unchecked.pop().map_or(0, |_| 1 + pieces / PIECES_PER_CALL),
+                    None => return Ok(pruning.plan.take().is_some()),
+                },
+                (_, None, _) => {
+                    let removed = self.remove_log(catalogue, &plan.needed)?;
+                    plan.dead = (removed == 0).then(|| self.dead_bases(plan.needed.1)).transpose()?;
+                    removed
+                }
+                (.., Some(name)) => {
+                    self.bucket.remove(&self.path(name))?;
+                    plan.garbage.pop().map_or(0, |_| 1)
+                }
+                (_, Some(dead), None) => {
+                    let Some(&Base { slots, .. }) = dead.last() else {
+                        pruning.finished = pruning.plan.take().map(|plan| plan.needed);
+                        break;
+                    };
+                    let alike = Vec::from_iter(dead.iter().filter(|base| base.slots == slots).copied());
+                    plan.garbage = self.garbage(&alike, &plan.needed)?.unwrap_or_default();
+                    dead.retain(|base| base.slots != slots);
+                    1
+                }
+            };
         }
+        Ok(true)
+    }
+
+    fn is_pruned(&self, catalogue: &Catalogue, needed: &Needed) -> Result<bool, Error> {
+        Ok(!self.bases_in(BASES)?.iter().any(|base| is_replaced(base, catalogue, needed))
+            && self.numbers(LOG, 0..=needed.1.saturating_sub(1), End::Lowest)?.is_empty()
+            && self.dead_bases(needed.1)?.is_empty())
+    }
+
+    /// How many pieces a base has, if there is a copy of all that it needs. It leaves notes of whatever the listings lack.
+    fn check(&self, base: &Base) -> Result<Option<usize>, Error> {
+        match self.inspect(base)? {
+            Inspection::Chunks(count) => Ok(Some(count as usize)),
+            Inspection::Pieces { all, suspect } => {
+                Ok((!self.examine(&suspect)?.contains(&Flaw::Base(*base))).then_some(all.len()))
+            }
+            // Another store may have pruned it meanwhile.
+            Inspection::Flawed if !self.catalogue()?.bases.contains(base) => Ok(None),
+            Inspection::Flawed => self.note_flaw(&Flaw::Base(*base)).map(|()| None),
+        }
+    }
+
+    /// Removes the manifests and notes that are past, and then some objects of the log. Returns how many of those.
+    fn remove_log(&self, catalogue: &Catalogue, needed @ (_, log_from): &Needed) -> Result<usize, Error> {
+        let is_dead = |base: &Base| is_replaced(base, catalogue, needed);
         let is_past = |flaw: &&Flaw| match flaw {
-            Flaw::Log(number) => *number < log_from,
+            Flaw::Log(number) => number < log_from,
             Flaw::Base(base) => is_dead(base),
             Flaw::Gap => false,
         };
+        let manifests = self.bases_in(BASES)?.into_iter().filter(is_dead).map(|base| base.manifest());
         let notes = catalogue.flaws.iter().filter(is_past).filter_map(Flaw::note);
-        manifests.iter().map(Base::manifest).chain(notes).try_for_each(|name| self.bucket.remove(&self.path(&name)))?;
-        pieces.iter().try_for_each(|base| self.remove_some(&base.folder(), u64::MAX).map(drop))?;
-        Ok(self.remove_some(LOG, log_through)? || !pieces.is_empty())
+        let notes = notes.chain(catalogue.worn.iter().filter(|base| is_dead(base)).map(worn_note));
+        let names = manifests.chain(notes).chain(self.outdated_scrub_marks()?);
+        // `Archive::append` relies on the order: an object is gone before the removal of the next begins.
+        let numbers = self.numbers(LOG, 0..=log_from.saturating_sub(1), End::Lowest)?;
+        for name in names.chain(numbers.iter().copied().map(log::name)) {
+            self.bucket.remove(&self.path(&name))?;
+        }
+        Ok(numbers.len())
     }
 
-    /// [`Archive::append`] relies on the order: an object is gone before the removal of the next begins.
-    fn remove_some(&self, folder: &str, through: u64) -> Result<bool, Error> {
-        let numbers = self.numbers(folder, 0..=through, End::Lowest)?;
-        numbers.iter().try_for_each(|number| self.bucket.remove(&self.path(&numbered::name(folder, *number))))?;
-        Ok(!numbers.is_empty())
+    /// The bases, finished or not, that were begun before this object of the log and still have objects of their own.
+    fn dead_bases(&self, log_from: u64) -> Result<Vec<Base>, Error> {
+        let mut bases = BTreeSet::new();
+        for folder in OWN_FOLDERS {
+            bases.extend(self.bases_in(folder)?.into_iter().filter(|base| base.object < log_from));
+        }
+        Ok(bases.into_iter().collect())
     }
+
+    /// The own objects of some dead bases that have the same slots, and then every piece in those slots that is not protected.
+    /// It is `None` if it cannot tell which those are.
+    fn garbage(&self, dead: &[Base], needed: &Needed) -> Result<Option<Vec<String>>, Error> {
+        let mut writers = BTreeSet::new();
+        for folder in COPIES {
+            let is_swept = |it: &Base| it.object < needed.1 && it.slots.overlap(dead[0].slots).is_some();
+            writers.extend(self.bases_in(folder)?.into_iter().filter(is_swept));
+        }
+        let Some(protected) = self.protected(&writers.iter().map(|it| it.slots).collect(), needed)? else {
+            return Ok(None);
+        };
+        let mut garbage = Vec::new();
+        for folder in dead.iter().flat_map(|base| OWN_FOLDERS.map(|folder| format!("{folder}/{base}"))) {
+            garbage.extend(self.all_numbers(&folder)?.into_iter().map(|number| numbered::name(&folder, number)));
+        }
+        let is_garbage = |id: &PieceId| writers.contains(&id.writer) && !protected.contains(id);
+        garbage.extend(self.noted_pieces()?.into_iter().filter(is_garbage).map(|id| id.note()));
+        for (copy, folder) in COPIES.into_iter().enumerate() {
+            for writer in &writers {
+                garbage.extend(self.pieces_in(folder, *writer)?.filter(is_garbage).map(|id| id.object(copy)));
+            }
+        }
+        Ok(Some(garbage))
+    }
+
+    /// The pieces in these slots that the indexes since the start of the log list, unless any such index is incomplete.
+    fn protected(&self, slots: &SlotSet, (kept, log_from): &Needed) -> Result<Option<BTreeSet<PieceId>>, Error> {
+        let start = self.start_of_log()?;
+        let mut bases = BTreeSet::from_iter(kept.iter().copied());
+        for folder in [BASES, INDEX] {
+            bases.extend(self.bases_in(folder)?.into_iter().filter(|base| base.object >= *log_from));
+        }
+        let mut protected = BTreeSet::new();
+        for base in bases.iter().filter(|base| !slots.intersection(&base.slots.into()).is_empty()) {
+            let listed = self.last_number(&format!("{INDEX}/{base}"), u64::MAX)?.unwrap_or(0);
+            let pages = match if_sound(self.manifest(base))? {
+                Some(Manifest::Pages(pages)) => pages,
+                None if kept.contains(base) => return Ok(None),
+                Some(Manifest::Chunks(_)) | None => listed,
+            };
+            let Some(index) = if_sound(self.read_pages(base, pages))? else { return Ok(None) };
+            protected.extend(index.pieces.iter().map(|piece| piece.id));
+        }
+        // Otherwise another store has pruned further meanwhile, and may have removed an index before this one read it.
+        Ok((start.is_some() && self.start_of_log()? == start).then_some(protected))
+    }
+
+    /// The number and header of the first object that the log has.
+    fn start_of_log(&self) -> Result<Option<(u64, Bytes)>, Error> {
+        let Some(&number) = self.numbers(LOG, 0..=u64::MAX, End::Lowest)?.first() else { return Ok(None) };
+        Ok(self.header(&log::name(number))?.map(|header| (number, header)))
+    }
+}
+
+/// Whether newer bases make a finished one needless. One that is newer than the plan is not.
+fn is_replaced(base: &Base, catalogue: &Catalogue, (kept, log_from): &Needed) -> bool {
+    let is_needless = || catalogue.needed().is_some_and(|(now, _)| !now.contains(base));
+    !kept.contains(base) && (base.object < *log_from || catalogue.bases.contains(base) && is_needless())
 }

@@ -8,6 +8,7 @@
 //! An object that the bucket fails to read is never a flaw. The reader goes round it if it can, and otherwise fails, to be called again.
 
 use crate::base::{BASES, Base};
+use crate::index::{Index, Manifest, page_name};
 use crate::log::{self, LOG, LogObject};
 use crate::{Archive, Error, Fetched, Flaw};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -18,8 +19,9 @@ use tallow_protocol::{Entry, Fingerprint, Generation, Mark, Records, SlotSet, Sl
 /// A reader fetches as many as make about this many bytes, within this count. A quiet bank's objects are tiny, and many.
 const BATCH_BYTES: usize = 16 << 20;
 const BATCH_MAX: usize = 128;
-/// How many pieces are fetched side by side, at least.
+/// How many whole pieces are fetched side by side, at least, and how many small ones at most.
 pub(crate) const PIECES_AT_ONCE: u64 = 2;
+const SMALL_PIECES_MAX: usize = 64;
 /// About the size of a piece, and that of a page which travels as one message.
 pub(crate) const PAGE_BYTES: usize = 4 << 20;
 
@@ -93,7 +95,9 @@ pub struct Reader {
     has: Option<Mark>,
     /// The objects of the log after this number have been read.
     through: u64,
-    /// How many of them to fetch next.
+    /// A scrub reads no object up to this one.
+    floor: u64,
+    /// How many objects to fetch next.
     batch: u16,
     /// Those that it has yet to come to, oldest first, once they are listed.
     bases: Option<Vec<Base>>,
@@ -115,10 +119,18 @@ pub struct Reader {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 struct Reading {
     base: Base,
+    /// How many pages of its index have been read, or how many of its chunks.
     read: u64,
-    /// How many it has, once its manifest is read.
-    pieces: Option<u64>,
+    /// How many pieces of the next page have been read.
+    pieces: u32,
+    manifest: Option<Manifest>,
     is_sound: bool,
+}
+
+impl Reading {
+    fn new(base: Base) -> Self {
+        Self { base, read: 0, pieces: 0, manifest: None, is_sound: true }
+    }
 }
 
 impl Reader {
@@ -128,6 +140,7 @@ impl Reader {
             wanted: slots.into(),
             has,
             through,
+            floor: 0,
             batch: 4,
             bases: None,
             current: None,
@@ -140,15 +153,16 @@ impl Reader {
         }
     }
 
-    /// Reads one base, for which nothing makes up.
-    pub(crate) fn of_base(base: Base) -> Self {
+    /// Reads some chunks of an earlier release's base, for which nothing makes up.
+    pub(crate) fn of_chunks(base: Base, after: u64, through: u64) -> Self {
+        let current = Some(Reading { read: after, manifest: Some(Manifest::Chunks(through)), ..Reading::new(base) });
         let obstacle = Some((Flaw::Base(base), 0));
-        Self { bases: Some(vec![base]), obstacle, ..Self::new(base.slots, base.object, None) }
+        Self { bases: Some(Vec::new()), current, obstacle, ..Self::new(base.slots, base.object, None) }
     }
 
-    /// Reads the log and no base, and takes almost none of its records.
-    pub(crate) fn of_log(through: u64) -> Self {
-        Self { bases: Some(Vec::new()), ..Self::new(Slots { first: 0, last: 0 }, through, None) }
+    /// Reads some objects of the log and no base, and takes almost none of their records.
+    pub(crate) fn of_log(after: u64, through: u64) -> Self {
+        Self { bases: Some(Vec::new()), floor: after, ..Self::new(Slots { first: 0, last: 0 }, through, None) }
     }
 
     /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
@@ -169,7 +183,7 @@ impl Reader {
             && let Some(base) = self.next_base()
         {
             self.bases.iter_mut().for_each(|bases| bases.retain(|it| *it != base));
-            self.current = Some(Reading { base, read: 0, pieces: None, is_sound: true });
+            self.current = Some(Reading::new(base));
         }
         let mut page = if let Some(reading) = self.current.take() {
             match self.read_pieces(archive, reading.clone()) {
@@ -179,7 +193,7 @@ impl Reader {
                 }
                 page => page?,
             }
-        } else if self.wanted.is_empty() || self.through == 0 && self.postponed.is_empty() {
+        } else if self.wanted.is_empty() || self.through <= self.floor && self.postponed.is_empty() {
             return Ok(None);
         } else if (self.obstacle.is_some() || self.through == 0) && !self.postponed.is_empty() {
             self.resume(archive)?
@@ -241,21 +255,28 @@ impl Reader {
     /// After an error the reader is as it was.
     fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
         let base = reading.base;
-        if reading.pieces.is_none() {
-            reading.pieces = archive.fetch(&[base.manifest()])?.remove(0).readable()?;
-            reading.is_sound = reading.pieces.is_some();
+        if reading.manifest.is_none() {
+            reading.manifest = archive.fetch(&[base.manifest()])?.remove(0).readable()?;
+            reading.is_sound = reading.manifest.is_some();
         }
-        let (pieces, at_once) = (reading.pieces.unwrap_or(0), PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64));
-        let until = pieces.min(reading.read + at_once);
+        let at_once = PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64);
+        let (chunks, count) = match reading.manifest.unwrap_or(Manifest::Chunks(0)) {
+            Manifest::Chunks(count) => {
+                let names = Vec::from_iter((reading.read + 1..=count).take(at_once as usize).map(|it| base.chunk(it)));
+                reading.read += names.len() as u64;
+                (archive.fetch(&names)?, count)
+            }
+            Manifest::Pages(count) => (self.read_listed(archive, &mut reading, at_once as usize * PAGE_BYTES)?, count),
+        };
         let origin = self.origin.filter(|origin| base.object == self.through && base.object >= origin.chain);
         let mut page = Page { origin, ..Page::default() };
-        for piece in archive.fetch(&Vec::from_iter((reading.read + 1..=until).map(|it| base.piece(it))))? {
-            let chunk: Option<Bytes> = piece.readable()?;
+        for chunk in chunks {
+            let chunk: Option<Bytes> = chunk.readable()?;
             reading.is_sound &= chunk.is_some();
             page.chunks.extend(chunk);
         }
-        if until < pieces {
-            self.current = Some(Reading { read: until, ..reading });
+        if reading.read < count {
+            self.current = Some(reading);
         } else if reading.is_sound {
             self.wanted = self.wanted.without(&base.slots.into());
         } else {
@@ -264,9 +285,37 @@ impl Reader {
         Ok(page)
     }
 
+    /// Reads the next pieces that an index lists, less those of slots that are not wanted.
+    fn read_listed(&self, archive: &Archive, at: &mut Reading, bytes_max: usize) -> Result<Vec<Fetched<Bytes>>, Error> {
+        let page: Option<Index> = archive.fetch(&[page_name(&at.base, at.read + 1)])?.remove(0).readable()?;
+        at.is_sound &= page.is_some();
+        let (listed, mut pieces, mut bytes) = (page.unwrap_or_default().pieces, Vec::new(), 0);
+        while let Some(piece) = listed.get(at.pieces as usize).filter(|_| pieces.len() < SMALL_PIECES_MAX) {
+            if !self.wanted.intersection(&piece.span.slots().into()).is_empty() {
+                bytes += piece.bytes as usize;
+                // A whole piece is a little over its nominal size.
+                if bytes > bytes_max + PAGE_BYTES / 2 && !pieces.is_empty() {
+                    break;
+                }
+                pieces.push(*piece);
+            }
+            at.pieces += 1;
+        }
+        if at.pieces as usize >= listed.len() {
+            (at.read, at.pieces) = (at.read + 1, 0);
+        }
+        let chunks = archive.fetch_pieces(&pieces)?;
+        // Otherwise the first base after the restore would list the piece again, if some disk has made up for it.
+        for (piece, _) in pieces.iter().zip(&chunks).filter(|(_, chunk)| matches!(chunk, Fetched::Damaged)) {
+            // A bucket that takes no writes can still be read.
+            _ = archive.create(&piece.id.note(), &());
+        }
+        Ok(chunks)
+    }
+
     /// Reads some of the objects after the next base.
     fn read_log(&mut self, archive: &Archive) -> Result<Page, Error> {
-        let floor = self.newest_base().map_or(0, |base| base.object);
+        let floor = self.newest_base().map_or(self.floor, |base| base.object);
         let numbers = Vec::from_iter((floor + 1..=self.through).rev().take(self.batch.into()));
         let (mut page, mut count, mut bytes) = (Page::default(), 0, 0);
         for (&number, object) in numbers.iter().zip(archive.read_log(&numbers)?) {

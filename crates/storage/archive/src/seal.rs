@@ -7,7 +7,7 @@
 //! image of its memory, which is one of the faults that the archive is there for.
 
 use crate::Error;
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
+use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, MAX_TAG_LEN, NONCE_LEN, Nonce, UnboundKey};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::{fmt, io};
@@ -17,6 +17,8 @@ use tallow_protocol::Fingerprint;
 const MAGIC: &[u8; 8] = b"TALLOWAR";
 const VERSION: u32 = 3;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + NONCE_LEN;
+/// How much longer an object is than its body.
+pub(crate) const OVERHEAD: usize = HEADER_BYTES + MAX_TAG_LEN;
 
 /// What an object holds.
 pub(crate) trait Body: BorshDeserialize {
@@ -31,9 +33,9 @@ pub(crate) trait Body: BorshDeserialize {
     }
 }
 
-/// A base's count of pieces.
-impl Body for u64 {}
-/// A piece of a base.
+/// The prefixes of a piece's rows.
+impl Body for Vec<u64> {}
+/// A chunk of rows.
 impl Body for Bytes {}
 
 /// The key of an archive. Whoever has it and can write to the bucket can forge a restore.
@@ -138,6 +140,6 @@ mod tests {
     #[test]
     fn an_object_of_a_later_release_is_not_taken_for_damage() {
         let key = Key::new(&[1; 32]);
-        assert!(matches!(key.open::<u64>("a", &key.seal_as(4, "a", &())), Err(Error::Version(_, 4))));
+        assert!(matches!(key.open::<Bytes>("a", &key.seal_as(4, "a", &())), Err(Error::Version(_, 4))));
     }
 }

@@ -45,6 +45,7 @@ struct State {
     cut_off: BTreeSet<u32>,
     writes: u64,
     calls: u64,
+    bytes_read: u64,
     condition: Condition,
     latency: Duration,
     /// What each job takes on top of that, by machine.
@@ -127,6 +128,11 @@ impl SimBucket {
         self.lock().calls
     }
 
+    /// How many bytes of objects it has handed out.
+    pub fn bytes_read(&self) -> u64 {
+        self.lock().bytes_read
+    }
+
     /// Changes a bit of an object.
     pub fn damage(&self, name: &str, at: usize) {
         let State { objects, originals, .. } = &mut *self.lock();
@@ -197,15 +203,20 @@ impl Bucket for SimBucket {
     }
 
     fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>> {
-        let state = self.reach()?;
+        let mut state = self.reach()?;
         if names.iter().any(|name| state.unreadable.contains(name) && state.objects.contains_key(name)) {
             return Err(crate::UNREADABLE.into());
         }
-        Ok(names.iter().map(|name| state.objects.get(name).cloned()).collect())
+        let objects = Vec::from_iter(names.iter().map(|name| state.objects.get(name).cloned()));
+        state.bytes_read += objects.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
+        Ok(objects)
     }
 
     fn read_start(&self, name: &str, length: usize) -> io::Result<Option<Bytes>> {
-        Ok(self.reach()?.objects.get(name).map(|bytes| bytes.slice(..length.min(bytes.len()))))
+        let mut state = self.reach()?;
+        let start = state.objects.get(name).map(|bytes| bytes.slice(..length.min(bytes.len())));
+        state.bytes_read += start.as_ref().map_or(0, |bytes| bytes.len() as u64);
+        Ok(start)
     }
 
     fn list(&self, folder: &str) -> io::Result<Vec<String>> {

@@ -2,10 +2,12 @@
 
 use crate::base::{Base, Catalogue};
 use crate::end::End;
+use crate::index::{Index, Manifest, page_name};
 use crate::log::{self, LOG, LogObject, OBJECTS_AT_ONCE};
 use crate::reader::PIECES_AT_ONCE;
-use crate::{Archive, Error, Fetched, numbered};
+use crate::{Archive, Error, Fetched, PieceId, numbered};
 use bytes::Bytes;
+use std::collections::btree_map::{BTreeMap, Entry};
 use tallow_protocol::{Mark, SlotSet, Slots, Summary};
 
 /// What an archive was found to hold.
@@ -68,9 +70,10 @@ impl Archive {
         if found.catalogue.has_genesis && chain.is_some_and(|chain| unbroken_after < chain.first) {
             found.restorable = Slots::ALL.into();
         }
+        let mut pieces = BTreeMap::new();
         for base in found.catalogue.bases.clone() {
             let is_chained = base.object >= unbroken_after && found.catalogue.chained_bases().any(|it| *it == base);
-            if self.verify_base(&base, &is_sound, &mut found, &mut progress)? && is_chained {
+            if self.verify_base(&base, &mut pieces, &is_sound, &mut found, &mut progress)? && is_chained {
                 found.restorable = found.restorable.union(&base.slots.into());
             }
         }
@@ -109,23 +112,39 @@ impl Archive {
         Ok(unbroken_after)
     }
 
+    /// Returns whether a restore would get all of it. `pieces` says of each piece that has been read whether it has a sound copy.
     fn verify_base(
         &self,
         base: &Base,
+        pieces: &mut BTreeMap<PieceId, bool>,
         is_sound: impl Fn(&Bytes) -> bool,
         found: &mut Verification,
         progress: &mut impl FnMut(u64),
     ) -> Result<bool, Error> {
         let manifest = found.check(base.manifest(), self.fetch(&[base.manifest()])?.remove(0), |_| true);
-        let pieces: Option<u64> = manifest.map(|(_, count)| count);
-        let mut is_whole = pieces.is_some();
-        for start in (1..=pieces.unwrap_or(0)).step_by(PIECES_AT_ONCE as usize) {
-            let numbers = (start..=pieces.unwrap_or(0)).take(PIECES_AT_ONCE as usize);
-            let names = Vec::from_iter(numbers.map(|number| base.piece(number)));
-            for (piece, name) in self.fetch(&names)?.into_iter().zip(names) {
-                is_whole &= found.check(name, piece, &is_sound).is_some();
+        let mut is_whole = manifest.is_some();
+        let (chunks, pages) = match manifest.map_or(Manifest::Chunks(0), |(_, manifest)| manifest) {
+            Manifest::Chunks(count) => (count, 0),
+            Manifest::Pages(count) => (0, count),
+        };
+        for names in Vec::from_iter((1..=chunks).map(|number| base.chunk(number))).chunks(PIECES_AT_ONCE as usize) {
+            for (chunk, name) in self.fetch(names)?.into_iter().zip(names) {
+                is_whole &= found.check(name.clone(), chunk, &is_sound).is_some();
             }
             progress(found.objects);
+        }
+        for name in (1..=pages).map(|number| page_name(base, number)) {
+            let page = found.check::<Index>(name.clone(), self.fetch(&[name])?.remove(0), |_| true);
+            is_whole &= page.is_some();
+            for piece in page.into_iter().flat_map(|(_, page)| page.pieces) {
+                if let Entry::Vacant(unread) = pieces.entry(piece.id) {
+                    let copies = self.fetch_copies(&[(piece, 0), (piece, 1)])?.into_iter().enumerate();
+                    let sound = copies.filter_map(|(copy, it)| found.check(piece.id.object(copy), it, &is_sound));
+                    unread.insert(sound.count() > 0);
+                    progress(found.objects);
+                }
+                is_whole &= pieces[&piece.id];
+            }
         }
         Ok(is_whole)
     }

@@ -5,8 +5,8 @@
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use tallow_archive::{
-    Appended, Archive, ArchiveInputCopy, Base, Bucket, Chain, Condition, Error, Flaw, Reader, Scrubbed, SimBucket, Tip,
-    TipState,
+    Appended, Archive, ArchiveInputCopy, Base, Bucket, Chain, Condition, Error, Flaw, Index, Piece, PieceId, Pruning,
+    Reader, Schedule, SimBucket, Span, Tip, TipState,
 };
 use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
@@ -16,6 +16,10 @@ use tallow_protocol::{Lot, Route};
 
 const HALVES: [Slots; 2] = [Slots { first: 0, last: 0x7fff }, Slots { first: 0x8000, last: 0xffff }];
 
+/// Each scrub reads everything.
+const DAILY: Schedule = Schedule { base_seconds: 7 * DAY, scrub_seconds: DAY };
+const DAY: u64 = 24 * 60 * 60;
+
 /// A bank that writes one note in each object of its log. Its pieces are lists of keys.
 struct Bank {
     bucket: SimBucket,
@@ -23,6 +27,12 @@ struct Bank {
     tip: Tip,
     summary: Summary,
     keys: BTreeSet<Key>,
+}
+
+struct Draft {
+    base: Base,
+    parents: Vec<Base>,
+    index: Index,
 }
 
 impl Bank {
@@ -60,7 +70,12 @@ impl Bank {
         let (mut chain, number) = (self.tip.state.chain.unwrap(), self.tip.number + 1);
         chain.last_summary = if number % 5 == 0 { number } else { chain.last_summary };
         let summary = (chain.last_summary == number).then(|| self.summary.clone());
-        let state = TipState { mark: self.summary.history.head(), chain: Some(chain), ..TipState::default() };
+        let state = TipState {
+            mark: self.summary.history.head(),
+            chain: Some(chain),
+            time: self.tip.state.time,
+            ..TipState::default()
+        };
         let Appended::Done(tip) = self.archive.append(&self.tip, state, entries, summary).unwrap() else {
             panic!("it is taken")
         };
@@ -74,25 +89,43 @@ impl Bank {
         }
     }
 
+    /// A base that uploads everything anew.
     fn base(&self, slots: Slots) -> Base {
-        let base = Base {
-            object: self.tip.number,
-            time: 0,
-            slots,
-            store: NodeId(10),
-            nonce: self.bucket.names().len() as u32,
-            anchor: self.tip.anchor(),
-        };
-        let keys = Vec::from_iter(self.keys.iter().filter(|key| slots.contains(key)));
-        for (piece, number) in keys.chunks(3).zip(1..) {
-            self.archive.write_piece(&base, number, &borsh::to_vec(piece).unwrap().into()).unwrap();
+        self.finish(&self.draft(slots, |_| false)).unwrap()
+    }
+
+    /// Uploads the keys that are in none of the inherited pieces which it `keeps`.
+    fn draft(&self, slots: Slots, keeps: impl Fn(&Piece) -> bool) -> Draft {
+        let (object, anchor, nonce) = (self.tip.number, self.tip.anchor(), self.bucket.writes() as u32);
+        let base = Base { object, time: 0, slots, store: NodeId(10), nonce, anchor };
+        let (parents, mut index) = self.archive.inherit(slots).unwrap();
+        index.remove(|piece| !keeps(piece));
+        let read = |piece| borsh::from_slice::<Vec<Key>>(&self.archive.read_piece(piece).unwrap().unwrap()).unwrap();
+        let old = BTreeSet::from_iter(index.pieces.iter().flat_map(read));
+        let keys = Vec::from_iter(self.keys.difference(&old).filter(|key| slots.contains(key)));
+        for (keys, number) in keys.chunks(3).zip(1..) {
+            let prefixes = Vec::from_iter(keys.iter().map(|key| u64::from_be_bytes(*key.0.first_chunk().unwrap())));
+            let span = Span { table: 0, first: prefixes[0], last: prefixes[keys.len() - 1] };
+            let (id, chunk) = (PieceId { writer: base, number }, borsh::to_vec(keys).unwrap());
+            let piece = Piece { id, span, bytes: chunk.len() as u32, prefixes: keys.len() as u32 };
+            self.archive.write_piece(&piece, &prefixes, &chunk.into()).unwrap();
+            index.pieces.push(piece);
         }
-        self.archive.finish_base(&base, keys.chunks(3).len() as u64).unwrap();
-        base
+        Draft { base, parents, index }
+    }
+
+    fn finish(&self, Draft { base, parents, index }: &Draft) -> Result<Base, Error> {
+        self.archive.finish_base(base, parents, index).map(|()| *base)
     }
 
     fn prune(&self) {
-        while self.archive.prune(&self.archive.catalogue().unwrap()).unwrap() {}
+        let mut pruning = Pruning::default();
+        while self.archive.prune(&self.archive.catalogue().unwrap(), &mut pruning).unwrap() {}
+    }
+
+    /// The objects that are the two copies of the first piece which has this in its name.
+    fn copies(&self, part: &str) -> [String; 2] {
+        ["/rows-1/", "/rows-2/"].map(|folder| self.name(&format!("{folder}{part}")))
     }
 
     /// The keys that a reader gets, and how much damage it met.
@@ -148,15 +181,18 @@ impl Bank {
 
     /// The flaws that the stores find, and leave notes of.
     fn scrub(&self) -> Vec<Flaw> {
-        let catalogue = self.archive.catalogue().unwrap();
-        let walks = catalogue.chained_bases().map(|base| catalogue.scrub_base(base)).chain([catalogue.scrub_log()]);
-        let finish = |mut walk| loop {
-            match self.archive.scrub(&walk).unwrap() {
-                Scrubbed::Partly(rest) => walk = *rest,
-                Scrubbed::Wholly(flaw) => break flaw,
+        self.scrub_by(DAILY)
+    }
+
+    fn scrub_by(&self, schedule: Schedule) -> Vec<Flaw> {
+        let (catalogue, mut flaws) = (self.archive.catalogue().unwrap(), Vec::new());
+        for mut scrub in [Some(Slots::ALL), None].map(|slots| catalogue.scrub(slots, schedule)) {
+            while scrub.steps_left() > 0 {
+                flaws.extend(self.archive.scrub(&mut scrub).unwrap());
             }
-        };
-        walks.filter_map(finish).collect()
+        }
+        flaws.dedup();
+        flaws
     }
 
     fn is_complete(&self) -> bool {
@@ -199,7 +235,7 @@ fn the_archive_keeps_two_bases_and_the_older_makes_up_for_damage_to_the_newer() 
     }
     let count = |part| bank.bucket.names().iter().filter(|name| name.contains(part)).count();
     assert_eq!((count("/bases/"), count("/log/")), (4, 32));
-    bank.damage(&format!("pieces/{}", newest[0]));
+    bank.copies(&newest[0].to_string()).iter().for_each(|name| bank.damage(name));
     assert_eq!((bank.read(None), bank.is_restorable()), ((bank.keys.clone(), 0), true));
     bank.damage("log/000000/000/140");
     let (keys, damage) = bank.read(None);
@@ -267,12 +303,113 @@ fn a_restore_takes_no_record_that_its_books_cannot_account_for() {
 }
 
 #[test]
-fn a_base_that_lacks_a_piece_never_counts() {
-    let bank = Bank::new();
-    let base = Base { object: 1, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor: None };
-    [1, 3].into_iter().for_each(|number| bank.archive.write_piece(&base, number, &"rows".into()).unwrap());
-    assert!(matches!(bank.archive.finish_base(&base, 3), Err(Error::Damaged(_))));
-    assert_eq!(bank.archive.drafts(&bank.archive.catalogue().unwrap()).unwrap(), [(base, 3)]);
+fn a_base_that_lacks_a_copy_of_a_piece_never_counts() {
+    let mut bank = Bank::new();
+    bank.run(9);
+    let draft = bank.draft(Slots::ALL, |_| true);
+    bank.archive.write_heartbeat(&draft.base, 3).unwrap();
+    bank.bucket.remove(&bank.copies("")[1]).unwrap();
+    assert!(matches!(bank.finish(&draft), Err(Error::Damaged(_))));
+    assert_eq!(bank.archive.drafts(&bank.archive.catalogue().unwrap()).unwrap(), [(draft.base, 3)]);
+}
+
+#[test]
+fn pruning_spares_the_pieces_that_later_bases_share_and_no_others() {
+    let mut bank = Bank::new();
+    for round in 0..8 {
+        bank.run(12);
+        bank.finish(&bank.draft(Slots::ALL, |piece| round != 3 || piece.id.number > 1)).unwrap();
+        bank.prune();
+        assert_eq!(bank.restore(false), Some(bank.keys.clone()));
+    }
+    let count = |part| bank.bucket.names().iter().filter(|name| name.contains(part)).count();
+    assert_eq!([count("/rows-1/"), count("/rows-2/"), count("/index/")], [bank.keys.len() / 3, bank.keys.len() / 3, 2]);
+}
+
+/// Two bases that were begun earlier leave out the parent's pieces, and replace it, while a third counts on those pieces.
+#[test]
+fn a_slow_writer_keeps_what_it_inherited_or_gives_up() {
+    for has_saved_index in [false, true] {
+        let mut bank = Bank::new();
+        bank.run(9);
+        bank.base(Slots::ALL);
+        let drafts = [false, false, true].map(|keeps| (bank.run(5), bank.draft(Slots::ALL, |_| keeps)).1);
+        let manifest = bank.name("/log/").replace("log/000000/000/001", &format!("bases/{}", drafts[2].base));
+        // The writer is paused after all of its checks, and before its last write.
+        let unwritten = has_saved_index.then(|| {
+            bank.finish(&drafts[2]).unwrap();
+            let bytes = bank.bucket.read(std::slice::from_ref(&manifest)).unwrap().remove(0).unwrap();
+            bank.bucket.remove(&manifest).map(|()| bytes).unwrap()
+        });
+        drafts[..2].iter().for_each(|draft| _ = bank.finish(draft).unwrap());
+        let before = bank.bucket.names();
+        let pieces = Vec::from_iter(before.into_iter().filter(|name| name.contains("/rows-")));
+        let objects = bank.bucket.read(&pieces).unwrap();
+        bank.prune();
+        match unwritten {
+            Some(bytes) => assert!(bank.bucket.create(&manifest, bytes).unwrap()),
+            // The pruning has found its garbage, and is slow to remove it.
+            None => {
+                pieces.iter().zip(objects).for_each(|(name, it)| _ = bank.bucket.create(name, it.unwrap()).unwrap());
+                assert!(matches!(bank.finish(&drafts[2]), Err(Error::Damaged(_))));
+            }
+        }
+        assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
+    }
+}
+
+#[test]
+fn no_piece_is_pruned_while_an_index_that_may_list_it_cannot_be_read() {
+    let mut bank = Bank::new();
+    let mut bases = Vec::new();
+    for keeps in [false, false, false, true] {
+        bank.run(6);
+        bases.push(bank.draft(Slots::ALL, |_| keeps));
+        (bases.len() == 1).then(|| bank.finish(&bases[0]).unwrap());
+    }
+    bases[1..].iter().for_each(|draft| _ = bank.finish(draft).unwrap());
+    bank.damage(&format!("index/{}", bases[3].base));
+    bank.prune();
+    bank.bucket.mend();
+    assert!(bank.archive.verify(|_| true, drop).unwrap().damage.is_empty());
+}
+
+#[test]
+fn scrubs_read_every_object_within_their_period_though_some_are_missed_and_find_a_missing_one_at_once() {
+    let schedule = Schedule::default();
+    let build = || {
+        let mut bank = Bank::new();
+        bank.run(600);
+        bank.base(Slots::ALL);
+        bank.run(1300);
+        bank.scrub_by(schedule);
+        bank
+    };
+    let turn = |bank: &mut Bank, number: u64| {
+        bank.tip.state.time += schedule.turn();
+        bank.ship(Vec::new());
+        if number % 3 == 1 { Vec::new() } else { bank.scrub_by(schedule) }
+    };
+    let mut bank = build();
+    let victims = Vec::from_iter(bank.bucket.names().into_iter().filter(|it| it.contains("/rows-2/")).step_by(5));
+    let (before, all) =
+        (bank.bucket.bytes_read(), bank.archive.verify(|_| true, drop).map(|_| bank.bucket.bytes_read()).unwrap());
+    (0..6).for_each(|number| _ = turn(&mut bank, number));
+    assert!(bank.bucket.bytes_read() - all < (all - before) / 2, "a tenth of a period has read half of the archive");
+    victims.iter().for_each(|name| bank.damage(name));
+    (0..59).for_each(|number| _ = turn(&mut bank, number));
+    assert_eq!(bank.bucket.names().iter().filter(|name| name.contains("/damaged/")).count(), victims.len());
+    assert!(bank.is_complete() && bank.archive.catalogue().unwrap().based_since(1).is_empty());
+    for number in [300, 1023, 1024, 1900] {
+        bank.damage(&format!("log/000000/{:03}/{:03}", number / 1000, number % 1000));
+        assert!((0..59).any(|it| turn(&mut bank, it) == [Flaw::Log(number)]), "{number}");
+        if !bank.is_complete() {
+            bank = build();
+        }
+    }
+    bank.bucket.remove(&bank.name("log/000000/000/700")).unwrap();
+    bank.copies("").iter().for_each(|name| bank.bucket.remove(name).unwrap());
+    assert!(matches!(turn(&mut bank, 0)[..], [Flaw::Base(_), Flaw::Log(700)]));
 }
 
 #[test]
@@ -369,7 +506,7 @@ fn the_log_makes_up_for_a_piece_that_cannot_be_read_but_an_unreadable_last_objec
     let mut bank = Bank::new();
     bank.run(9);
     bank.base(Slots::ALL);
-    bank.bucket.make_unreadable(&bank.name("/pieces/"));
+    bank.copies("").iter().for_each(|name| bank.bucket.make_unreadable(name));
     assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true));
     bank.bucket.make_unreadable(&bank.name("log/000000/000/011"));
     assert_eq!(bank.restore(true), None);
@@ -378,29 +515,26 @@ fn the_log_makes_up_for_a_piece_that_cannot_be_read_but_an_unreadable_last_objec
 /// S3 says to repeat a read that has met `InternalError`, so no number of those makes an object damaged (field-9).
 #[test]
 fn an_object_that_the_bucket_fails_to_read_is_never_damage() {
-    for part in ["log/000000/000/004", "/pieces/", "/bases/"] {
+    for part in ["log/000000/000/004", "/rows-1/", "/rows-2/", "/index/", "/bases/"] {
         let mut bank = Bank::new();
         bank.run(9);
         bank.base(Slots::ALL);
         bank.bucket.make_unreadable(&bank.name(part));
         let catalogue = bank.archive.catalogue().unwrap();
-        let mut walk =
-            if part.starts_with('/') { catalogue.scrub_base(&catalogue.bases[0]) } else { catalogue.scrub_log() };
+        let mut scrub = catalogue.scrub(part.starts_with('/').then_some(Slots::ALL), DAILY);
         let mut failures = 0;
         while failures < 50 {
-            match bank.archive.scrub(&walk) {
-                Ok(Scrubbed::Partly(rest)) => walk = *rest,
-                Ok(Scrubbed::Wholly(flaw)) => panic!("the walk ended with {flaw:?} at {part}"),
-                Err(_) => failures += 1,
-            }
+            failures += bank.archive.scrub(&mut scrub).map_or(1, |_| 0);
+            assert!(scrub.steps_left() > 0, "the scrub ended at {part}");
+            scrub.postpone();
         }
         let found = bank.archive.verify(|_| true, drop).unwrap();
         assert!(found.damage.is_empty() && found.unreadable.len() == 1 && !found.is_sound() && bank.is_complete());
         bank.bucket.mend();
-        while let Scrubbed::Partly(rest) = bank.archive.scrub(&walk).unwrap() {
-            walk = *rest;
+        while scrub.steps_left() > 0 {
+            bank.archive.scrub(&mut scrub).unwrap();
         }
-        assert!(bank.archive.catalogue().unwrap().flaws.is_empty());
+        assert!(!bank.bucket.names().iter().any(|name| name.contains("damaged") || name.contains("worn")));
     }
 }
 
@@ -409,12 +543,12 @@ fn an_object_that_the_bucket_fails_to_read_is_never_damage() {
 fn a_restore_waits_for_an_unreadable_object_that_nothing_makes_up_for() {
     const LOG: &str = "log/000000/000/004";
     // The log is damaged or unreadable, and then the base, or else the log, is read again.
-    for (is_log_damaged, still_unreadable) in [(true, None), (false, Some(LOG)), (false, Some("/pieces/"))] {
+    for (is_log_damaged, still_unreadable) in [(true, None), (false, Some(LOG)), (false, Some("/rows-"))] {
         let mut bank = Bank::new();
         bank.run(9);
         bank.base(Slots::ALL);
         bank.run(3);
-        bank.bucket.make_unreadable(&bank.name("/pieces/"));
+        bank.copies("").iter().for_each(|name| bank.bucket.make_unreadable(name));
         if is_log_damaged {
             bank.damage(LOG)
         } else {
@@ -434,7 +568,8 @@ fn a_restore_waits_for_an_unreadable_object_that_nothing_makes_up_for() {
         assert!(matches!(read_on(), Err(Error::Unreadable(..))));
         bank.bucket.mend();
         is_log_damaged.then(|| bank.damage(LOG));
-        still_unreadable.inspect(|part| bank.bucket.make_unreadable(&bank.name(part)));
+        let is_unreadable = |name: &String| still_unreadable.is_some_and(|part| name.contains(part));
+        bank.bucket.names().into_iter().filter(is_unreadable).for_each(|name| bank.bucket.make_unreadable(&name));
         read_on().unwrap();
         assert_eq!(keys, bank.keys);
     }
@@ -447,7 +582,7 @@ fn nothing_is_pruned_in_favour_of_bases_that_have_lost_a_piece() {
     for round in 0..4 {
         bank.run(5);
         let base = bank.base(Slots::ALL);
-        (round >= 2).then(|| bank.bucket.remove(&bank.name(&format!("pieces/{base}"))).unwrap());
+        (round >= 2).then(|| bank.copies(&base.to_string()).map(|name| bank.bucket.remove(&name).unwrap()));
         bank.prune();
     }
     assert_eq!(bank.restore(false), Some(bank.keys.clone()));
@@ -463,7 +598,9 @@ fn damage_that_a_scrub_finds_leaves_the_archive_incomplete_until_a_new_base() {
     assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Log(4)], false));
     let base = bank.base(Slots::ALL);
     assert_eq!((bank.scrub(), bank.is_complete()), (vec![], true));
-    bank.damage("/pieces/");
+    bank.damage("/rows-1/");
+    assert_eq!((bank.scrub(), bank.is_complete(), bank.archive.catalogue().unwrap().worn), (vec![], true, vec![base]));
+    bank.damage("/rows-2/");
     assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Base(base)], false));
     for _ in 0..2 {
         bank.run(5);
@@ -494,7 +631,7 @@ proptest! {
         let mut bank = Bank::new();
         for (objects, what) in steps {
             bank.run(objects);
-            HALVES.get(what).into_iter().for_each(|slots| _ = bank.base(*slots));
+            HALVES.get(what).into_iter().for_each(|slots| _ = bank.finish(&bank.draft(*slots, |_| objects > 2)).unwrap());
             bank.prune();
         }
         prop_assert_eq!(bank.archive.summary(&bank.tip).unwrap(), Some(bank.summary.clone()));

@@ -4,14 +4,14 @@ use super::staged::OwnProgram;
 use anyhow::Result;
 use std::path::PathBuf;
 use std::time::Duration;
-use tallow_archive::Archive;
+use tallow_archive::{Archive, Schedule};
 use tallow_protocol::Role;
 use tallow_setup::{ArchiveAccess, Bundle, program};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
-/// An archive, with the seconds between its bases.
-pub type Opened = Option<(Archive, u64)>;
+/// An archive, with how often it gets bases and scrubs.
+pub type Opened = Option<(Archive, Schedule)>;
 
 pub struct ArchiveWatcher {
     bundle: PathBuf,
@@ -39,7 +39,7 @@ impl ArchiveWatcher {
             return Ok(None);
         }
         let open = |it: &ArchiveAccess| {
-            it.open().map(|archive| (if it.is_stamped { archive } else { archive.unstamped() }, it.base_seconds))
+            it.open().map(|archive| (if it.is_stamped { archive } else { archive.unstamped() }, it.schedule()))
         };
         let opened = access.as_ref().map(open).transpose()?;
         tracing::info!(url = opened.as_ref().map_or("none", |(archive, _)| archive.url()), "taking up the archive");

@@ -138,6 +138,11 @@ impl World {
         let found = archive.verify(|chunk| tallow_store::is_sound_chunk(chunk), drop).expect("a copy has no faults");
         let end = found.catalogue.tip.state.mark;
         self.coverage.add("archive: bases at the end", found.catalogue.bases.len() as u64);
+        for base in &found.catalogue.bases {
+            let pieces = archive.index(base).ok().flatten().unwrap_or_default().pieces;
+            let inherited = pieces.iter().filter(|piece| piece.id.writer != *base).count();
+            self.coverage.add("archive: pieces that a base has inherited", inherited as u64);
+        }
         self.coverage.add("archive: pruned or begun again", (!found.catalogue.has_genesis).into());
         let is_commit = end.position > self.log().position() || self.log().holds(end);
         require!(is_commit, LogsDisagree, "the archive ends at {end:?}, which is not in the log");

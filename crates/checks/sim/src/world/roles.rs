@@ -102,8 +102,10 @@ impl World {
         config.engine.memtable_bytes = self.random.pick(&[512, 2048, 2048, 16 << 10]);
         config.engine.page_bytes = self.random.pick(&[64, 256, 4096]);
         config.engine.memory_bytes = self.random.pick(&[config.engine.memory_bytes, 1 << 20]);
-        config.archive =
-            self.archive.as_ref().map(|it| (it.bucket.reached_from(id.0).archive(), self.random.pick(&[2, 4, 1000])));
+        config.archive = self.archive.as_ref().map(|it| {
+            let (base_seconds, scrub_seconds) = self.random.pick(&[(2, 2), (2, 8), (4, 4), (4, 12), (1000, 1000)]);
+            (it.bucket.reached_from(id.0).archive(), tallow_archive::Schedule { base_seconds, scrub_seconds })
+        });
         config.piece_lookups = self.random.pick(&[2, 16, 256]);
         config.chunk_bytes = self.random.pick(&[256, 1 << 10, 64 << 10]);
         config.fetch_bytes_max = 2 * config.chunk_bytes;

@@ -308,7 +308,7 @@ fn the_core_system_waits_while_the_archive_lacks_older_records() {
     let tip = bucket.archive().tip().unwrap();
     let (object, anchor) = (tip.number, tip.anchor());
     let base = Base { object, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor };
-    bucket.archive().finish_base(&base, 0).unwrap();
+    bucket.archive().finish_base(&base, &[], &Default::default()).unwrap();
     rig.run(ms(1500));
     assert_eq!(is_archived(&mut rig, 500), Some(true));
 }

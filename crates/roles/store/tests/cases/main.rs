@@ -3,6 +3,7 @@
 //! Payments and random look-ups run throughout, and the rig checks every answer against the log.
 
 mod bad_sectors;
+mod bases;
 mod copying;
 mod following;
 mod foreign_files;

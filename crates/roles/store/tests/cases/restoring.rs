@@ -2,7 +2,7 @@
 
 use crate::rig::Rig;
 use std::ops::Range;
-use tallow_archive::{Appended, ArchiveInputCopy, Base, Chain, Flaw, SimBucket, Tip, TipState};
+use tallow_archive::{Appended, ArchiveInputCopy, Base, Chain, Flaw, Piece, PieceId, SimBucket, Span, Tip, TipState};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{
@@ -110,13 +110,15 @@ fn only_the_command_may_skip_a_damaged_object() {
 fn a_store_removes_no_pieces_for_bearing_its_own_id() {
     let (bucket, _) = archive(std::slice::from_ref(&(0..3)));
     let base = Base { object: 2, time: 0, slots: Slots::ALL, store: NodeId(10), nonce: 0, anchor: None };
-    bucket.archive().write_piece(&base, 1, &"rows".into()).unwrap();
+    let piece = Piece { id: PieceId { writer: base, number: 1 }, span: Span::of(0, Slots::ALL), bytes: 4, prefixes: 0 };
+    bucket.archive().write_heartbeat(&base, 1).unwrap();
+    bucket.archive().write_piece(&piece, &[], &"rows".into()).unwrap();
     let (mut rig, before) = (Rig::new(1, 1), bucket.names());
     rig.archive = Some(bucket.archive());
     rig.stop(10);
     rig.start(10);
     rig.run(5000);
-    assert_eq!(bucket.names(), before);
+    assert_eq!(Vec::from_iter(bucket.names().into_iter().filter(|name| !name.contains("/scrubs/"))), before);
 }
 
 /// cellar-5
@@ -146,4 +148,28 @@ fn damage_is_found_within_a_day_whichever_store_lacks_its_share() {
         assert_eq!(bucket.archive().catalogue().unwrap().flaws, [Flaw::Log(2)]);
         assert!(rig.store(lacking).status().alarms.join("").contains("it is empty"));
     }
+}
+
+/// base-1
+#[test]
+fn a_replica_stands_in_for_one_that_is_cut_off_though_other_ranges_get_bases_without_a_pause() {
+    let (mut rig, bucket) = (Rig::new(1, 1), SimBucket::new());
+    rig.paying = false;
+    bucket.set_latency(std::time::Duration::from_millis(300));
+    bucket.cut_off([10]);
+    for id in 10..13 {
+        rig.archive = Some(bucket.reached_from(id).archive());
+        rig.stop(id);
+        rig.start(id);
+    }
+    let mut based = tallow_protocol::SlotSet::default();
+    for step in 0..200 {
+        let (tip, mark) = (bucket.archive().tip().unwrap(), rig.inspect(11).head());
+        let chain = Some(Chain { first: 1, began_at: 0, is_from_genesis: true, last_summary: 1 });
+        let state = TipState { mark, time: step << 31, chain, ..TipState::default() };
+        bucket.archive().append(&tip, state, Vec::new(), None).unwrap();
+        rig.run(100);
+        based = based.union(&bucket.archive().catalogue().unwrap().bases.iter().map(|base| base.slots).collect());
+    }
+    assert!(based.covers(Slots::ALL), "{based}");
 }

@@ -105,7 +105,10 @@ impl Rig {
         cx.now = Duration::from_millis(self.now);
         let disk = self.disks.entry(id).or_insert_with(|| SimDisk::new(self.random.u64(..)));
         let mut config = Config::tiny(id, self.genesis.clone());
-        config.archive = self.archive.clone().map(|archive| (archive, 1 << 30));
+        config.archive = self
+            .archive
+            .clone()
+            .map(|archive| (archive, tallow_archive::Schedule { base_seconds: 1 << 30, scrub_seconds: 24 * 3600 }));
         (self.tune)(&mut config);
         let store = Store::open(config, disk.mount(), &mut cx).expect("the store opens");
         self.halted.remove(&id);

@@ -3,10 +3,10 @@
 use super::{Checker, Plan, syntax};
 use crate::Error;
 use std::path::{Path, PathBuf};
+use tallow_archive::Schedule;
 use tallow_bucket::{Place, S3Access, WebIdentity};
 use toml::Spanned;
 
-const BASE_SECONDS: u64 = 7 * 24 * 60 * 60;
 /// Servers other than Amazon's mostly ignore the region, and take this one.
 const REGION: &str = "us-east-1";
 /// Where nodes find the token for a role, unless the plan says.
@@ -23,6 +23,8 @@ pub struct PlannedArchive {
     pub key_number: u32,
     /// How often each range gets a new base.
     pub base_seconds: u64,
+    /// Within how long every object is read.
+    pub scrub_seconds: u64,
     /// The most that unarchived payments may be worth. With it the bank restarts by itself after a power cut, and at zero it loses
     /// nothing with its region. But payments then stop while the bucket is down, so a new bank must choose. See journal/at-risk.md.
     pub at_risk: Option<u64>,
@@ -128,13 +130,16 @@ impl Checker<'_> {
             _ => Err("an S3 archive needs the server's `endpoint`, and a file of `credentials` or a `role`".into()),
         };
         let base_every = base_every.clone().map(|text| Spanned::new(span.clone(), text));
-        let base_seconds = self.seconds(&base_every).unwrap_or(BASE_SECONDS);
+        let base_seconds = self.seconds(&base_every).unwrap_or(Schedule::default().base_seconds);
+        let scrub_every = table.scrub_every.clone().map(|text| Spanned::new(span.clone(), text));
+        let scrub_seconds = self.seconds(&scrub_every).unwrap_or(Schedule::default().scrub_seconds);
         let s3 = s3.map_err(|cause| self.refuse(span, cause)).ok()?;
         Some(PlannedArchive {
             url: url.clone(),
             s3,
             key_number: key_number.unwrap_or(1),
             base_seconds,
+            scrub_seconds,
             at_risk: at_risk.and_then(|it| it.0),
             states_at_risk: at_risk.is_some(),
         })

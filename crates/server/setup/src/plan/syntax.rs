@@ -47,7 +47,7 @@ impl File {
 }
 
 enum ArchiveOrWord {
-    Archive(Archive),
+    Archive(Box<Archive>),
     Word(String),
 }
 
@@ -67,7 +67,7 @@ impl<'de> Deserialize<'de> for ArchiveOrWord {
             }
 
             fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Self::Value, A::Error> {
-                Archive::deserialize(de::value::MapAccessDeserializer::new(map)).map(ArchiveOrWord::Archive)
+                Box::deserialize(de::value::MapAccessDeserializer::new(map)).map(ArchiveOrWord::Archive)
             }
         }
         deserializer.deserialize_any(Either)
@@ -86,6 +86,7 @@ pub struct Archive {
     pub token_file: Option<String>,
     pub key_number: Option<u32>,
     pub base_every: Option<String>,
+    pub scrub_every: Option<String>,
     pub at_risk: Option<AtRisk>,
     // It lets the bank's time catch up after an outage with no operator. It is off since only the operator knows where the
     // server gets its time, so turn it on if that is no source that the bank's machines use. See docs/operating.md, "Time".

@@ -64,14 +64,22 @@ impl Snapshot {
         self.0.sorted.get_or_init(|| memtable::sort(&self.0.segments))
     }
 
+    /// Where its rows belong.
+    pub(super) fn places(&self) -> BTreeSet<Place> {
+        let filed = self.0.places.iter().map(|(place, _)| *place).chain(self.in_memory().iter().map(|rows| rows.place));
+        filed.filter_map(|place| self.0.stages.destiny(place)).collect()
+    }
+
     /// About `bytes_max` of the rows in `slots`, starting at `from`. A chunk that is not the last is never empty.
     pub fn export(&self, slots: Slots, from: Cursor, bytes_max: usize) -> Result<Chunk, Damage> {
         let archived = self.0.stages.archived().collect();
         let mut chunk = Chunk { version: CHUNK_VERSION, slots, from, next: None, archived, batches: Vec::new() };
         let mut bytes = 0;
-        let filed = self.0.places.iter().map(|(place, _)| *place).chain(self.in_memory().iter().map(|rows| rows.place));
-        for &place in BTreeSet::from_iter(filed.filter_map(|place| self.0.stages.destiny(place))).range(from.place..) {
-            let (sources, rows_left) = self.sources(place, slots, if place == from.place { from.prefix } else { 0 });
+        for &place in self.places().range(from.place..) {
+            let (sources, rows_left) = {
+                let (first, last) = slots.prefixes();
+                self.sources(place, (if place == from.place { first.max(from.prefix) } else { first }, last))
+            };
             let mut scan = Scan::new(place, sources)?;
             let (mut rows, mut last) = (Rows::new(place), None);
             while let Some(row) = scan.next()? {
@@ -143,12 +151,12 @@ impl Snapshot {
         self.count(slots, Cursor::START, usize::MAX).map(|(tally, _)| tally)
     }
 
-    /// The sources of the rows that belong in a place, from the prefix `from` on, and about how many rows they have.
-    fn sources(&self, place: Place, slots: Slots, from: u64) -> (Vec<Source<'_>>, u64) {
+    /// The sources of the rows that belong in a place, between two prefixes, and about how many rows they have.
+    pub(super) fn sources(&self, place: Place, (from, to): (u64, u64)) -> (Vec<Source<'_>>, u64) {
         let belongs = |filed: Place| self.0.stages.destiny(filed) == Some(place);
         let ahead = |live: Slots| {
-            let (first, last) = live.overlap(slots)?.prefixes();
-            (from <= last).then_some((first.max(from), last))
+            let (first, last) = live.prefixes();
+            Some((first.max(from), last.min(to))).filter(|(first, last)| first <= last)
         };
         let of_runs = self.extents(belongs).filter_map(|Extent { run, slots, .. }| {
             ahead(*slots).map(|prefixes| (Source::of_run(run, prefixes), run.rows_in(prefixes)))
