@@ -1,6 +1,9 @@
 #!/usr/bin/env python3
 """Times what an archive costs, with and without `at_risk`, or how fast a bank is restored from one.
 
+With `--model` it instead runs the example bank of docs/sizing.md with days of a few seconds. It counts the bytes on the
+link to the bucket, restores the bank over a slow link, and compares all that with what `tallow check --rate` foresees.
+
 Every run has a new bank with the defaults of `tallow dev`, and the settings take turns. Every answer is checked.
 The bucket is SeaweedFS on this machine, so `weed` must be on the PATH. A relay in front of it adds the round trip.
 """
@@ -11,6 +14,7 @@ import contextlib
 import json
 import multiprocessing
 import os
+import re
 import shutil
 import socket
 import subprocess
@@ -18,6 +22,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -25,6 +30,9 @@ from banks import dev_bank
 from one_gateway import failures, row, table
 
 SETTINGS = ["none", "unset@20", "1000000@20", "0@2", "0@20"]
+UP, DOWN, LIMIT = range(3)
+# The load generator mints each coin before it spends it. That second output adds this share to the bytes of a payment.
+MINTING = 25 / 86
 
 
 def free_ports(count: int) -> list[int]:
@@ -70,29 +78,48 @@ def s3_server(host: str = "127.0.0.1", first_port: int | None = None) -> Iterato
                 weed.kill()
 
 
-async def forward(reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay: float) -> None:
+@dataclass
+class Link:
+    """What the relay shares with its parent."""
+
+    # Bytes that have gone to the bucket and come from it, and the bytes a second that may come, unless that is 0.
+    shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 3))
+    free_at: float = 0
+
+    async def carry(self, direction: int, count: int) -> None:
+        self.shared[direction] += count
+        if direction == DOWN and self.shared[LIMIT]:
+            # A little credit makes up for sleeps that are too long.
+            self.free_at = max(self.free_at, time.monotonic() - 0.02) + count / self.shared[LIMIT]
+            await asyncio.sleep(self.free_at - time.monotonic())
+
+
+async def forward(
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay: float, link: Link, direction: int
+) -> None:
     loop = asyncio.get_running_loop()
     with contextlib.suppress(OSError):
         while data := await reader.read(1 << 20):
+            await link.carry(direction, len(data))
             loop.call_later(delay, writer.write, data)
     loop.call_later(delay, writer.close)
 
 
-async def relay(listener: socket.socket, port: int, round_trip: float) -> None:
+async def relay(listener: socket.socket, port: int, round_trip: float, link: Link) -> None:
     async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         replies, requests = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(forward(reader, requests, round_trip), forward(replies, writer, 0))
+        await asyncio.gather(forward(reader, requests, round_trip, link, UP), forward(replies, writer, 0, link, DOWN))
 
     await (await asyncio.start_server(connect, sock=listener)).serve_forever()
 
 
 @contextlib.contextmanager
-def far_away(port: int, millis: float) -> Iterator[int]:
+def far_away(port: int, millis: float, link: Link | None = None) -> Iterator[int]:
     """Gives a port that leads to this one, with that round trip."""
     with socket.create_server(("127.0.0.1", 0)) as listener:
         fork = multiprocessing.get_context("fork")
-        process = fork.Process(target=lambda: asyncio.run(relay(listener, port, millis / 1000)))
+        process = fork.Process(target=lambda: asyncio.run(relay(listener, port, millis / 1000, link or Link())))
         process.start()
         try:
             yield listener.getsockname()[1]
@@ -101,10 +128,11 @@ def far_away(port: int, millis: float) -> Iterator[int]:
             process.join()
 
 
-def run(tallow: str, folder: Path, *words: str) -> None:
+def run(tallow: str, folder: Path, *words: str) -> str:
     done = subprocess.run([tallow, *words, f"--dir={folder}"], check=False, capture_output=True, text=True)
     if done.returncode:
         raise RuntimeError(f"{words} failed: {done.stdout}{done.stderr}")
+    return done.stdout
 
 
 def plan_archive(folder: Path, host: str, port: int, *lines: str) -> None:
@@ -156,6 +184,17 @@ def cost(options: argparse.Namespace, port: int) -> None:
                 row(setting, rate, round(report["cleared_per_second"]), f"{median:.1f}", f"{report['p99_ms']:.1f}")
 
 
+@contextlib.contextmanager
+def emptied(nodes: list[dict[str, Any]]) -> Iterator[None]:
+    """Runs the nodes of a stopped bank on empty disks."""
+    with contextlib.ExitStack() as stack:
+        for node in nodes:
+            shutil.rmtree(node["data_dir"], ignore_errors=True)
+            process = stack.enter_context(subprocess.Popen(node["command"], stderr=subprocess.DEVNULL))
+            stack.callback(process.kill)
+        yield
+
+
 def restore(options: argparse.Namespace, port: int) -> None:
     table("From", "Records", "Seconds until payments clear", "Records a second")
     for source in ["the log", "a base"] * options.runs:
@@ -170,16 +209,68 @@ def restore(options: argparse.Namespace, port: int) -> None:
                     run(options.tallow, folder, "apply")
                     time.sleep(15)
                 nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
-            with contextlib.ExitStack() as stack:
-                for node in nodes:
-                    shutil.rmtree(node["data_dir"], ignore_errors=True)
-                    process = stack.enter_context(subprocess.Popen(node["command"], stderr=subprocess.DEVNULL))
-                    stack.callback(process.kill)
+            with emptied(nodes):
                 began_at = time.monotonic()
                 run(options.tallow, folder, "recover", "--accept-loss=0")
                 seconds, records = time.monotonic() - began_at, 15 * rate * options.seconds
                 run(options.tallow, folder, "audit")
             row(source, records, f"{seconds:.1f}", round(records / seconds))
+
+
+def foreseen(tallow: str, folder: Path, rate: float, years: float) -> list[float]:
+    """Mbit/s up and down, and the seconds of a restore at 1 Gbit/s, so long after the first epoch was archived."""
+    said = run(tallow, folder, "check", f"--rate={round(rate * (1 + MINTING))}")
+    patterns = [r"upload +(\S+) Mbit/s()()", r"download +(\S+) Mbit/s, and (\S+)()", r"take (\S+) s and (\S+) (\w+)"]
+    found = [re.findall(pattern, said)[0] for pattern in patterns]
+    # Minting adds no tombstones.
+    return [
+        float(first) + float(more or 0) * (3600 if unit == "hours" else 1) * years / (1 + MINTING)
+        for first, more, unit in found
+    ]
+
+
+def model(options: argparse.Namespace, port: int) -> None:
+    def days(count: int) -> str:
+        return f"{count * options.day}s"
+
+    def pay_until(day: int) -> float:
+        """Returns the mean rate. A run must end before its keyset stops issuing."""
+        since, cleared = time.monotonic(), 0.0
+        while time.monotonic() < born + day * options.day:
+            with contextlib.suppress(RuntimeError):
+                pay(tallow, folder, options.rates[0], 2 * options.day)
+                cleared += options.rates[0] * 2 * options.day
+        return cleared / (time.monotonic() - since)
+
+    def years(day: float) -> float:
+        return float((day - 121) * options.day / (365.25 * 86400))
+
+    tallow, link = options.tallow, Link()
+    epochs = [f"--epoch={days(7)}", f"--spendable={days(84)}", f"--retry-window={days(30)}"]
+    table("Figure", "Foreseen", "Measured", "Ratio")
+    with far_away(port, 0, link) as far, tempfile.TemporaryDirectory() as name:
+        folder = Path(name)
+        with dev_bank([tallow, "dev", *epochs], folder, tls=False):
+            add_archive(tallow, folder, far, f"base_every = '{days(7)}'", f"scrub_every = '{days(30)}'")
+            born = time.monotonic()
+            pay_until(126)
+            for first in range(126, options.days, 28):
+                before, since = link.shared[:2], time.monotonic()
+                rate = pay_until(first + 28)
+                seconds, expected = time.monotonic() - since, foreseen(tallow, folder, rate, years(first + 14))
+                for direction, what in enumerate(["Upload", "Download"]):
+                    mbits = (link.shared[direction] - before[direction]) * 8e-6 / seconds
+                    label = f"{what} from day {first}, at {rate:.0f} payments a second, Mbit/s"
+                    row(label, f"{expected[direction]:.1f}", f"{mbits:.1f}", f"{mbits / expected[direction]:.2f}")
+            nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
+            whole = foreseen(tallow, folder, rate, years(first + 28))[2] * 1000 / options.mbits
+        link.shared[LIMIT] = options.mbits * 1e6 / 8
+        with emptied(nodes):
+            began_at = time.monotonic()
+            run(tallow, folder, "recover", "--accept-loss=0")
+            seconds = time.monotonic() - began_at
+            run(tallow, folder, "audit")
+        row(f"Restore at {options.mbits} Mbit/s, s", f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")
 
 
 def main() -> None:
@@ -193,9 +284,13 @@ def main() -> None:
         "--restore", action="store_true", help="restore one run at the first rate: 15 records for each payment"
     )
     parser.add_argument("--folder", action="store_true", help="with --restore, the bucket is a folder")
+    parser.add_argument("--model", action="store_true", help="run the scale model, at the first rate")
+    parser.add_argument("--day", type=int, default=2, help="with --model, the seconds that stand for a day")
+    parser.add_argument("--days", type=int, default=182, help="with --model, how old the bank gets; over 126")
+    parser.add_argument("--mbits", type=int, default=40, help="with --model, the link's Mbit/s in the restore")
     options = parser.parse_args()
     with contextlib.nullcontext(0) if options.folder and options.restore else s3_server() as port:
-        (restore if options.restore else cost)(options, port)
+        (model if options.model else restore if options.restore else cost)(options, port)
 
 
 if __name__ == "__main__":

@@ -22,7 +22,8 @@ pub(crate) const VAULT: &str = "vault";
 const PARTS: [&str; 5] = [VAULT, TREASURY, MACHINES, ADMIN, AUDITOR];
 /// Holds a whole new bank while its parts are moved into place.
 const STAGED: &str = ".new-bank";
-const RANGES_PER_STORE: usize = 2;
+/// A new bank has so many ranges for each store of its largest zone.
+pub const RANGES_PER_STORE: usize = 2;
 
 /// A folder with a `bank.toml`, and whichever parts of the bank its user is trusted with.
 #[derive(Clone, Debug)]

@@ -40,7 +40,7 @@ pub use archive::ArchiveAccess;
 pub use bundle::{Bundle, NodeSettings, PublicTls};
 pub use error::{Error, Mistake};
 pub use files::{read_secret, write_atomically};
-pub use folder::{BankFolder, admin_settings};
+pub use folder::{BankFolder, RANGES_PER_STORE, admin_settings};
 pub use key_source::KeySource;
 pub use keys::SignerKeys;
 pub use last_seen::Kept;

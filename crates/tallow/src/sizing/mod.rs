@@ -1,4 +1,6 @@
-//! The disk and memory that a plan's epochs need at a given rate. The costs are those measured in `docs/sizing.md`.
+//! The disk, memory and archive that a plan's epochs need at a given rate. The costs are those measured in `docs/sizing.md`.
+
+mod archive;
 
 use crate::terminal::print;
 use anyhow::Result;
@@ -6,7 +8,7 @@ use bytesize::ByteSize;
 use std::collections::BTreeMap;
 use tallow_protocol::{Role, Schedule};
 use tallow_runs::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
-use tallow_setup::Plan;
+use tallow_setup::{Plan, PlannedArchive, RANGES_PER_STORE};
 
 const DAY: f64 = 86_400.0;
 const YEAR: f64 = 365.25 * DAY;
@@ -39,7 +41,7 @@ const CLAIM_SALE_BYTES: f64 = 26.0;
 
 #[derive(Debug, Default, clap::Args)]
 pub struct Traffic {
-    /// Also print the disk and memory that the epochs need at this many payments a second, averaged over an epoch
+    /// Also print the disk, memory and archive traffic that the epochs need at this many payments a second, averaged over an epoch
     #[arg(long, value_name = "PAYMENTS", value_parser = clap::value_parser!(u32).range(1..))]
     rate: Option<u32>,
     /// The coins that a payment spends, and gets back; stock wallets use about five
@@ -160,6 +162,7 @@ impl Traffic {
         for store in plan.nodes.iter().filter(|node| node.role == Role::Store && !node.is_spare) {
             budgets.entry(&store.zone).or_default().push(store.memory_bytes);
         }
+        let ranges = budgets.values().map(Vec::len).max().unwrap_or(1) * RANGES_PER_STORE;
         for (zone, budgets) in budgets {
             let (count, least) = (budgets.len(), budgets.iter().copied().fold(u64::MAX, u64::min));
             let [disk, memory] = [disk, memory].map(|bytes| bytes / count as f64);
@@ -173,7 +176,10 @@ impl Traffic {
         }
         let coins = serials * (CLAIM_COIN_BYTES + self.locked * WITNESS_BYTES);
         let sales = (f64::from(self.sales) + f64::from(self.expiring_sales)) * CLAIM_SALE_BYTES;
-        print(log_advice(plan, f64::from(rate) * CLAIM_BYTES + coins + sales))
+        let log_bytes = f64::from(rate) * CLAIM_BYTES + coins + sales;
+        print(log_advice(plan, log_bytes))?;
+        let schedule = plan.archive.as_ref().map(PlannedArchive::schedule).unwrap_or_default();
+        print(archive::Needs::new((&plan.terms.schedule, schedule), self, (serials, log_bytes), ranges))
     }
 }
 
@@ -184,7 +190,7 @@ fn log_advice(plan: &Plan, bytes_a_second: f64) -> String {
     let budget = budgets.fold(u64::MAX, u64::min) as f64;
     format!(
         "A sequencer's `log_budget` of {} lasts {:.0} minutes while a store or the archive is away; a day takes {}.\n\
-         After that a store copies what it missed from its peers, and the archive needs all records written again.",
+         After that a store copies what it missed from its peers, and the archive needs new bases.",
         size(budget),
         budget / bytes_a_second / 60.0,
         size(bytes_a_second * DAY),
