@@ -188,6 +188,7 @@ fn is_on_curve(point: &Point) -> bool {
     tallow_curve::Point::parse(&point.0).is_some()
 }
 
+#[cfg(feature = "http")]
 pub fn read_keysets(status: u16, body: &[u8]) -> Outcome<Vec<KeysetInfo>> {
     read_plain(status, body).map(Page::into_listing)
 }

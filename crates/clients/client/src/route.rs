@@ -3,7 +3,7 @@
 use crate::connections::Connections;
 use crate::failover::retry_after;
 use crate::text::escaped;
-use crate::{ClientError, tls};
+use crate::{ClientError, public_url, tls};
 use ipnet::IpNet;
 use std::net::IpAddr;
 use std::sync::Arc;
@@ -24,13 +24,6 @@ pub struct Reply {
 
 /// Reads a variable of the environment.
 pub type Environment<'a> = &'a dyn Fn(&str) -> Option<String>;
-
-/// The URL without its user and password, as tokens, invoices and messages show it.
-pub fn public_url(url: &str) -> String {
-    let Some((scheme, rest)) = url.split_once("://") else { return url.into() };
-    let authority = &rest[..rest.find(['/', '?', '#']).unwrap_or(rest.len())];
-    format!("{scheme}://{}", &rest[authority.rfind('@').map_or(0, |at| at + 1)..])
-}
 
 /// The variable that names the proxy for a URL, if any does.
 pub fn proxy_variable(url: &str) -> Option<String> {

@@ -1,4 +1,4 @@
-//! The gateway that a [`Client`](crate::Client) is using. All its threads share one, and leave it together when it fails.
+//! The gateway that a client is using. All its threads share one, and leave it together when it fails.
 
 use crate::failover::{Ending, Gateways, LATE_MIN, pause_after};
 use std::time::Duration;
@@ -9,6 +9,7 @@ const HEDGES_MAX: usize = 3;
 /// would gather them all in one zone.
 const RETURN_AFTER: Duration = Duration::from_secs(60);
 
+/// Which gateway gets a client's next request. Times may count from any moment.
 #[derive(Debug)]
 pub struct Steering {
     gateways: Gateways,
@@ -23,11 +24,13 @@ pub struct Steering {
 }
 
 impl Steering {
+    /// For so many gateways, which it numbers from 0.
     pub fn new(count: usize, mut random: fastrand::Rng) -> Self {
         let (gateways, home) = (Gateways::new(count, LATE_MIN, HEDGES_MAX, &mut random), random.usize(..count));
         Self { gateways, count, home, current: home, left_home_at: Duration::ZERO, welcome_at: Duration::ZERO, random }
     }
 
+    /// The gateway in use.
     pub fn current(&mut self, now: Duration) -> usize {
         if self.current != self.home && now >= self.left_home_at + RETURN_AFTER {
             self.gateways.note_up(self.home, now);
@@ -43,6 +46,7 @@ impl Steering {
         gateway
     }
 
+    /// How long a request may take at this gateway before it is late.
     pub fn late_after(&self, gateway: usize) -> Duration {
         self.gateways.late_after(gateway)
     }
@@ -72,6 +76,7 @@ impl Steering {
         self.leave(gateway, now);
     }
 
+    /// Moves on from a gateway that has failed, if that is still the one in use.
     pub fn leave(&mut self, gateway: usize, now: Duration) {
         self.gateways.note_down(gateway, now);
         if self.current == gateway
@@ -91,6 +96,7 @@ impl Steering {
         }
     }
 
+    /// How long to wait before a request that has failed so many times in a row is sent again.
     pub fn pause(&mut self, failures: u32, now: Duration) -> Duration {
         pause_after(failures, self.welcome_at.saturating_sub(now), self.count > 1, &mut self.random)
     }

@@ -1,6 +1,6 @@
 //! Randomness and the time, from the operating system.
 
-use std::time::SystemTime;
+use web_time::SystemTime;
 
 /// Secret random bytes from the operating system.
 pub fn random() -> [u8; 32] {

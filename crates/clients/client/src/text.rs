@@ -21,6 +21,13 @@ pub fn read_text(path: &Path) -> io::Result<String> {
     read().map_err(|error: io::Error| io::Error::new(error.kind(), format!("cannot read {}: {error}", path.display())))
 }
 
+/// The URL without its user and password, as tokens, invoices and messages show it.
+pub fn public_url(url: &str) -> String {
+    let Some((scheme, rest)) = url.split_once("://") else { return url.into() };
+    let authority = &rest[..rest.find(['/', '?', '#']).unwrap_or(rest.len())];
+    format!("{scheme}://{}", &rest[authority.rfind('@').map_or(0, |at| at + 1)..])
+}
+
 /// A stranger's text in quotes. Every script stays readable, and whatever could move the cursor, turn the line round,
 /// hide text or end the quotation is escaped.
 pub fn quoted(text: &str) -> String {

@@ -72,6 +72,14 @@ pub fn is_signed(receipt: &Receipt, bank: &Point) -> bool {
 }
 
 impl Evidence {
+    /// Each version has only added fields.
+    pub(crate) const FILE_VERSION: u32 = 3;
+
+    /// What a file of evidence holds, as `tallow wallet verify` reads it.
+    pub fn file_text(&self) -> String {
+        crate::versioned::encode(Self::FILE_VERSION, self)
+    }
+
     pub(crate) fn new(invoice: Option<&Invoice>, coins: Vec<SpentCoin>) -> Self {
         Self { invoice: invoice.cloned().map(Box::new), coins, keysets: Vec::new() }
     }

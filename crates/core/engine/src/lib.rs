@@ -66,7 +66,10 @@ mod lanes;
 mod pairs;
 mod points;
 mod scalar;
-#[expect(unsafe_code, reason = "calls instructions that need processor features")]
+#[cfg_attr(
+    not(target_family = "wasm"),
+    expect(unsafe_code, reason = "calls instructions that need processor features")
+)]
 mod simd;
 #[cfg(test)]
 mod tests;

@@ -84,6 +84,14 @@ impl Simd for u64 {
         work()
     }
 
+    /// WebAssembly has no inline assembly.
+    #[cfg(target_family = "wasm")]
+    #[inline(always)]
+    fn opaque(self) -> Self {
+        std::hint::black_box(self)
+    }
+
+    #[cfg(not(target_family = "wasm"))]
     #[inline(always)]
     fn opaque(mut self) -> Self {
         // SAFETY: the template is only a comment.

@@ -3,11 +3,13 @@
 //! Nodes reach their disks only through these traits, so the simulator can hand them a disk that loses,
 //! tears and corrupts writes.
 
+#[cfg(unix)]
 mod os;
 mod sidestep;
 mod sim;
 mod untouched;
 
+#[cfg(unix)]
 pub use os::OsDisk;
 pub use sidestep::Sidestep;
 pub use sim::SimDisk;

@@ -7,6 +7,7 @@ mod accounts;
 mod backups;
 mod commands;
 mod files;
+mod library;
 mod link;
 mod orders;
 mod redemptions;

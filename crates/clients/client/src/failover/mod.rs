@@ -10,7 +10,7 @@ mod pause;
 #[cfg(test)]
 mod tests;
 
-pub use pause::{backoff, pause_after, retry_after};
+pub use pause::{ATTEMPT_TIMEOUT, attempt_limit, backoff, pause_after, retry_after};
 
 use std::time::Duration;
 

@@ -1,10 +1,19 @@
-//! How long a client waits before it repeats a request.
+//! How long a client waits for an answer, and before it repeats a request.
 
 use std::time::Duration;
 use tallow_cashu::{Reason, Unanswered};
 
 /// Tallow asks for 5 s at most. A proxy that asks for longer than this is asked again sooner.
 const RETRY_AFTER_MAX: Duration = Duration::from_secs(10);
+
+/// A first attempt is given up after this long. The request is safe to repeat.
+pub const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// How long an attempt may take after so many have timed out. It grows, since a slow line cannot be told from a dead
+/// one: the bytes wait in buffers on the way.
+pub fn attempt_limit(timeouts: u32) -> Duration {
+    ATTEMPT_TIMEOUT * (1 << timeouts.min(4))
+}
 
 /// Anything up to a bound that doubles from 50 ms, after one failure, to 3.2 s, so that wallets cut off together do not
 /// return together.

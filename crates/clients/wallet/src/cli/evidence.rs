@@ -1,25 +1,17 @@
 //! Files of evidence, and `tallow wallet verify`.
 
+use super::output;
 use super::output::note;
 use super::report::Format;
-use super::{describe, output, versioned};
-use crate::Evidence;
+use crate::{Evidence, describe, versioned};
 use anyhow::Result;
 use serde::Serialize;
 use std::path::Path;
 use tallow_cashu::{Point, Receipt};
 use tallow_client::read_text;
 
-/// Each version has only added fields.
-const VERSION: u32 = 3;
-
-/// What a file of evidence holds, as `tallow wallet verify` reads it.
-pub fn file_text(evidence: &Evidence) -> String {
-    versioned::encode(VERSION, evidence)
-}
-
 pub fn save(path: &Path, evidence: &Evidence) -> Result<()> {
-    output::save(path, &file_text(evidence))
+    output::save(path, &evidence.file_text())
 }
 
 pub fn verify(path: &Path, bank_key: &Point, format: Format) -> Result<()> {
@@ -30,7 +22,7 @@ pub fn verify(path: &Path, bank_key: &Point, format: Format) -> Result<()> {
         receipts: Vec<&'a Receipt>,
     }
     let (_, evidence): (_, Evidence) =
-        versioned::decode(&path.display().to_string(), read_text(path)?.as_bytes(), VERSION)?;
+        versioned::decode(&path.display().to_string(), read_text(path)?.as_bytes(), Evidence::FILE_VERSION)?;
     let (finding, invoice) = (evidence.verify(bank_key)?, evidence.invoice.as_deref());
     let receipts: Vec<_> = evidence.coins.iter().map(|coin| &coin.receipt).collect();
     // A keyset's id commits to its unit, and the receipts name their keyset.

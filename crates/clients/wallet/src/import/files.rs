@@ -40,7 +40,7 @@ pub struct State {
     #[serde(default)]
     pub is_restored: bool,
     #[serde(default)]
-    pub stamp: Option<crate::cli::Stamp>,
+    pub stamp: Option<crate::folder::Stamp>,
 }
 
 #[derive(Deserialize)]

@@ -6,9 +6,9 @@
 mod deals;
 mod files;
 
-use crate::cli::{Line, Stamp, changed_at, versioned};
+use crate::folder::{Line, Stamp, changed_at};
 use crate::orders::{Ending, Import, ImportedKeyset, Key, Leaks, Order, Sale, Settings, Task};
-use crate::{GAP, Id, Origin};
+use crate::{GAP, Id, Origin, versioned};
 use anyhow::{Context, Result};
 use deals::Converter;
 use serde::de::DeserializeOwned;

@@ -103,7 +103,12 @@ impl Shop<'_> {
         if self.rows.get::<Event>(Table::Events, &start)?.map(|event| event.cursor) != after {
             return Err(Error::Cursor);
         }
-        let mut events: Vec<Event> = self.rows.list(Table::Events, &start, limit)?;
+        self.events_after(after.map_or(0, |cursor| cursor.number), limit)
+    }
+
+    /// The first `limit` events whose numbers are above this one.
+    pub fn events_after(&mut self, number: u64, limit: usize) -> Result<Vec<Event>, Error> {
+        let mut events: Vec<Event> = self.rows.list(Table::Events, &number.to_be_bytes(), limit)?;
         for event in events.iter_mut().filter(|event| event.by_copy && !event.knows_copys_fee) {
             event.fee.take_if(|fee| *fee == 0);
         }

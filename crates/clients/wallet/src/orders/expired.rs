@@ -4,8 +4,6 @@ use super::purse::key_of;
 use super::{Error, EventKind, Order, Shop, Task};
 use tallow_cashu::lock::{self, is_condition};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{StatusRequest, limits::ARRAY_ITEMS_MAX};
-use tallow_client::{Client, Outcome, serial};
 
 /// How many events are read at a time.
 const PAGE: usize = 1000;
@@ -43,23 +41,8 @@ impl Shop<'_> {
         }))
     }
 
-    /// Drops expired coins that the bank [calls spent](redeemed_among).
+    /// Drops expired coins that the bank calls spent.
     pub fn drop_redeemed(&mut self, coins: &[Coin]) {
         coins.iter().for_each(|coin| self.memory.purse.remove(&key_of(coin)));
     }
-}
-
-/// Those of some [expired coins](Shop::expired_coins) that the bank calls spent. It passes over any that get no answer.
-pub fn redeemed_among(coins: &[Coin], client: &Client) -> Vec<Coin> {
-    let mut redeemed = Vec::new();
-    for coins in coins.chunk_by(|one, next| one.id == next.id).flat_map(|coins| coins.chunks(ARRAY_ITEMS_MAX)) {
-        let ys = coins.iter().map(|coin| serial(&coin.secret)).collect();
-        if let Outcome::Cleared(states) =
-            client.status(&StatusRequest { ys, keyset: Some(coins[0].id), receipts: false })
-        {
-            redeemed
-                .extend(coins.iter().zip(states).filter(|(_, spent)| spent.is_some()).map(|(coin, _)| coin.clone()));
-        }
-    }
-    redeemed
 }

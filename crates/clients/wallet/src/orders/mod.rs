@@ -17,12 +17,15 @@ mod batch;
 mod bills;
 mod counters;
 mod database;
+mod delivering;
 mod deposits;
 mod door;
+mod driver;
 mod error;
 mod events;
 mod expired;
 mod facts;
+mod first_pass;
 mod import;
 mod keysets;
 mod log;
@@ -34,6 +37,7 @@ mod naming;
 mod news;
 mod note;
 mod offers;
+#[cfg(feature = "native")]
 mod online;
 mod order;
 mod pages;
@@ -54,21 +58,24 @@ mod shop;
 mod swaps;
 mod tracing;
 mod treasury;
+pub mod unchecked;
 mod upgrade;
 mod upkeep;
 mod wallet;
 
 pub use batch::Batch;
 pub use counters::{GAP, HIGH_START, REACH};
-pub use database::{FILE, Logging, Snapshot};
+pub use database::{FILE, Logging, Row, STAMP_FILES, Snapshot};
+pub use delivering::{Delivered, Taker};
 pub use door::check_sizes;
+pub use driver::{Driver, Save};
 pub use error::Error;
 pub use events::{Cursor, Event, EventKind};
-pub use expired::redeemed_among;
 pub use import::{Import, ImportedKeyset};
 pub use lost::{Fate, LostOffer};
 pub use offers::{Terms, is_reusable, payment_id};
-pub use online::Online;
+#[cfg(feature = "native")]
+pub use online::{Online, redeemed_among};
 pub use order::{
     BadOrderId, Ending, Key, Note, Obstacle, Offer, Order, OrderId, Payment, Payout, Reason, Receive, Sale,
 };

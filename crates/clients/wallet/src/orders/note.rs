@@ -6,8 +6,9 @@
 
 use super::{Error, Note};
 use crate::{Id, Output, Seed, Source};
-use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
 use borsh::BorshDeserialize;
+use chacha20poly1305::aead::{Aead, KeyInit};
+use chacha20poly1305::{ChaCha20Poly1305, Nonce};
 use tallow_cashu::lock::{Condition, Witness, bind_nonce};
 use tallow_cashu::{Hex, KeysetId, Point};
 
@@ -63,10 +64,8 @@ impl Note {
 
     /// The witness that carries it. `random` must never repeat.
     pub(super) fn seal(self, seed: &Seed, id: Id, random: [u8; 32]) -> String {
-        let (nonce, mut bytes): ([u8; NONCE_LEN], _) = (std::array::from_fn(|index| random[index]), self.to_bytes(id));
-        let sealing =
-            cipher(seed).seal_in_place_append_tag(Nonce::assume_unique_for_key(nonce), Aad::empty(), &mut bytes);
-        sealing.expect("a note is short");
+        let nonce = Nonce::from_fn(|index| random[index]);
+        let bytes = cipher(seed).encrypt(&nonce, &self.to_bytes(id)[..]).expect("a note is short");
         let (preimage, signature) = borsh::from_slice(&[&nonce[..], &bytes].concat()).expect("it has 96 bytes");
         Witness { preimage: Some(preimage), signatures: vec![signature] }.to_json()
     }
@@ -74,10 +73,10 @@ impl Note {
     /// The payment and the note in a witness, if this seed sealed one there.
     pub(super) fn open(seed: &Seed, witness: &str) -> Option<(Id, Self)> {
         let Witness { preimage, signatures } = Witness::parse(Some(witness)).ok()?;
-        let mut bytes = [&preimage?.0[..], &signatures.first()?.0].concat();
-        let (nonce, sealed) = bytes.split_first_chunk_mut()?;
-        let fields = cipher(seed).open_in_place(Nonce::assume_unique_for_key(*nonce), Aad::empty(), sealed).ok()?;
-        let (id, amount, keyset, payee, locktime, flags): (_, _, _, Point, _, u8) = borsh::from_slice(fields).ok()?;
+        let bytes = [&preimage?.0[..], &signatures.first()?.0].concat();
+        let (nonce, sealed) = bytes.split_first_chunk()?;
+        let fields = cipher(seed).decrypt(&Nonce::from(*nonce), sealed).ok()?;
+        let (id, amount, keyset, payee, locktime, flags): (_, _, _, Point, _, u8) = borsh::from_slice(&fields).ok()?;
         let [is_withdrawal, opens_to_all, is_named] = [1, 2, 4].map(|bit| flags & bit != 0);
         Some((
             id,
@@ -94,13 +93,26 @@ impl Note {
     }
 }
 
-fn cipher(seed: &Seed) -> LessSafeKey {
-    LessSafeKey::new(UnboundKey::new(&CHACHA20_POLY1305, &seed.note_key()).expect("the key has 32 bytes"))
+fn cipher(seed: &Seed) -> ChaCha20Poly1305 {
+    ChaCha20Poly1305::new(&seed.note_key().into())
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// The bank holds notes that releases up to 0.6.0 sealed with another library.
+    #[test]
+    fn a_note_is_sealed_as_earlier_releases_sealed_it() {
+        use aws_lc_rs::aead::{Aad, CHACHA20_POLY1305, LessSafeKey, Nonce, UnboundKey};
+        let (seed, id, note) = (Seed(Hex([1; 64])), Hex([2; 12]), Note::new(21, KeysetId::V2(Hex([1; 33])), false));
+        let (old, mut bytes) = (UnboundKey::new(&CHACHA20_POLY1305, &seed.note_key()).unwrap(), note.to_bytes(id));
+        let nonce = Nonce::assume_unique_for_key([7; 12]);
+        LessSafeKey::new(old).seal_in_place_append_tag(nonce, Aad::empty(), &mut bytes).unwrap();
+        let (preimage, signature) = borsh::from_slice(&[&[7; 12][..], &bytes].concat()).unwrap();
+        let sealed = Witness { preimage: Some(preimage), signatures: vec![signature] }.to_json();
+        assert_eq!((Note::open(&seed, &sealed), note.seal(&seed, id, [7; 32])), (Some((id, note)), sealed));
+    }
 
     proptest::proptest! {
         #[test]

@@ -5,8 +5,9 @@ use crate::{Call, backoff, seeded};
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::mem::{Discriminant, discriminant};
-use std::time::{Duration, Instant};
-use tallow_client::{Client, attempt_limit};
+use std::time::Duration;
+use tallow_client::{Link, attempt_limit};
+use web_time::Instant;
 
 /// Every attempt gets this long, however little patience is left.
 const ATTEMPT_MIN: Duration = Duration::from_secs(2);
@@ -32,7 +33,7 @@ pub struct Attempt {
 /// It runs from the last progress: a step of a scan, or the first answer to any other question of an order's.
 #[derive(Debug)]
 pub struct Patience {
-    length: Duration,
+    pub length: Duration,
     progress_at: Instant,
     /// Since each kind's last answer.
     setbacks: HashMap<Kind, Setbacks>,
@@ -70,11 +71,9 @@ impl Patience {
         since.is_none_or(|since| since.elapsed() < self.length && !self.is_over())
     }
 
-    /// Sleeps before a turn is repeated. Returns whether there was any time left.
-    pub fn pause(&self) -> bool {
-        let left = self.left();
-        std::thread::sleep(backoff(4, &mut seeded()).min(left));
-        !left.is_zero()
+    /// How long to sleep before a turn is repeated.
+    pub fn pause(&self) -> Duration {
+        backoff(4, &mut seeded()).min(self.left())
     }
 
     /// Whether the last attempt took all the time that it had.
@@ -91,11 +90,11 @@ impl Patience {
         attempt_limit(timeouts).min(self.left()).max(ATTEMPT_MIN)
     }
 
-    /// Sleeps first, for as long as the client says, if the request has failed before.
-    pub fn begin(&self, request: &Request, client: &Client) -> Attempt {
+    /// Sleeps first, for as long as the link says, if the request has failed before.
+    pub async fn begin(&self, request: &Request, link: &impl Link) -> Attempt {
         let Setbacks { failures, timeouts, .. } = self.setbacks.get(&kind(request)).copied().unwrap_or_default();
         if failures > 0 {
-            std::thread::sleep(client.pause(failures).min(self.left()));
+            link.sleep(link.pause(failures).min(self.left())).await;
         }
         Attempt { began: Instant::now(), limit: self.limit(timeouts) }
     }

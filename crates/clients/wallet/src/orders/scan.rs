@@ -169,6 +169,9 @@ impl Shop<'_> {
 
     /// Swaps wait for the active keyset's walk. After it, coins that expire first are looked for first.
     pub(super) fn keysets_to_walk(&self) -> Vec<KeysetId> {
+        if let Some(id) = self.keyset_of_first_pass() {
+            return vec![id];
+        }
         let due = self.keysets().0.values().filter(|it| !it.walks.is_empty() && (it.has_keys || !it.is_listed));
         let mut due: Vec<_> = due.collect();
         due.sort_by_key(|it| (!(it.info.active && it.awaits_walk()), it.info.expired, it.expiry()));
@@ -222,14 +225,16 @@ impl Shop<'_> {
         if gives_way || has_doubts || self.unchecked().count() > ARRAY_ITEMS_MAX {
             return Err(Pause::Wait);
         }
-        while let Some(&walk) = self.keysets()[id].walks.first() {
-            let counters = self.next_counters(&self.keysets()[id], walk);
+        while !self.keysets()[id].walks.is_empty() {
+            let (place, count_max) = self.next_walk(id);
+            let mut counters = self.next_counters(&self.keysets()[id], self.keysets()[id].walks[place]);
+            counters.truncate(count_max);
             let walks = &mut self.memory.stored.keysets.entry(id).walks;
             let Some(&first) = counters.first() else {
-                walks.remove(0);
+                walks.remove(place);
                 continue;
             };
-            walks[0].next = first;
+            walks[place].next = first;
             self.await_rest_of_search(id)?;
             return Err(Pause::ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
         }
@@ -249,7 +254,7 @@ impl Shop<'_> {
         }
     }
 
-    fn unchecked(&self) -> impl Iterator<Item = &Coin> {
+    pub(super) fn unchecked(&self) -> impl Iterator<Item = &Coin> {
         let doubted = self.memory.purse.odd().filter(|kept| kept.belief != Belief::Sure).map(|kept| &kept.coin);
         doubted.filter(|coin| !self.keysets()[coin.id].is_withheld())
     }
@@ -282,6 +287,7 @@ impl Shop<'_> {
         let floor = floor_under(first).unwrap_or(if has_floors && first >= HIGH_START { HIGH_START } else { 0 });
         self.memory.halvings = self.memory.halvings.saturating_sub(1);
         self.memory.search_rest = Default::default();
+        self.memory.first_pass = self.memory.first_pass.map(|left| left.saturating_sub(outputs.len()));
         let walks = self.memory.exchanges.iter_mut().filter(|(subject, _)| matches!(subject, Subject::Walk(_)));
         let resting = walks.map(|(_, exchange)| exchange).find(|it| it.asked.is_none() && it.failures > 1);
         // A bank that answers so many outputs may have room for one more walk.

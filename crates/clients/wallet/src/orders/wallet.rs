@@ -1,6 +1,6 @@
 //! A database of shops, and the turns in which it changes.
 
-use super::database::{Database, Logging, Snapshot, Table};
+use super::database::{Database, Logging, Row, Snapshot, Table};
 use super::news::News;
 use super::shop::{Memory, Settings, Shop};
 use super::{Error, Key, Request, Subject, Ticket};
@@ -63,6 +63,19 @@ impl Wallet {
             return Err(Error::Missing);
         }
         Ok(Self::new(Database::open(disk)?, entropy))
+    }
+
+    /// Opens a wallet that lives in memory, from all the rows that its owner has stored. Without any, it is a new one.
+    ///
+    /// Its turns are not durable. Before the owner sends a request or shows a result, it must store the
+    /// [unsaved rows](Self::take_unsaved), all or none. If that fails, it must drop the wallet and open it again.
+    pub fn in_memory(rows: Vec<Row>, entropy: [u8; 32]) -> Result<Self, Error> {
+        Ok(Self::new(Database::in_memory(rows)?, entropy))
+    }
+
+    /// Takes the rows that a wallet [in memory](Self::in_memory) has changed since the last call.
+    pub fn take_unsaved(&mut self) -> Vec<Row> {
+        self.database.take_unsaved()
     }
 
     fn new(database: Database, entropy: [u8; 32]) -> Self {

@@ -90,7 +90,9 @@ impl Bank {
     }
 
     pub fn rotate(&mut self) {
-        let key = |bit: u8| SigningKey::new(&[1 + bit + 16 * self.keysets.len() as u8; 32]).expect("a scalar");
+        let (lap, place) = (self.keysets.len() as u8 / 15, self.keysets.len() as u8 % 15);
+        let bytes = |bit: u8| std::array::from_fn(|at| (1 + bit + 16 * place) ^ if at == 31 { lap } else { 0 });
+        let key = |bit: u8| SigningKey::new(&bytes(bit)).expect("a scalar");
         let secret: BTreeMap<_, _> = (0..15).map(|bit| (1 << bit, key(bit))).chain([(1 << 63, key(15))]).collect();
         let keys: BTreeMap<_, _> = secret.iter().map(|(amount, key)| (*amount, Hex(key.public()))).collect();
         let final_expiry = Some(self.now + LIFE);

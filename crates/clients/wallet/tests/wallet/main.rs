@@ -7,6 +7,7 @@ mod bills;
 mod copies;
 mod deposits;
 mod expiry;
+mod first_pass;
 mod forgotten;
 mod histories;
 mod hostile;

@@ -1,12 +1,12 @@
 //! `pay`, `send` and `settle`.
 
 use super::selling::Given;
-use super::{Session, check_memo, in_doubt};
-use crate::Invoice;
+use super::{Session, in_doubt};
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, Key, OrderId, Shop, Standing, Task};
+use crate::{Invoice, check_memo};
 use anyhow::{Result, bail, ensure};
 use std::path::Path;
 use std::process::ExitCode;
@@ -91,7 +91,7 @@ impl Session {
     }
 
     fn settle_found(&mut self, key: Key, wait: Duration, evidence: Option<&Path>) -> Result<ExitCode> {
-        self.online.wait_for_payee(key, wait)?;
+        pollster::block_on(self.online.wait_for_payee(key, wait))?;
         // If the bank never answers again, the receipts that it gave are all there is.
         if let Some((path, known)) = evidence.zip(self.online.shop(|shop| shop.evidence(key))?) {
             self.online.shop(|shop| shop.renew_evidence(key))?;

@@ -4,57 +4,15 @@ use super::{Given, Session};
 use crate::cli::EXIT_ALREADY_RECEIVED;
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
-use crate::forwarded::find_requests;
-use crate::orders::{Ending, Error, Key, OrderId, Standing, is_reusable, payment_id};
-use crate::{Delivery, Invoice, InvoiceError, Payee, find_invoice, quoted};
+use crate::orders::{Delivered, Ending, Error, Key, OrderId, Standing, Taker, is_reusable, payment_id};
+use crate::{Invoice, Payee};
 use anyhow::{Result, anyhow, ensure};
+use pollster::block_on;
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 use tallow_cashu::amount::Typed;
-use tallow_cashu::request::{PaymentPayload, PaymentRequest, RequestError};
-use tallow_cashu::token::Token;
-
-/// What `pay` is given.
-pub enum Bill {
-    Invoice(Invoice),
-    Request(PaymentRequest),
-}
-
-#[derive(Debug, thiserror::Error)]
-pub enum BillError {
-    #[error(transparent)]
-    Invoice(#[from] InvoiceError),
-    #[error(transparent)]
-    Request(#[from] RequestError),
-    #[error("this holds {0} payment requests; give one at a time")]
-    Several(usize),
-}
-
-impl Bill {
-    pub fn find(text: &str) -> Result<Self, BillError> {
-        let no_invoice = match find_invoice(text) {
-            Ok(invoice) => return Ok(Self::Invoice(invoice)),
-            Err(flaw) => flaw,
-        };
-        match find_requests(text) {
-            Ok(_) if no_invoice != InvoiceError::NotAnInvoice => Err(no_invoice.into()),
-            Ok(mut requests) if requests.len() == 1 => Ok(Self::Request(requests.remove(0))),
-            Ok(requests) => Err(BillError::Several(requests.len())),
-            Err(RequestError::NotARequest) => Err(no_invoice.into()),
-            Err(flaw) => Err(flaw.into()),
-        }
-    }
-}
-
-fn delivered_row(invoice: &Invoice) -> String {
-    format!("delivered {}", invoice.id())
-}
-
-/// The row which says that a reusable request has been paid with `--order`.
-fn ordered_row(request: &PaymentRequest) -> String {
-    format!("ordered {}", payment_id(request, None))
-}
+use tallow_cashu::request::PaymentRequest;
 
 impl Session {
     pub fn settle_request(
@@ -64,7 +22,7 @@ impl Session {
         wait: Duration,
         evidence: Option<&Path>,
     ) -> Result<ExitCode> {
-        let has_many = self.online.shop(|shop| shop.remark(&ordered_row(request)))? == Some(());
+        let has_many = self.online.shop(|shop| shop.was_paid_by_name(request))?;
         ensure!(
             order.is_some() || !has_many,
             "this request has been paid with --order, so give that id. A payment without one is {}",
@@ -90,7 +48,6 @@ impl Session {
         request: &PaymentRequest,
         order: Option<&OrderId>,
         at_most: Option<Typed>,
-        patience: Duration,
     ) -> Result<ExitCode> {
         let payee = request.post().map(|post| Payee::new(&post.target)).transpose()?;
         ensure!(payee.is_some() || request.transports.is_empty(), "this wallet can deliver a payment only over HTTP");
@@ -102,13 +59,7 @@ impl Session {
                 session.announce(&Invoice { lock: None, ..invoice.clone() }, at_most)?;
                 invoice.lock.iter().for_each(|lock| note!("Its coins are locked for {} s.", lock.seconds));
                 session.order(
-                    |shop| {
-                        let key = shop.pay_request(request, order, &invoice)?;
-                        if key.id() != payment_id(request, None) {
-                            shop.set_remark(&ordered_row(request), &())?;
-                        }
-                        Ok(key)
-                    },
+                    |shop| shop.pay_request_and_note(request, order, &invoice),
                     |session, key| {
                         let is_collected = match session.finish(key)? {
                             Err(status) => return Ok(status),
@@ -116,32 +67,19 @@ impl Session {
                             Ok(Standing::Ended(Ending::Taken { back: 0, .. })) => true,
                             Ok(_) => return session.hand_over(key),
                         };
-                        // To post it again would let a refusal take back coins that the payee counts on.
-                        let is_accepted =
-                            session.online.shop(|shop| shop.remark(&delivered_row(&invoice)))? == Some(());
+                        let is_accepted = session.online.shop(|shop| shop.was_accepted(key))?;
                         // Its payer may mean to pay again, and must not be told that it has.
                         if is_reusable(request) && order.is_none() && (is_accepted || is_collected && payee.is_none()) {
                             return session.paid_before(&invoice);
                         }
                         let Some(payee) = &payee else { return session.hand_over(key) };
-                        let delivery = if is_accepted {
-                            Delivery::Accepted
-                        } else {
-                            session.post(key, request, payee, patience)?
-                        };
+                        let delivery = block_on(session.online.deliver(key, request, payee))?;
                         let may_be_earlier_bill = is_reusable(request) && key.id() == payment_id(request, None);
                         session.report_delivery(key, &invoice, may_be_earlier_bill, delivery)
                     },
                 )
             },
         )
-    }
-
-    fn post(&mut self, key: Key, request: &PaymentRequest, payee: &Payee, patience: Duration) -> Result<Delivery> {
-        let token = self.online.shop(|shop| shop.token(key))?.expect("it has been made");
-        // The memo would name the payer's own id for the payment, which the payee does not know.
-        let payload = PaymentPayload { id: request.id.clone(), token: Token { memo: None, ..token } };
-        Ok(payee.deliver(payload.to_json().as_bytes(), patience))
     }
 
     fn paid_before(&mut self, invoice: &Invoice) -> Result<ExitCode> {
@@ -155,45 +93,34 @@ impl Session {
         key: Key,
         invoice: &Invoice,
         may_be_earlier_bill: bool,
-        delivery: Delivery,
+        delivery: Delivered,
     ) -> Result<ExitCode> {
         let settle = format!("`tallow wallet settle {}` tells who got the money, or takes it back", key.id());
-        let reason = match delivery {
-            Delivery::Accepted => {
-                self.online.shop(|shop| shop.set_remark(&delivered_row(invoice), &()))?;
+        let (reason, standing) = match delivery {
+            Delivered::Accepted => {
                 let json = self.outcome(key, State::Delivered, Some(invoice.amount.into()))?;
                 return self
                     .format
                     .print(format!("paid: {}", self.show(invoice.amount)), &json)
                     .map(|()| ExitCode::SUCCESS);
             }
-            Delivery::Unknown(doubt) => {
+            Delivered::Unknown(doubt) => {
                 return self.format.not_known_yet(&format!("{doubt}. Run this again, or {settle}"));
             }
-            Delivery::Refused(reason) => format!("the payee says {}", quoted(&reason)),
-        };
-        // The payee has seen the coins, so its word does not make them safe.
-        self.online.renew_patience();
-        let standing = match invoice.lock {
-            None => self.online.order(|shop| shop.settle(key)).and_then(|()| self.online.finish(key))?,
-            Some(_) => self.online.finish(key)?,
+            Delivered::Refused { reason, standing } => (reason, standing),
         };
         let Standing::Ended(ending) = standing else {
             return self.format.not_known_yet(&format!("{reason}, and has seen the token. {settle}"));
         };
         let (text, json) = self.describe(key, &ending, None)?;
-        let is_payees = json.finding.is_some_and(|it| it.to_payee > 0 && it.to_payer + it.to_other == 0);
-        // Without a mark or a lock, the payee's own swap looks like a thief's.
-        let can_tell = json.finding.is_some() && (invoice.mark_key().is_some() || invoice.lock.is_some());
+        let taker = self.online.shop(|shop| shop.taker(key))?;
         match ending {
-            Ending::Taken { back: 0, .. } if may_be_earlier_bill && (is_payees || !can_tell) => {
-                self.paid_before(invoice)
-            }
-            Ending::Taken { back: 0, .. } if is_payees => {
+            Ending::Taken { back: 0, .. } if may_be_earlier_bill && taker != Taker::Other => self.paid_before(invoice),
+            Ending::Taken { back: 0, .. } if taker == Taker::Payee => {
                 note!("Although {reason}, it has the coins.");
                 self.format.print(text, &json).map(|()| ExitCode::SUCCESS)
             }
-            Ending::Taken { back: 0, .. } if !can_tell => {
+            Ending::Taken { back: 0, .. } if taker == Taker::Unknown => {
                 let reason = format!("{reason}, but it or somebody else has spent the token. Ask the payee");
                 let text = format!("untraced: {reason}");
                 let json = Outcome { state: State::Untraced, amount: None, reason: Some(reason), ..json };

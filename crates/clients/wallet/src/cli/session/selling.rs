@@ -1,11 +1,11 @@
 //! `invoice` and `receive`.
 
-use super::{HAS_MONEY, Session, check_memo};
+use super::{HAS_MONEY, Session};
 use crate::cli::output::note;
 use crate::cli::report::{Outcome, State};
 use crate::cli::{EXIT_ALREADY_RECEIVED, EXIT_REFUSED, describe, unreported};
 use crate::orders::{Ending, For, Key, Order, OrderId, Reason, Shop, Standing, Task};
-use crate::{Id, Invoice};
+use crate::{Id, Invoice, check_memo};
 use anyhow::{Result, bail};
 use std::path::Path;
 use std::process::ExitCode;

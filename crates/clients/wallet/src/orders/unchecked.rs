@@ -11,13 +11,18 @@ fn row(key: Key) -> String {
 pub fn add_all(shop: &mut Shop) -> Result<(), Error> {
     let mut open = Vec::from_iter(shop.working().map(|(key, _)| key));
     open.extend(shop.unsettled()?.into_iter().map(|(key, _)| key));
-    open.into_iter().filter(|key| matches!(key, Key::Out(_))).try_for_each(|key| shop.set_remark(&row(key), &()))
+    open.into_iter().filter(|key| matches!(key, Key::Out(_))).try_for_each(|key| add(shop, key))
 }
 
-pub fn has(shop: &mut Shop, key: Key) -> Result<bool, Error> {
+/// Notes one payment.
+pub fn add(shop: &mut Shop, key: Key) -> Result<(), Error> {
+    shop.set_remark(&row(key), &())
+}
+
+pub(super) fn has(shop: &mut Shop, key: Key) -> Result<bool, Error> {
     Ok(shop.remark(&row(key))? == Some(()))
 }
 
-pub fn remove(shop: &mut Shop, key: Key) -> Result<(), Error> {
+pub(super) fn remove(shop: &mut Shop, key: Key) -> Result<(), Error> {
     shop.remove_remark(&row(key))
 }

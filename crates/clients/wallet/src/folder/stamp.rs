@@ -3,7 +3,7 @@
 //! The database names an empty file of the folder, and when that was made. No tool that copies files can preserve that. A snapshot
 //! of the whole disk does, and only the bank's answers expose one.
 
-use crate::orders::{Error, Shop};
+use crate::orders::{Error, STAMP_FILES as FILES, Shop};
 use serde::{Deserialize, Serialize};
 use std::fs::Metadata;
 use std::io;
@@ -13,8 +13,6 @@ use std::time::UNIX_EPOCH;
 use tallow_disk::Disk;
 
 const REMARK: &str = "stamp";
-/// Two names take turns, so that no crash makes a folder look like a copy.
-pub const FILES: [&str; 2] = ["stamp-a", "stamp-b"];
 
 /// An empty file of a folder, and when it was made. A copy of the folder does not fit it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The words in which `tallow wallet` reports to people.
+//! The words in which a wallet reports to people.
 
 use crate::orders::{Ending, Obstacle, Reason, ShortLock};
 use crate::{Finding, Id, Invoice};
@@ -105,7 +105,8 @@ pub fn invoice(invoice: &Invoice, unit: &str) -> String {
     format!("invoice {} for {}{memo}{}", invoice.id(), figure(invoice.amount, unit), lock.unwrap_or_default())
 }
 
-pub(super) fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
+/// A remark on a token whose lock was shorter than its invoice asked.
+pub fn short_lock(ShortLock { asked, left }: &ShortLock) -> String {
     format!("short lock: the invoice asked for {asked} s, and {left} s were left. The coins are yours all the same.")
 }
 

@@ -1,14 +1,20 @@
 //! A wallet's folder on a real disk: taking turns with it, and making, opening, importing and copying its wallet.
 
-use super::args::Line;
-use super::output::note;
-use super::stamp::{self, Stamp};
-use super::{unchecked, unreported};
+mod line;
+mod stamp;
+#[cfg_attr(not(feature = "cli"), expect(dead_code, reason = "only the commands report without an order's id"))]
+pub(crate) mod unreported;
+
+pub use line::Line;
+pub use stamp::Stamp;
+pub(crate) use stamp::changed_at;
+
 use crate::import::{self, History, Old};
-use crate::orders::{Error, FILE as DATABASE, MAIN, Online, Settings, Shop, Wallet};
+use crate::orders::{Error, FILE as DATABASE, MAIN, Online, STAMP_FILES, Settings, Shop, Wallet, unchecked};
 use crate::{Origin, Seed};
 use anyhow::{Context, Result, bail, ensure};
 use bip39::Mnemonic;
+use std::cell::Cell;
 use std::fs::{File, Permissions, TryLockError};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::PermissionsExt;
@@ -30,16 +36,19 @@ pub struct Folder {
     path: PathBuf,
     patience: Duration,
     disk: OsDisk,
+    /// Tells the user of something that is no error.
+    remark: fn(&str),
+    was_copy: Cell<bool>,
     /// Holds the database's own lock, since a backup that is made of hard links is another folder with the same file.
     _database: Option<File>,
 }
 
 impl Folder {
     /// Waits for its turn with the folder, which it makes if need be.
-    pub fn new(path: &Path, patience: Duration) -> Result<Self> {
+    pub fn new(path: &Path, patience: Duration, remark: fn(&str)) -> Result<Self> {
         let (began, mut jitter) = (Instant::now(), seeded());
         loop {
-            match Self::lock(path, patience) {
+            match Self::lock(path, patience, remark) {
                 Err(error) if error.kind() == ErrorKind::ResourceBusy && began.elapsed() >= patience => {
                     let path = path.display();
                     bail!(Failure::Unknown(format!("nothing was started, since {path} is in use by another command")))
@@ -51,17 +60,17 @@ impl Folder {
     }
 
     /// The same, if it exists.
-    pub fn existing(path: &Path, patience: Duration) -> Result<Self> {
+    pub fn existing(path: &Path, patience: Duration, remark: fn(&str)) -> Result<Self> {
         ensure!(path.is_dir(), no_wallet(path));
-        Self::new(path, patience)
+        Self::new(path, patience, remark)
     }
 
-    fn lock(path: &Path, patience: Duration) -> io::Result<Self> {
+    fn lock(path: &Path, patience: Duration, remark: fn(&str)) -> io::Result<Self> {
         let (disk, database) = (OsDisk::new(path)?, File::open(path.join(DATABASE)).ok());
         match database.as_ref().map(File::try_lock) {
             Some(Err(TryLockError::WouldBlock)) => Err(ErrorKind::ResourceBusy.into()),
             Some(Err(TryLockError::Error(error))) => Err(error),
-            _ => Ok(Self { path: path.into(), patience, disk, _database: database }),
+            _ => Ok(Self { path: path.into(), patience, disk, remark, was_copy: false.into(), _database: database }),
         }
     }
 
@@ -94,10 +103,12 @@ impl Folder {
         self.connect(wallet)
     }
 
+    /// Opens the folder's wallet.
     pub fn open(&self) -> Result<Wallet> {
         self.wallet()?.with_context(|| no_wallet(&self.path))
     }
 
+    /// Gives a wallet a line to the gateways that it remembers.
     pub fn connect(&self, mut wallet: Wallet) -> Result<Online> {
         let line = wallet.with_shop(MAIN, line_of)?;
         Ok(Online::new(wallet, Client::new(&line.urls, line.ca.as_deref())?, self.patience).for_one_command())
@@ -126,7 +137,7 @@ impl Folder {
     pub fn back_up(&self, path: &Path) -> Result<()> {
         let mut wallet = self.open()?;
         ensure!(path.canonicalize().ok() != Some(self.path.canonicalize()?), "a backup needs a folder of its own");
-        let target = Self::new(path, self.patience)?;
+        let target = Self::new(path, self.patience, self.remark)?;
         let is_backup = target.disk.list()?.iter().all(|name| name.starts_with(DATABASE));
         ensure!(is_backup, "{} holds other files, or a wallet that has been used; name a new folder", path.display());
         if Wallet::exists(&target.disk)? {
@@ -152,9 +163,14 @@ impl Folder {
         stamp.save(shop).map(|()| stamp)
     }
 
+    /// Whether it was found to be a copy when its wallet was opened.
+    pub fn was_copy(&self) -> bool {
+        self.was_copy.get()
+    }
+
     /// Opens the folder's wallet, if it has one.
-    fn wallet(&self) -> Result<Option<Wallet>> {
-        let warn = |error| note!("warning: {error:#}; the wallet goes on without that file");
+    pub fn wallet(&self) -> Result<Option<Wallet>> {
+        let warn = |error| (self.remark)(&format!("warning: {error:#}; the wallet goes on without that file"));
         let mut wallet = match (import::read(&self.disk, &self.path, warn)?, Wallet::exists(&self.disk)?) {
             (Some(old), exists) => self.import(old, exists)?,
             (None, true) => Wallet::open(&self.disk, random())?,
@@ -164,7 +180,8 @@ impl Folder {
             if Stamp::of(shop)?.is_some_and(|stamp| stamp.fits(&self.path)) {
                 return Ok(());
             }
-            note!("This folder may be an old copy, so its coins will be checked against the bank.");
+            (self.remark)("This folder may be an old copy, so its coins will be checked against the bank.");
+            self.was_copy.set(true);
             shop.suspect_copy()?;
             unchecked::add_all(shop)?;
             unreported::note_copy(shop)
@@ -199,23 +216,30 @@ impl Folder {
         import::retire(&self.disk).map(|()| wallet)
     }
 
-    /// Asks the bank for a new wallet's settings.
-    fn prepare(&self, line: &Line, words: &Mnemonic) -> Result<Settings> {
-        let client = Client::new(&line.urls, line.ca.as_deref())?.with_patience(self.patience);
+    /// Fails if the folder holds more than what an interrupted attempt to make a wallet leaves.
+    pub fn ensure_empty(&self) -> Result<()> {
         let is_leftover =
-            |name: &String| name.starts_with(DATABASE) || stamp::FILES.contains(&&**name) || import::is_leftover(name);
+            |name: &String| name.starts_with(DATABASE) || STAMP_FILES.contains(&&**name) || import::is_leftover(name);
         ensure!(
             self.disk.list()?.iter().all(is_leftover),
             "{} holds other files; name a new folder",
             self.path.display()
         );
+        Ok(())
+    }
+
+    /// Asks the bank for a new wallet's settings.
+    fn prepare(&self, line: &Line, words: &Mnemonic) -> Result<Settings> {
+        let client = Client::new(&line.urls, line.ca.as_deref())?.with_patience(self.patience);
+        self.ensure_empty()?;
         let unit = client.active_keyset().into_result().context("cannot reach the bank")?.info.unit;
         let receipt_key = client.receipt_key().into_result().context("cannot read the bank's key")?;
-        ensure_one_bank(line, receipt_key)?;
+        ensure_one_bank(line, receipt_key, self.remark)?;
         Ok(Settings { mint: client.gateways()[0].clone(), unit, receipt_key, seed: Seed(Hex(words.to_seed(""))) })
     }
 
-    fn create(
+    /// Makes a wallet, whose first turn ends with `begin`.
+    pub fn create(
         &self,
         settings: Settings,
         line: &Line,
@@ -231,7 +255,7 @@ impl Folder {
 }
 
 /// Any one gateway may have given the `key`, so it asks them all. One that is down must not keep a wallet from being made.
-fn ensure_one_bank(line: &Line, key: Point) -> Result<()> {
+fn ensure_one_bank(line: &Line, key: Point, remark: fn(&str)) -> Result<()> {
     let check = |url: &String| {
         let client = Client::new(std::slice::from_ref(url), line.ca.as_deref())?.with_patience(SPARE_PATIENCE);
         let url = &client.gateways()[0];
@@ -239,7 +263,9 @@ fn ensure_one_bank(line: &Line, key: Point) -> Result<()> {
             Ok(own) => {
                 ensure!(own == key, "these are gateways of different banks: {url} has the key {own}, and another {key}")
             }
-            Err(_) => note!("warning: {url} did not answer, so the wallet takes its bank from the other gateways"),
+            Err(_) => {
+                remark(&format!("warning: {url} did not answer, so the wallet takes its bank from the other gateways"))
+            }
         }
         Ok(())
     };

@@ -1,0 +1,160 @@
+//! A wallet's calls. Each runs on rows that are known to be current, and stores its changes before it returns.
+
+mod paying;
+mod reading;
+mod receiving;
+mod verdicts;
+
+pub use reading::inspect;
+
+use crate::backend::meet_bank;
+use crate::{Backend, Options, Outcome, Result, State, WalletError};
+use std::time::Duration;
+use tallow_cashu::Hex;
+use tallow_wallet::{Driver, Error, Link, MAIN, OrderId, Origin, Seed, Settings, Shop, Wallet};
+use tallow_wallet::{generate_words, random, read_words};
+
+/// The key of the row that has the words, from which the seed was made.
+const WORDS: &str = "words";
+const PATIENCE_MAX: Duration = Duration::from_secs(24 * 3600);
+
+/// A wallet whose calls are asynchronous. A call may be dropped at any point, which has the effect of a crash.
+pub struct AsyncWallet<B: Backend> {
+    /// Absent during a call, and after one that left it ahead of the storage. It is dropped before the backend's lock.
+    driver: Option<Driver<B::Link>>,
+    backend: B,
+    options: Options,
+    /// Tells this wallet from one that has since been made in the same storage.
+    seed: Seed,
+}
+
+impl<B: Backend> AsyncWallet<B> {
+    /// Makes a wallet with new [words](Self::words).
+    pub async fn create(mut backend: B, options: &Options) -> Result<Self> {
+        if Self::load(&mut backend, options).await?.is_some() {
+            return Err(Error::Exists.into());
+        }
+        let words = generate_words(*random().first_chunk().expect("it has 32 bytes"));
+        let begin = |shop: &mut Shop| shop.set_remark(WORDS, &words.to_string());
+        let wallet = Self::make(&mut backend, options, Seed(Hex(words.to_seed(""))), begin).await?;
+        Self::new(backend, options, wallet)
+    }
+
+    /// Makes a wallet from its words, and looks for enough of its coins to pay with. [`Self::renew`] finds the rest.
+    /// If the storage has that very wallet, this carries on with it.
+    pub async fn restore(mut backend: B, options: &Options, words: &str) -> Result<Self> {
+        let words = read_words(words).map_err(|error| WalletError::InvalidWords(error.to_string()))?;
+        let (seed, origin) = (Seed(Hex(words.to_seed(""))), Origin::of(&words));
+        let wallet = match Self::load(&mut backend, options).await? {
+            Some(wallet) => wallet,
+            None => {
+                let begin = |shop: &mut Shop| {
+                    shop.restore(origin, origin.gap())?;
+                    shop.set_remark(WORDS, &words.to_string())
+                };
+                Self::make(&mut backend, options, seed.clone(), begin).await?
+            }
+        };
+        let mut this = Self::new(backend, options, wallet)?;
+        if this.seed != seed {
+            return Err(Error::Exists.into());
+        }
+        this.call(async |driver| Ok(driver.make_first_pass().await?)).await.map(|()| this)
+    }
+
+    /// Opens the wallet that the storage holds. It needs no answer from the bank.
+    pub async fn open(mut backend: B, options: &Options) -> Result<Self> {
+        let wallet = Self::load(&mut backend, options).await?.ok_or(Error::Missing)?;
+        Self::new(backend, options, wallet)
+    }
+
+    async fn load(backend: &mut B, options: &Options) -> Result<Option<Wallet>> {
+        if options.patience > PATIENCE_MAX {
+            return Err(WalletError::InvalidArgument("the patience is a day at most".into()));
+        }
+        backend.link(options)?;
+        backend.load().await
+    }
+
+    async fn make(
+        backend: &mut B,
+        options: &Options,
+        seed: Seed,
+        begin: impl FnOnce(&mut Shop) -> std::result::Result<(), Error>,
+    ) -> Result<Wallet> {
+        let (receipt_key, unit) = meet_bank(backend, options).await?;
+        let mint = backend.link(options)?.gateways()[0].clone();
+        backend.create(options, Settings { mint, unit, receipt_key, seed }, begin).await
+    }
+
+    fn new(backend: B, options: &Options, mut wallet: Wallet) -> Result<Self> {
+        let seed = wallet.peek(MAIN, |shop| Ok(shop.settings().seed.clone()))?;
+        let mut this = Self { driver: None, backend, options: options.clone(), seed };
+        this.driver = Some(this.drive(wallet)?);
+        Ok(this)
+    }
+
+    fn drive(&self, mut wallet: Wallet) -> Result<Driver<B::Link>> {
+        let (settings, link) =
+            (wallet.peek(MAIN, |shop| Ok(shop.settings().clone()))?, self.backend.link(&self.options)?);
+        if settings.seed != self.seed {
+            return Err(WalletError::lost());
+        }
+        link.pin(settings.receipt_key);
+        Ok(Driver::new(wallet, link, self.options.patience).for_one_command())
+    }
+
+    /// Does some work on what the storage holds now.
+    async fn call<T>(&mut self, work: impl AsyncFnOnce(&mut Driver<B::Link>) -> Result<T>) -> Result<T> {
+        let mut kept = self.driver.take();
+        if let Some(driver) = &mut kept
+            && !self.backend.is_current(&mut driver.wallet).await?
+        {
+            kept = None;
+        }
+        let mut driver = match kept {
+            Some(driver) => driver,
+            None => {
+                let wallet = self.backend.load().await?.ok_or_else(WalletError::lost)?;
+                self.drive(wallet)?
+            }
+        };
+        driver.begin_call()?;
+        driver.shop(|shop| {
+            shop.put_payments_first(true);
+            Ok(())
+        })?;
+        let result = work(&mut driver).await;
+        if result.as_ref().is_err_and(WalletError::is_of_storage) {
+            return result;
+        }
+        driver.shop(|shop| {
+            // Another tab cannot see a payment that is only in memory, and would say that there is none.
+            shop.drop_drafts();
+            if shop.was_surprised() { shop.tell_of_restore(0) } else { Ok(()) }
+        })?;
+        driver.save().await?;
+        self.driver = Some(driver);
+        result
+    }
+
+    /// Brings the wallet up to date. It finishes open orders and a restore, mints paid deposits, swaps old coins for new ones,
+    /// learns which tokens were collected, and asks whether it is a backup. Coins expire unless this is done now and then.
+    pub async fn renew(&mut self) -> Result<Outcome> {
+        self.call(async |driver| {
+            driver.shop(|shop| {
+                shop.put_payments_first(false);
+                Ok(())
+            })?;
+            Ok(match driver.catch_up().await? {
+                true => Outcome::done(State::Renewed, None),
+                false => verdicts::unanswered(driver, "the wallet is not up to date"),
+            })
+        })
+        .await
+    }
+}
+
+fn order_id(id: &str) -> Result<OrderId> {
+    id.parse().map_err(|error: tallow_wallet::BadOrderId| WalletError::InvalidArgument(error.to_string()))
+}
