@@ -2,7 +2,8 @@
 """Compares a large, old bank with an empty one, and times its stores' start, audit, replacement and restore.
 
 Both banks have over a hundred live keysets. Each minute one retires and one is archived, so merges never stop.
-Their files are dropped from the page cache twice a second, as if they were far larger than memory.
+Their files are dropped from the page cache twice a second, as if they were far larger than memory. Stores get as much
+memory for each record as the example bank of `docs/sizing.md` has.
 
 The old records are made up by the `full_store` example of `tallow-runs`, so an audit can only show that the replicas
 agree. Build with `cargo build --release --bins --examples`. It needs Linux, and 100 bytes of disk for each record, or
@@ -19,6 +20,7 @@ import tempfile
 import threading
 import time
 import urllib.request
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -30,6 +32,12 @@ EPOCHS = '[epochs]\nactive = "1min"\nspendable = "100min"\nretry_window = "3min"
 LIVE_EPOCHS = 104
 EPOCHS_AHEAD = 6
 """These are filled too, since as many are archived while the stores are filled and compared."""
+MEMORY_SHARE = 1.24
+"""The example bank's bytes of memory for each record that is not archived."""
+LOAD_MEMORY, BUFFERS_MAX, MEMORY_MIN = 32e6, 860e6, 256 << 20
+"""For the filters of the load's own records, and what `tallow check` allows for a store's buffers."""
+P99_MAX_MS = 50
+THREADS = ["store", "compute", "disk", "background", "transfer"]
 WRONG_CLOCK = Path(__file__).parent.parent / "crates/checks/chaos/src/faults/wrong_clock.c"
 
 
@@ -50,7 +58,7 @@ def wait_for(what: str, condition: Callable[[], bool], seconds: float) -> None:
 
 def evict_forever(folder: Path) -> None:
     while True:
-        for path in folder.glob("data/*/*.run"):
+        for path in folder.glob("*/data/*/*.run"):
             with contextlib.suppress(FileNotFoundError), path.open("rb") as file:
                 os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         time.sleep(0.5)
@@ -66,12 +74,22 @@ def disk_speed(folder: Path) -> float:
         return size / (time.monotonic() - started)
 
 
+def prefill(args: argparse.Namespace, *stores: Path) -> None:
+    """Makes up the records in the template, unless it has them, and links the stores to them."""
+    command = [args.full_store, "prefill", f"--payments={args.records // 2 // LIVE_EPOCHS}"]
+    command += [f"--epochs={LIVE_EPOCHS + EPOCHS_AHEAD}", f"--retired={LIVE_EPOCHS - 1}"]
+    command += [f"--tombstones={args.tombstones}", f"--template={args.template}"]
+    # The store keeps the rest for itself.
+    engine_memory = args.memory_bytes - min(args.memory_bytes // 8 + (16 << 20), 96 << 20)
+    subprocess.run([*command, f"--memory={engine_memory}", *stores], check=True, stdout=subprocess.DEVNULL)
+
+
 class AgedBank(Bank):
     made_up_failure = "the books have|which should have none"
 
     def __init__(self, args: argparse.Namespace, folder: Path, port: int, stack: contextlib.ExitStack) -> None:
         """It is created under a clock that is set back, so all its keysets open when it starts."""
-        clock = folder.with_suffix(".clock")
+        clock = folder / "clock"
         folder.mkdir()
         clock.mkdir()
         subprocess.run(["cc", "-shared", "-fPIC", "-o", clock / "clock.so", WRONG_CLOCK], check=True)
@@ -87,32 +105,59 @@ class AgedBank(Bank):
         return False
 
     def fill(self) -> None:
-        payments = self.args.records // 2 // LIVE_EPOCHS
         self.stop(*STORES)
-        command = [self.args.full_store, "prefill", f"--payments={payments}", f"--retired={LIVE_EPOCHS - 1}"]
-        command += [f"--epochs={LIVE_EPOCHS + EPOCHS_AHEAD}", *(f"{self.folder}/data/{store}" for store in STORES)]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
+        prefill(self.args, *(self.folder / "data" / store for store in STORES))
         self.start(*STORES)
         self.run("status", "--wait=2min")
+        loaded = [0.0]
 
-    def pay(self, what: str, rate: int, seconds: int) -> None:
-        def cpu_seconds() -> float:
-            stats = (Path(f"/proc/{self.processes[store].pid}/stat").read_text().split() for store in STORES)
-            return sum(int(stat[13]) + int(stat[14]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+        def has_filters() -> bool:
+            time.sleep(1)
+            loaded.append(sum(self.metric(store, 'runs_memory_bytes{kind="filter"}') for store in STORES))
+            return loaded[-1] <= loaded[-2]
 
-        def counts() -> list[float]:
-            sums = (sum(self.metric(store, name) for store in STORES) for name in ("runs_block_reads", "runs_lookups"))
-            return [cpu_seconds(), *sums]
+        wait_for("the filters", has_filters, self.args.patience)
 
-        before, path = counts(), self.folder / "load.json"
+    def counts(self) -> Counter[str]:
+        """The stores' counters, and microseconds of CPU by the name of the thread, or "others" for the other roles."""
+        counts: Counter[str] = Counter()
+        for node, process in self.processes.items():
+            for thread in Path(f"/proc/{process.pid}/task").iterdir():
+                with contextlib.suppress(OSError):
+                    name = (thread / "comm").read_text().strip() if node in STORES else "others"
+                    counts[name] += int((thread / "schedstat").read_text().split()[0]) // 1000
+        for name in ("runs_block_reads", "runs_lookups", "runs_considered", "runs_written_bytes"):
+            counts[name] = int(sum(self.metric(store, name) for store in STORES))
+        return counts
+
+    def pay(self, what: str, rate: int, seconds: int) -> float:
+        """Returns p99 in milliseconds."""
+        before, path = self.counts(), self.folder / "load.json"
+        pinned = ["taskset", "-c", self.args.load_cores] if self.args.load_cores else []
         flags = [f"--rate={rate}", f"--duration={seconds}s", f"--json={path}", "--shape=peak", "--audit=0.01"]
-        self.run("load", "soak", *flags, "--http2", "--threads=8")
-        cpu, reads, lookups = (now - then for now, then in zip(counts(), before, strict=True))
-        report = json.loads(path.read_text())
-        waits = report["tally"]["latency"]["payment"]
-        print(f"{what} at {rate}: {report['cleared_per_second']:.0f} a second, p50 {waits['p50_ms']:.1f}", end=" ")
-        print(f"p99 {waits['p99_ms']:.1f} ms; stores {cpu / report['cleared'] * 1e6:.0f} µs,", end=" ")
-        print(f"{reads / lookups:.2f} reads a key", flush=True)
+        command = [*pinned, self.args.tallow, "load", "soak", f"--dir={self.folder}", *flags, "--http2", "--threads=8"]
+        result = subprocess.run(command, check=False, capture_output=True, text=True)
+        if result.returncode:
+            raise RuntimeError(result.stdout + result.stderr)
+        used, report = self.counts() - before, json.loads(path.read_text())
+        each = defaultdict(float, {name: count / report["cleared"] for name, count in used.items()})
+        waits, threads = report["tally"]["latency"]["payment"], [each[name] for name in THREADS]
+        print(
+            f"{what} {rate}: {report['cleared_per_second']:.0f}/s, p50 {waits['p50_ms']:.1f} p99 {waits['p99_ms']:.1f};",
+            f"µs {each['others']:.0f} + stores {sum(threads):.0f} ({' '.join(f'{it:.0f}' for it in threads)});",
+            f"a key {each['runs_considered'] / each['runs_lookups']:.1f} runs",
+            f"{each['runs_block_reads'] / each['runs_lookups']:.2f} reads; wrote {each['runs_written_bytes']:.0f} B",
+            flush=True,
+        )
+        return float(waits["p99_ms"])
+
+    def climb(self, what: str) -> None:
+        """Offers each rate, until two in a row miss the limit."""
+        met: list[bool] = []
+        for rate in self.args.rates:
+            met.append(self.pay(what, rate, self.args.seconds) <= P99_MAX_MS)
+            if met[-2:] == [False, False]:
+                break
 
     @contextlib.contextmanager
     def under_load(self) -> Iterator[None]:
@@ -224,33 +269,50 @@ class AgedBank(Bank):
 
 
 def main() -> None:
-    steps = ["compare", "describe", "restart", "audit", "replace", "recover", "restore"]
+    steps = ["empty", "aged", "describe", "restart", "audit", "replace", "recover", "restore"]
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("--tallow", default="target/release/tallow", help="the program")
     parser.add_argument("--full-store", default="target/release/examples/full_store", help="the example")
-    parser.add_argument("--steps", nargs="+", choices=steps, default=steps[:-2], help="what to measure, in order")
+    parser.add_argument("--steps", nargs="*", choices=steps, default=steps[:-2], help="what to measure, in order")
     parser.add_argument("--records", type=int, default=1_000_000_000, help="in each zone")
-    parser.add_argument("--memory", default="4 GiB", help="each store's budget")
+    parser.add_argument("--tombstones", type=int, default=0, help="in each zone, at the start")
+    parser.add_argument("--template", type=Path, help="a folder that keeps the made-up records for the next run")
+    parser.add_argument("--memory-bytes", type=int, help="each store's budget, in place of the example bank's share")
+    parser.add_argument("--cached", action="store_true", help="leave the files in the page cache")
     parser.add_argument("--rates", type=int, nargs="+", default=[4000] * 3, help="payments a second, of the peak's mix")
     parser.add_argument("--seconds", type=int, default=20, help="for each of them")
     parser.add_argument("--patience", type=int, default=3600, help="seconds to wait for a copy")
+    parser.add_argument("--bank-cores", help="keep the nodes to these, such as 0-7")
+    parser.add_argument("--load-cores", help="and the generator to these")
     parser.add_argument("--port", type=int, default=28200, help="the first of 100")
     args = parser.parse_args()
+    share = MEMORY_SHARE * args.records + LOAD_MEMORY
+    args.memory_bytes = args.memory_bytes or max(int(share + min(share, BUFFERS_MAX)), MEMORY_MIN)
+    args.memory = f"{args.memory_bytes} B"
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
-        print(f"The disk writes {disk_speed(Path(name)) / 1e6:.0f} MB/s.")
-        aged = AgedBank(args, Path(name, "aged"), args.port, stack)
-        with timed("Making up the records"):
-            aged.fill()
-        threading.Thread(target=evict_forever, args=[aged.folder], daemon=True).start()
+        args.template = args.template or Path(name, "template")
+        if not (args.template / "manifest").exists():
+            with timed("Making up the records"):
+                prefill(args)
+        if not args.cached:
+            threading.Thread(target=evict_forever, args=[Path(name)], daemon=True).start()
+        if {"replace", "restore"} & set(args.steps):
+            print(f"The disk writes {disk_speed(Path(name)) / 1e6:.0f} MB/s.")
+        print(f"For each payment: µs of the other roles + of the stores ({' '.join(THREADS)})")
+        aged = None
         for step in args.steps:
-            if step != "compare":
-                getattr(aged, step)()
+            if step == "empty":
+                with contextlib.ExitStack() as own:
+                    AgedBank(args, Path(name, "empty"), args.port + 50, own).climb("Empty")
+                shutil.rmtree(Path(name, "empty"))
                 continue
-            with contextlib.ExitStack() as own:
-                empty = AgedBank(args, Path(name, "empty"), args.port + 50, own)
-                for rate in args.rates:
-                    empty.pay("Empty", rate, args.seconds)
-                    aged.pay("Aged", rate, args.seconds)
+            if not aged:
+                aged = AgedBank(args, Path(name, "aged"), args.port, stack)
+                aged.fill()
+            if step == "aged":
+                aged.climb("Aged")
+            else:
+                getattr(aged, step)()
 
 
 if __name__ == "__main__":

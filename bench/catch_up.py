@@ -87,6 +87,7 @@ class Bank:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.made_up = 0
         self.relayed: list[str] = []
+        self.pinned = ["taskset", "-c", args.bank_cores] if args.bank_cores else []
         extras = {"sequencer": 'log_budget = "16 MiB"\n', "store": f'memory = "{args.memory}"\n'}
         plan = 'version = 1\n[bank]\nname = "Catch up"\ndev = true\n[public]\nproxy = true\n' + tables
         for zone in "abc":
@@ -114,7 +115,7 @@ class Bank:
 
     def start(self, *names: str) -> None:
         for name in names:
-            node = [self.args.tallow, "node", f"{self.folder}/machines/{name[0]}/{name}", "--threads=3"]
+            node = [*self.pinned, self.args.tallow, "node", f"{self.folder}/machines/{name[0]}/{name}", "--threads=3"]
             node += [f"--route={peer}=127.0.0.1:{self.ports[peer] + 2}" for peer in self.relayed if name == ABSENT]
             node += [f"--memory-dir={self.folder}/memory/{name}"] if "sequencer" in name else []
             log = self.stack.enter_context((self.folder / f"{name}.log").open("a"))
@@ -211,6 +212,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=10_000, help="wallet-shaped payments a second")
     parser.add_argument("--seconds", type=int, default=30, help="how long they go on once it returns")
     parser.add_argument("--memory", default="4 GiB", help="each store's budget")
+    parser.add_argument("--bank-cores", help="keep the nodes to these, such as 0-7")
     parser.add_argument("--port", type=int, default=28100, help="the first of 36")
     args = parser.parse_args()
     with tempfile.TemporaryDirectory() as folder, contextlib.ExitStack() as stack:

@@ -2,7 +2,8 @@
 
 use tallow_cashu::{Denomination, Hex, SpendId};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{Key, Kind, Record};
+use tallow_protocol::{Key, Kind, Record, Slots};
+use tallow_runs::Tombstone;
 use twox_hash::XxHash3_128;
 
 fn record(kind: Kind, epoch: u32, n: u64) -> Record {
@@ -27,4 +28,14 @@ pub fn output(epoch: u32, n: u64) -> Record {
 /// The look-up that a swap makes before it writes the record.
 pub fn lookup(record: &Record) -> Lookup {
     Lookup { key: record.key, scope: Scope::EpochTable(record.epoch_table()) }
+}
+
+/// So many tombstones in these slots, in order: one at a random place in each of as many equal stretches.
+pub fn tombstones(slots: Slots, count: u64) -> impl Iterator<Item = Tombstone> {
+    let (first, stride) = (u128::from(slots.first) << 80, (u128::from(slots.count()) << 80) / u128::from(count));
+    (0..u128::from(count)).map(move |n| {
+        let start = first + n * stride;
+        let key = start + XxHash3_128::oneshot(&start.to_le_bytes()) % stride;
+        *key.to_be_bytes().last_chunk().expect("a tombstone is shorter")
+    })
 }

@@ -43,6 +43,13 @@ pub(super) struct Batch {
 }
 
 impl Chunk {
+    /// A whole copy of slots that hold only these tombstones, which must be in order. Benchmarks age a store with it.
+    pub fn of_tombstones(slots: Slots, tombstones: impl Iterator<Item = Tombstone>) -> Self {
+        let rows = Rows { bytes: tombstones.flatten().collect(), ..Rows::new(Place::Tombstones) };
+        let batches = vec![Batch { rows_left: rows.len() as u64, rows }];
+        Self { version: CHUNK_VERSION, slots, from: Cursor::START, next: None, archived: Vec::new(), batches }
+    }
+
     /// Where the next chunk starts, unless this is the last.
     pub fn next(&self) -> Option<Cursor> {
         self.next
