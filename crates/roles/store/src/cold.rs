@@ -1,4 +1,7 @@
 //! Look-ups that wait for the disk.
+//!
+//! Putting a thread to sleep and waking it costs twice as much as the read for which it waits. So one job takes the look-ups
+//! of several reads, asks the disk for all of their blocks, and only then waits for the first.
 
 use crate::Context;
 use crate::job::Work;
@@ -6,10 +9,12 @@ use crate::priority::PriorityQueue;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::{Class, Metrics};
-use tallow_runs::{ColdAnswer, ColdRead, Origin};
+use tallow_runs::{ColdAnswer, ColdRead, ColdReader, Origin};
 
-/// Look-ups made in one job: enough to spread its cost, and few enough to keep many threads busy.
+/// Look-ups that are queued, expire and are answered together.
 const BATCH: usize = 8;
+/// A job takes batches until it has this many look-ups.
+const JOB_LOOKUPS: usize = 16;
 
 /// Some of one read's look-ups.
 pub(crate) struct Batch {
@@ -22,20 +27,53 @@ pub(crate) struct Batch {
     pub(crate) spared: usize,
 }
 
-impl Batch {
-    /// About how long [`Batch::run`] takes on a solid-state disk.
-    pub(crate) fn cost(&self) -> Duration {
-        Duration::from_micros(100) * self.reads.len().min(BATCH) as u32
+/// The batches of one job.
+pub(crate) struct Batches(pub(crate) Vec<Batch>);
+
+impl Batches {
+    fn lookups(&self) -> usize {
+        self.0.iter().map(|batch| batch.reads.len().min(BATCH)).sum()
     }
 
-    /// Makes at most [`BATCH`] look-ups. This blocks.
+    /// About how long [`Batches::run`] takes on a solid-state disk that overlaps none of the reads.
+    pub(crate) fn cost(&self) -> Duration {
+        Duration::from_micros(100) * self.lookups() as u32
+    }
+
+    /// This blocks.
     pub(crate) fn run(&mut self) {
+        if self.lookups() > 1 {
+            self.0.iter().for_each(Batch::start);
+        }
+        let mut reader = ColdReader::default();
+        // The disk finishes the last batch last, so the others are then ready.
+        self.0.iter_mut().rev().for_each(|batch| batch.run(&mut reader));
+    }
+}
+
+impl Batch {
+    /// Starts the first read of each spend. A retry needs no other.
+    fn start(&self) {
+        let mut spend = None;
+        for (origin, read) in self.reads.iter().take(BATCH) {
+            if spend.replace(origin.spend) != Some(origin.spend) {
+                read.start();
+            }
+        }
+    }
+
+    /// Makes at most [`BATCH`] look-ups.
+    fn run(&mut self, reader: &mut ColdReader) {
+        let mut spend = None;
         while let Some((origin, read)) = self.reads.pop_front_if(|_| self.answers.len() < BATCH) {
-            let answer = read.run();
+            let answer = reader.run(read);
             if origin.is_input && answer.is_found() {
                 while self.reads.pop_front_if(|(later, _)| later.spend == origin.spend).is_some() {
                     self.spared += 1;
                 }
+            } else if spend.replace(origin.spend) != Some(origin.spend) {
+                let rest = self.reads.iter().take(BATCH - 1 - self.answers.len());
+                rest.take_while(|(later, _)| later.spend == origin.spend).for_each(|(_, read)| read.start());
             }
             self.answers.push((origin.index.into(), answer));
         }
@@ -73,11 +111,14 @@ impl Cold {
         self.enqueue(ticket, class, reads.into_iter(), &sizes, expires_at, now)
     }
 
+    pub(crate) fn finish_job(&mut self) {
+        self.jobs -= 1;
+    }
+
     /// Takes back a batch that has run, and returns how many batches its remaining look-ups make.
     ///
     /// Those are the rest of a large spend that is no retry, so they are spread over the threads.
     pub(crate) fn finish(&mut self, batch: &mut Batch, class: Class, now: Duration) -> usize {
-        self.jobs -= 1;
         let sizes = vec![BATCH; batch.reads.len().div_ceil(BATCH)];
         self.enqueue(batch.ticket, class, batch.reads.drain(..), &sizes, batch.expires_at, now)
     }
@@ -99,23 +140,31 @@ impl Cold {
         sizes.len()
     }
 
-    /// Starts batches while threads are free, until it has to give one up. It then returns that batch's ticket.
-    ///
-    /// A batch is given up if it has expired, or if memory `is_short`, in which case payments are the last to go.
-    pub(crate) fn spawn_or_shed(&mut self, jobs_max: usize, is_short: bool, cx: &mut Context) -> Option<u64> {
-        let unwanted = loop {
-            match self.queue.pop(|_| self.jobs < jobs_max) {
-                Some(batch) if cx.now >= batch.expires_at => break batch,
-                Some(batch) => {
-                    self.jobs += 1;
-                    cx.spawn(Work::Cold(batch).into());
-                }
-                None if is_short => break self.queue.pop_last()?,
-                None => return None,
+    /// Starts jobs while threads are free. Gives up the batches that have expired, and returns their tickets.
+    pub(crate) fn spawn(&mut self, jobs_max: usize, cx: &mut Context) -> Vec<u64> {
+        let mut expired = Vec::new();
+        while self.jobs < jobs_max {
+            let mut job = Batches(Vec::new());
+            while let Some(batch) = self.queue.pop(|_| job.lookups() < JOB_LOOKUPS) {
+                if cx.now >= batch.expires_at { expired.push(self.give_up(&batch)) } else { job.0.push(batch) }
             }
-        };
-        self.shed += unwanted.reads.len() as u64;
-        Some(unwanted.ticket)
+            if job.0.is_empty() {
+                break;
+            }
+            self.jobs += 1;
+            cx.spawn(Work::Cold(job).into());
+        }
+        expired
+    }
+
+    /// Gives up a batch to free memory, and returns its ticket. Payments are the last to go.
+    pub(crate) fn shed(&mut self) -> Option<u64> {
+        self.queue.pop_last().map(|batch| self.give_up(&batch))
+    }
+
+    fn give_up(&mut self, batch: &Batch) -> u64 {
+        self.shed += batch.reads.len() as u64;
+        batch.ticket
     }
 
     /// Since when the oldest batch of a class has been waiting.

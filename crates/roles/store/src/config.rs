@@ -37,7 +37,8 @@ pub struct Config {
     pub threads: usize,
     /// About how many look-ups go to one of those at a time. It also scales how many one turn takes on.
     pub piece_lookups: usize,
-    /// How many jobs may be reading the disk for look-ups. More than it has threads would only queue out of reach.
+    /// How many jobs may be reading the disk for look-ups. Each has about sixteen reads under way, and more would
+    /// only queue in the device, where payments cannot pass them.
     pub cold_jobs: usize,
     /// About how much is copied in one message. A recount takes several such chunks in one job.
     pub chunk_bytes: usize,
@@ -74,7 +75,7 @@ impl Config {
             recount_rows_max: 250_000_000,
             threads: 1,
             piece_lookups: 256,
-            cold_jobs: 32,
+            cold_jobs: 16,
             chunk_bytes: 1 << 20,
             fetch_bytes_max: FETCH_BYTES_MAX,
             copy_pieces: 64,

@@ -1,6 +1,6 @@
 //! All that a store does on other threads.
 
-use crate::cold::Batch;
+use crate::cold::Batches;
 use crate::reads::Piece;
 use bytes::Bytes;
 use std::sync::Arc;
@@ -35,7 +35,7 @@ impl Scan {
 pub(crate) enum Work {
     Engine(Task),
     Search(Vec<Piece>),
-    Cold(Batch),
+    Cold(Batches),
     Export {
         to: Peer,
         id: u64,
@@ -93,7 +93,7 @@ pub(crate) enum Work {
 pub(crate) enum Outcome {
     Engine(<Task as tallow_protocol::Job>::Done),
     Searched(Vec<Piece>),
-    Cold(Batch),
+    Cold(Batches),
     Exported { to: Peer, id: u64, chunk: Result<(Mark, Bytes), Damage> },
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Pooled { id: u64, import: Box<Import>, result: Result<Vec<Record>, Error> },
@@ -136,7 +136,7 @@ impl tallow_protocol::Job for Job {
     fn cost(&self) -> Option<Duration> {
         match &self.0 {
             Work::Search(pieces) => Some(Duration::from_micros(pieces.iter().map(|piece| piece.lookups as u64).sum())),
-            Work::Cold(batch) => Some(batch.cost()),
+            Work::Cold(batches) => Some(batches.cost()),
             Work::Archive(task) => task.cost(),
             Work::Download { archive, .. } => archive.latency(),
             _ => None,
@@ -150,9 +150,9 @@ impl tallow_protocol::Job for Job {
                 pieces.iter_mut().for_each(|piece| _ = piece.search.run(u64::MAX));
                 Outcome::Searched(pieces)
             }
-            Work::Cold(mut batch) => {
-                batch.run();
-                Outcome::Cold(batch)
+            Work::Cold(mut batches) => {
+                batches.run();
+                Outcome::Cold(batches)
             }
             Work::Export { to, id, head, scan } => {
                 Outcome::Exported { to, id, chunk: scan.run().map(|chunk| (head, crate::copy::encode(&chunk))) }

@@ -5,7 +5,7 @@
 //! thread, with the files as they were, and other blocks go to the disk's threads. At each of those steps payments go
 //! first, and what has expired is dropped. Each reply says how long the queue is, and signers hold back by that.
 
-use crate::cold::{Batch, Cold};
+use crate::cold::{Batches, Cold};
 use crate::job::Work;
 use crate::pace::Pace;
 use crate::priority::PriorityQueue;
@@ -140,14 +140,17 @@ impl Reads {
         pieces.into_iter().for_each(|piece| self.serving.finish_piece(piece, replica, cx));
     }
 
-    pub(crate) fn finish_batch(&mut self, mut batch: Batch, replica: &mut Replica, cx: &mut Context) {
-        let Serving { replies, cold, .. } = &mut self.serving;
-        let held = replies.get(batch.ticket);
-        held.parts += cold.finish(&mut batch, held.class, cx.now);
-        held.spared += batch.spared;
-        let answers = batch.answers.into_iter().map(|(index, answer)| (index, replica.engine.finish_read(answer)));
-        replies.fill(batch.ticket, answers);
-        self.serving.release(batch.ticket, replica, cx);
+    pub(crate) fn finish_batches(&mut self, Batches(batches): Batches, replica: &mut Replica, cx: &mut Context) {
+        self.serving.cold.finish_job();
+        for mut batch in batches {
+            let Serving { replies, cold, .. } = &mut self.serving;
+            let held = replies.get(batch.ticket);
+            held.parts += cold.finish(&mut batch, held.class, cx.now);
+            held.spared += batch.spared;
+            let answers = batch.answers.into_iter().map(|(index, answer)| (index, replica.engine.finish_read(answer)));
+            replies.fill(batch.ticket, answers);
+            self.serving.release(batch.ticket, replica, cx);
+        }
     }
 
     pub(crate) fn report(&self, metrics: &mut Metrics) {
@@ -232,7 +235,10 @@ impl Serving {
     }
 
     fn tend_cold(&mut self, jobs_max: usize, replica: &Replica, cx: &mut Context) {
-        while let Some(ticket) = self.cold.spawn_or_shed(jobs_max, self.replies.is_overfull(), cx) {
+        self.cold.spawn(jobs_max, cx).into_iter().for_each(|ticket| self.release(ticket, replica, cx));
+        while self.replies.is_overfull()
+            && let Some(ticket) = self.cold.shed()
+        {
             self.release(ticket, replica, cx);
         }
     }

@@ -304,7 +304,7 @@ impl Store {
         match outcome {
             Outcome::Engine(done) => replica.engine.finish(done)?,
             Outcome::Searched(pieces) => self.reads.finish_pieces(pieces, replica, cx),
-            Outcome::Cold(batch) => self.reads.finish_batch(batch, replica, cx),
+            Outcome::Cold(batches) => self.reads.finish_batches(batches, replica, cx),
             Outcome::Exported { to, id, chunk } => {
                 let reply = self.server.finish(to, id, chunk, replica);
                 self.send_chunk(to, reply, cx);

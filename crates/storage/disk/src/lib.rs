@@ -94,6 +94,9 @@ pub trait File: Debug + Send + Sync {
     /// Hints that the synced bytes in `range` will not be read soon, so the cache may drop them.
     fn evict(&self, _range: Range<u64>) {}
 
+    /// Hints that the bytes in `range` are about to be read, so the device may start on them.
+    fn prefetch(&self, _range: Range<u64>) {}
+
     /// The whole file.
     fn read_all(&self) -> io::Result<Vec<u8>> {
         let mut bytes = vec![0; usize::try_from(self.size()?).map_err(io::Error::other)?];

@@ -218,6 +218,10 @@ impl File for OsFile {
     fn evict(&self, range: std::ops::Range<u64>) {
         cache::evict(&self.file(), range);
     }
+
+    fn prefetch(&self, range: std::ops::Range<u64>) {
+        cache::prefetch(&self.file(), range);
+    }
 }
 
 /// Control of the page cache. Advice changes only speed, so a refusal of it is ignored.
@@ -233,8 +237,16 @@ mod cache {
     }
 
     pub fn evict(file: &fs::File, range: Range<u64>) {
+        advise(file, range, Advice::DontNeed);
+    }
+
+    pub fn prefetch(file: &fs::File, range: Range<u64>) {
+        advise(file, range, Advice::WillNeed);
+    }
+
+    fn advise(file: &fs::File, range: Range<u64>, advice: Advice) {
         if let Some(size) = NonZeroU64::new(range.end.saturating_sub(range.start)) {
-            _ = fadvise(file, range.start, Some(size), Advice::DontNeed);
+            _ = fadvise(file, range.start, Some(size), advice);
         }
     }
 
@@ -256,6 +268,8 @@ mod cache {
     pub fn stop_readahead(_: &fs::File) {}
 
     pub fn evict(_: &fs::File, _: Range<u64>) {}
+
+    pub fn prefetch(_: &fs::File, _: Range<u64>) {}
 
     pub fn read(_: &fs::File, _: &mut [u8], _: u64) -> io::Result<bool> {
         Ok(false)

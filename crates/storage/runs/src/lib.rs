@@ -49,7 +49,7 @@ mod witnesses;
 pub use config::Config;
 pub use copy::{Chunk, Cursor, Excerpt, Import, Scratch, Snapshot, TableNumber, Tally, Tombstone};
 pub use engine::{
-    ColdAnswer, ColdRead, Done, Engine, Findings, Origin, Probe, Room, SALES_FILTERED_DIVISOR, Search,
+    ColdAnswer, ColdRead, ColdReader, Done, Engine, Findings, Origin, Probe, Room, SALES_FILTERED_DIVISOR, Search,
     TOMBSTONES_FILTERED_DIVISOR, Task, Usage,
 };
 pub use error::{Damage, Error};

@@ -3,30 +3,20 @@
 //! A change copies only the list of places, and the [band](super::stacks) that it is in.
 
 use super::part::Part;
+use super::serials::Serials;
 use super::stacks::{BandId, Stacks};
 use crate::epochs::Stages;
 use crate::rows::Place;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
-use tallow_protocol::{EpochNumber, EpochTable, Table};
+use tallow_protocol::{EpochNumber, Table};
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Layout {
     stages: Arc<Stages>,
     /// None is empty.
     places: BTreeMap<Place, Arc<Stacks>>,
-    serials: OnceLock<Serials>,
-}
-
-/// Where to look for a serial whose epoch is not known.
-#[derive(Clone, Debug, Default)]
-pub(super) struct Serials {
-    /// Tombstones, and the serials that are due to become tombstones.
-    pub tombstones: Vec<(Place, Arc<Stacks>)>,
-    /// The epoch tables that have parts to be searched one by one.
-    pub epoch_tables: Vec<(EpochTable, Arc<Stacks>)>,
-    /// Present if the locator is to stand in for the parts that it covers: the newest epoch that has any.
-    pub newest_located: Option<EpochNumber>,
+    serials: OnceLock<Arc<Serials>>,
 }
 
 impl Layout {
@@ -82,28 +72,8 @@ impl Layout {
         }
     }
 
-    /// It leaves the locator out if the epoch tables' own filters are in memory and the locator's are not.
+    #[inline]
     pub fn serials(&self) -> &Serials {
-        self.serials.get_or_init(|| {
-            let (mut serials, mut located_cost) = (Serials::default(), 0);
-            for (place, stacks) in &self.places {
-                match self.stages.destiny(*place) {
-                    Some(Place::EpochTable(epoch_table)) if epoch_table.table == Table::Serials => {
-                        located_cost += stacks.costs().located;
-                        serials.newest_located =
-                            (stacks.costs().located > 0).then_some(epoch_table.epoch).or(serials.newest_located);
-                        serials.epoch_tables.push((epoch_table, stacks.clone()));
-                    }
-                    Some(Place::Tombstones) => serials.tombstones.push((*place, stacks.clone())),
-                    _ => {}
-                }
-            }
-            if self.places.get(&Place::Locator).is_some_and(|locator| locator.costs().unlocated < located_cost) {
-                serials.epoch_tables.retain(|(_, stacks)| stacks.costs().unlocated > 0);
-            } else {
-                serials.newest_located = None;
-            }
-            serials
-        })
+        self.serials.get_or_init(|| Serials::new(&self.places, &self.stages).into())
     }
 }

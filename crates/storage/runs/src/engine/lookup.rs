@@ -3,9 +3,10 @@
 //! Only the first needs the engine. The others work on a [`Layout`] of the same instant, on any thread.
 
 use super::Engine;
-use super::layout::{Layout, Serials};
+use super::layout::Layout;
 use super::part::Part;
 use super::report::Effort;
+use super::serials::Meaning;
 use crate::Damage;
 use crate::format::{Filter, Line, Pattern, Run, RunId};
 use crate::memtable::Stored;
@@ -87,38 +88,10 @@ impl<'a> Sieve<'a> {
                 layout.at(Place::EpochTable(epoch_table), slot, |part| list(part, pattern));
             }
             // Even if a block must be read, the lines are then in the cache.
-            Scope::AllSerials => serial_parts(key, layout, |part, pattern, _| list(part, pattern)),
+            Scope::AllSerials => layout.serials().parts(key).for_each(|(part, pattern, _)| list(part, pattern)),
             Scope::EpochTable(_) | Scope::Kin(_) => return None,
         }
         are_filtered.then_some((self.probes.len() - before) as u64)
-    }
-}
-
-/// Shows `each` the parts that may hold a key's tombstone, with the pattern for their filters.
-#[inline]
-fn tombstone_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern)) {
-    for (place, stacks) in &layout.serials().tombstones {
-        // The filter of an epoch table goes by whole keys. It may miss a tombstone that only another key has left.
-        let pattern = Pattern::of_row(*place, &key.0);
-        stacks.at(key.slot(), |part| each(part, pattern));
-    }
-}
-
-/// The same for all parts to search for a serial of any epoch, with what a match would mean.
-#[inline]
-fn serial_parts<'a>(key: &Key, layout: &'a Layout, mut each: impl FnMut(&'a Part, Pattern, Meaning)) {
-    tombstone_parts(key, layout, |part, pattern| each(part, pattern, Meaning::Tombstone));
-    let (Serials { epoch_tables, newest_located, .. }, pattern) = (layout.serials(), Pattern::of(&key.0));
-    for (epoch_table, stacks) in epoch_tables {
-        stacks.at(key.slot(), |part| {
-            if !part.is_located || newest_located.is_none() {
-                each(part, pattern, Meaning::Record(*epoch_table));
-            }
-        });
-    }
-    if let Some(newest) = *newest_located {
-        let pattern = Pattern::of_prefix(&key.0);
-        layout.at(Place::Locator, key.slot(), |part| each(part, pattern, Meaning::Lead(newest)));
     }
 }
 
@@ -165,28 +138,6 @@ impl Candidate {
     }
 }
 
-/// What a match in a run would mean.
-#[derive(Clone, Copy, Debug)]
-enum Meaning {
-    Tombstone,
-    Record(EpochTable),
-    /// A record that a lower key in another run would displace.
-    Kin(EpochTable),
-    /// That an epoch, no newer than this one, is worth searching.
-    Lead(EpochNumber),
-}
-
-impl Meaning {
-    /// Candidates are tried from the highest rank down, so that the newest epoch that holds the key answers.
-    fn rank(self) -> Option<(EpochNumber, bool)> {
-        match self {
-            Self::Tombstone => None,
-            Self::Record(epoch_table) | Self::Kin(epoch_table) => Some((epoch_table.epoch, false)),
-            Self::Lead(epoch) => Some((epoch, true)),
-        }
-    }
-}
-
 /// The result of a [`ColdRead`], for [`Engine::finish_read`].
 #[derive(Debug)]
 pub struct ColdAnswer {
@@ -198,6 +149,24 @@ impl ColdAnswer {
     /// Whether the key has a record.
     pub fn is_found(&self) -> bool {
         matches!(self.answer, Answer::Found(_))
+    }
+}
+
+/// Runs [`ColdRead`]s one after another, in the same buffers.
+#[derive(Debug)]
+pub struct ColdReader(Reader);
+
+impl Default for ColdReader {
+    fn default() -> Self {
+        Self(Reader::new(0))
+    }
+}
+
+impl ColdReader {
+    /// Reads the disk. This blocks.
+    pub fn run(&mut self, mut read: ColdRead) -> ColdAnswer {
+        let answer = read.search(true, &mut self.0).expect("a search that may wait ends");
+        ColdAnswer { answer, account: std::mem::take(&mut self.0.account) }
     }
 }
 
@@ -267,9 +236,9 @@ impl ColdRead {
             }
             Scope::EpochTable(_) => {
                 read.otherwise = if read.unsound.is_some() { Answer::Unavailable } else { Answer::Archived };
-                tombstone_parts(&key, layout, |part, pattern| {
-                    read.consider(part, &pattern, Meaning::Tombstone, effort)
-                });
+                for (part, pattern, meaning) in layout.serials().parts(&key).take_while(|it| it.2.rank().is_none()) {
+                    read.consider(part, &pattern, meaning, effort);
+                }
             }
             Scope::AllSerials => read.consider_serials(layout, effort),
             Scope::Kin(epoch_table) => layout.at(Place::EpochTable(epoch_table), slot, |part| {
@@ -285,21 +254,26 @@ impl ColdRead {
 
     fn consider_serials(&mut self, layout: &Arc<Layout>, effort: &mut Effort) {
         let key = self.key;
-        serial_parts(&key, layout, |part, pattern, meaning| {
+        for (part, pattern, meaning) in layout.serials().parts(&key) {
             if meaning.rank().map_or(self.otherwise == Answer::Absent, |(epoch, _)| self.could_prevail(epoch)) {
                 self.consider(part, &pattern, meaning, effort);
             }
-        });
+        }
         let has_lead = self.candidates.iter().any(|candidate| matches!(candidate.meaning, Meaning::Lead(_)));
         self.layout = has_lead.then(|| layout.clone());
         self.candidates.sort_by_key(|candidate| candidate.meaning.rank());
     }
 
+    /// Asks the disk for the first block that it will need, and does not wait for it.
+    ///
+    /// A thread that starts many reads and then runs them sleeps about once, and not once for each.
+    pub fn start(&self) {
+        self.candidates.last().iter().for_each(|first| first.run.prefetch(prefix(&self.key.0)));
+    }
+
     /// Reads the disk. This blocks.
-    pub fn run(mut self) -> ColdAnswer {
-        let mut reader = Reader::new(0);
-        let answer = self.search(true, &mut reader).expect("a search that may wait ends");
-        ColdAnswer { answer, account: reader.account }
+    pub fn run(self) -> ColdAnswer {
+        ColdReader::default().run(self)
     }
 
     /// Whether a record of this epoch would take the place of what the memtables gave.

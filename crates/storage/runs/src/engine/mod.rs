@@ -21,12 +21,13 @@ mod removal;
 mod repair;
 mod report;
 mod search;
+mod serials;
 mod stacks;
 mod task;
 mod upkeep;
 mod usage;
 
-pub use lookup::{ColdAnswer, ColdRead, Probe};
+pub use lookup::{ColdAnswer, ColdRead, ColdReader, Probe};
 pub use plan::{SALES_FILTERED_DIVISOR, TOMBSTONES_FILTERED_DIVISOR};
 pub use search::{Findings, Origin, Search};
 pub use task::{Done, Task};

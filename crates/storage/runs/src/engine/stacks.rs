@@ -10,8 +10,8 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 use tallow_protocol::Slots;
 
-/// About how many filters can be asked for the price of reading one block.
-const PROBES_PER_READ: u64 = 200;
+/// About how many filters can be asked for the price of reading one block, counting the reads that they cause by mistake.
+const PROBES_PER_READ: u64 = 500;
 
 /// The stretch that a band's runs lie within, or `None` for the wide ones.
 pub(super) type BandId = Option<u8>;
@@ -48,6 +48,36 @@ struct Band {
 pub(super) struct Costs {
     pub located: u64,
     pub unlocated: u64,
+    /// How many parts there are, and the sum of their widths.
+    pub parts: u64,
+    pub slots: u64,
+}
+
+impl std::iter::Sum for Costs {
+    fn sum<I: Iterator<Item = Self>>(all: I) -> Self {
+        all.fold(Self::default(), |sum, it| Self {
+            located: sum.located + it.located,
+            unlocated: sum.unlocated + it.unlocated,
+            parts: sum.parts + it.parts,
+            slots: sum.slots + it.slots,
+        })
+    }
+}
+
+/// A part, held by way of its band. Making or dropping one touches neither the run nor its filter.
+#[derive(Debug)]
+pub(super) struct PartRef {
+    band: Arc<Band>,
+    index: usize,
+}
+
+impl std::ops::Deref for PartRef {
+    type Target = Part;
+
+    #[inline]
+    fn deref(&self) -> &Part {
+        &self.band.parts[self.index]
+    }
 }
 
 #[derive(Debug)]
@@ -88,12 +118,23 @@ impl Stacks {
         id.map_or(Some(&self.wide), |stretch| self.narrow.get(&stretch)).map_or(&[], |band| &band.parts)
     }
 
-    /// The parts that are live in any of these slots.
-    pub fn over(&self, slots: Slots) -> impl Iterator<Item = &Part> {
+    fn bands_over(&self, slots: Slots) -> impl Iterator<Item = &Arc<Band>> {
         let narrow =
             self.narrow.range(stretch_of(slots.first)..).take_while(move |(it, _)| **it <= stretch_of(slots.last));
-        let near = self.wide.parts.iter().chain(narrow.flat_map(|(_, band)| &band.parts));
-        near.filter(move |part| part.slots.overlap(slots).is_some())
+        [&self.wide].into_iter().chain(narrow.map(|(_, band)| band))
+    }
+
+    /// The parts that are live in any of these slots.
+    pub fn over(&self, slots: Slots) -> impl Iterator<Item = &Part> {
+        self.bands_over(slots).flat_map(|band| &band.parts).filter(move |part| part.slots.overlap(slots).is_some())
+    }
+
+    /// The same parts, for a list that outlives the borrow.
+    pub fn refs_over(&self, slots: Slots) -> impl Iterator<Item = PartRef> {
+        self.bands_over(slots).flat_map(move |band| {
+            let indexes = (0..band.parts.len()).filter(move |index| band.parts[*index].slots.overlap(slots).is_some());
+            indexes.map(|index| PartRef { band: band.clone(), index })
+        })
     }
 
     /// Shows `each` the parts that are live in a slot.
@@ -106,11 +147,7 @@ impl Stacks {
     }
 
     pub fn costs(&self) -> Costs {
-        let add = |sum: Costs, it: Costs| Costs {
-            located: sum.located + it.located,
-            unlocated: sum.unlocated + it.unlocated,
-        };
-        *self.costs.get_or_init(|| self.bands().map(|band| band.costs()).fold(Costs::default(), add))
+        *self.costs.get_or_init(|| self.bands().map(|band| band.costs()).sum())
     }
 
     /// What a snapshot keeps of the parts. It has no filters, which must be freed while a long recount goes on.
@@ -135,6 +172,7 @@ impl Band {
             for part in &self.parts {
                 let sum = if part.is_located { &mut costs.located } else { &mut costs.unlocated };
                 *sum += u64::from(part.slots.count()) * if part.filter.is_some() { 1 } else { PROBES_PER_READ };
+                (costs.parts, costs.slots) = (costs.parts + 1, costs.slots + u64::from(part.slots.count()));
             }
             costs
         })

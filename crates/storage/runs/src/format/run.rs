@@ -99,6 +99,24 @@ impl Index {
         self.ends.shrink_to_fit();
     }
 
+    /// How many blocks start at or before this prefix.
+    ///
+    /// Keys are uniform, so the prefix itself nearly gives the answer. A binary search from there costs one or two cache misses,
+    /// where one of the whole index costs ten.
+    fn count_through(&self, prefix: u64) -> usize {
+        let (firsts, is_before) = (&self.firsts[..], |first: &u64| *first <= prefix);
+        let &[lowest, .., highest] = firsts else { return firsts.partition_point(is_before) };
+        let share = prefix.saturating_sub(lowest) as f64 / (highest - lowest) as f64;
+        let (guess, mut reach) = (((share * (firsts.len() - 1) as f64) as usize).min(firsts.len()), 8);
+        loop {
+            let (start, end) = (guess.saturating_sub(reach), firsts.len().min(guess + reach));
+            if (start == 0 || is_before(&firsts[start])) && firsts.get(end).is_none_or(|next| !is_before(next)) {
+                return start + firsts[start..end].partition_point(is_before);
+            }
+            reach *= 8;
+        }
+    }
+
     /// The page at which a block starts.
     fn page(&self, block: usize) -> u32 {
         if self.ends.is_empty() || block == 0 { block as u32 } else { self.ends[block - 1] }
@@ -229,7 +247,14 @@ impl Run {
 
     /// The only block that could hold a key with this prefix.
     pub fn block_with(&self, prefix: u64) -> Option<usize> {
-        self.index().firsts.partition_point(|first| *first <= prefix).checked_sub(1)
+        self.index().count_through(prefix).checked_sub(1)
+    }
+
+    /// Has the disk start on the block that could hold a key with this prefix.
+    pub fn prefetch(&self, prefix: u64) {
+        if let Some((file, block)) = self.file().zip(self.block_with(prefix)) {
+            file.prefetch(self.offset(block)..self.offset(block + 1));
+        }
     }
 
     fn blocks_with(&self, (first, last): (u64, u64)) -> Range<usize> {
@@ -459,5 +484,25 @@ impl Blocks<'_> {
         let bytes = &self.buffer[self.used..][..run.size(block..block + 1)];
         self.used += bytes.len();
         run.decode(block, bytes, None, rows).map(|()| true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use proptest::prelude::*;
+
+    proptest! {
+        #[test]
+        fn the_index_finds_a_block_however_unevenly_keys_are_spread(
+            keys in proptest::collection::vec((any::<u64>(), 0..64u32), 0..700), other: u64,
+        ) {
+            let firsts = std::collections::BTreeSet::from_iter(keys.into_iter().map(|(key, shift)| key >> shift));
+            let index = Index { firsts: firsts.into_iter().collect(), ends: Vec::new() };
+            let near = index.firsts.iter().flat_map(|first| [first.wrapping_sub(1), *first]);
+            for prefix in near.chain([0, other, u64::MAX]) {
+                prop_assert_eq!(index.count_through(prefix), index.firsts.partition_point(|first| *first <= prefix));
+            }
+        }
     }
 }
