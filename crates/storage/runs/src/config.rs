@@ -26,6 +26,8 @@ pub struct Config {
     pub fanout: usize,
     /// How many runs may cover one key of an epoch table. At twice this the engine is backlogged. At least one.
     pub depth: usize,
+    /// For how many runs of past epochs a look-up by serial alone may ask the filters, before older ones get a locator.
+    pub unlocated_depth: usize,
     /// How many threads read indexes and filters at the start. At least one, which is the caller's own.
     pub open_threads: usize,
     /// How much of them is read then. The rest is read in the background, or when it is first needed.
@@ -46,6 +48,7 @@ impl Default for Config {
             scrub_bytes: 8 << 20,
             fanout: 4,
             depth: 12,
+            unlocated_depth: 256,
             open_threads: 16,
             open_bytes: 2 << 30,
             number_jump: 0,
@@ -68,6 +71,7 @@ impl Config {
             scrub_bytes: 2048,
             fanout: 3,
             depth: 4,
+            unlocated_depth: 1,
             open_threads: 1,
             open_bytes: 4096,
             number_jump: 0,

@@ -65,10 +65,11 @@ impl Stages {
         }
     }
 
-    /// Whether the locator should cover it. Few epochs issue at once, so theirs are searched one by one, and payments
-    /// with their coins do nothing for the locator.
-    pub fn wants_locating(&self, place: Place) -> bool {
-        let is_past = |epoch| matches!(self.of(epoch), EpochState::Retired | EpochState::Expired);
+    /// Whether it holds the serials of an epoch that is retired or expired, and is no newer than `through`.
+    ///
+    /// Only such places are located. Few epochs issue at once, so payments with their coins do nothing for the locator.
+    pub fn is_past(&self, place: Place, through: EpochNumber) -> bool {
+        let is_past = |epoch| epoch <= through && matches!(self.of(epoch), EpochState::Retired | EpochState::Expired);
         place.epoch_table().is_some_and(|epoch_table| epoch_table.table == Table::Serials && is_past(epoch_table.epoch))
     }
 }

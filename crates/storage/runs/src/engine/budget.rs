@@ -6,7 +6,7 @@ use super::stacks::Stacks;
 use crate::format::{Filter, RunId};
 use crate::rows::Place;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use tallow_protocol::{EpochNumber, EpochState, EpochTable, Table};
 
 /// One that is filling, and two on their way to disk.
@@ -24,12 +24,25 @@ pub(super) enum Need {
     Serials,
     /// Only swaps that name a sale look here.
     Sales,
+    /// The largest run of tombstones, while it is smaller than the closed outputs. Each unspent serial reads it without a filter.
+    Tombstones,
     /// It stands in for the filters of retired and expired serials, and saves only time if those are in memory.
     Locator,
     /// It costs one read without a filter: closed outputs.
     Closed,
     /// So does the largest run of tombstones, which in time outgrows any memory.
     Spare,
+}
+
+/// Which filters fit in memory.
+#[derive(Debug, Default)]
+pub(super) struct Fit {
+    /// Neediest first.
+    pub to_load: Vec<(Need, RunId)>,
+    pub to_drop: Vec<RunId>,
+    /// All the runs that go without, including those of `to_drop`.
+    pub left_out: BTreeSet<RunId>,
+    pub spare_bytes: u64,
 }
 
 impl Planner {
@@ -52,6 +65,13 @@ impl Planner {
         let densest = |parts: &Stacks| parts.iter().map(|part| part.run.density()).fold(0.0, f64::max);
         let coins = self.layout.places().filter(|(place, _)| place.epoch_table().is_some() && !place.is_sales());
         let coins_max = coins.map(|(_, parts)| densest(parts)).fold(0.0, f64::max);
+        let rows_in = |is_counted: &dyn Fn(Place) -> bool| -> f64 {
+            let parts =
+                self.layout.places().filter(|(place, _)| is_counted(*place)).flat_map(|(_, parts)| parts.iter());
+            parts.map(|part| part.run.density() * f64::from(part.slots.count())).sum()
+        };
+        let is_closed = |place: Place| place.epoch_table().is_some() && !self.layout.stages().is_open(place);
+        let has_few_tombstones = rows_in(&|place| place == Place::Tombstones) < rows_in(&is_closed);
         let mut needs = BTreeMap::<(Need, Reverse<EpochNumber>, u64, RunId), &Part>::new();
         for (place, parts) in self.layout.places() {
             let epoch_table =
@@ -62,6 +82,7 @@ impl Planner {
                 let is_small = part.run.density() * 8.0 < density_max;
                 let need = match epoch_table {
                     None if place == Place::Tombstones && is_small => Need::Serials,
+                    None if place == Place::Tombstones && has_few_tombstones => Need::Tombstones,
                     None if place == Place::Tombstones => Need::Spare,
                     None if relies_on_locator && is_small => Need::Small,
                     None => Need::Locator,
@@ -83,8 +104,7 @@ impl Planner {
         needs.into_iter().map(|((need, ..), part)| (need, part)).collect()
     }
 
-    /// The runs whose filters should be loaded, neediest first, and those whose filters no longer fit.
-    pub(super) fn fit_filters(&self) -> (Vec<(Need, RunId)>, Vec<RunId>) {
+    pub(super) fn fit_filters(&self) -> Fit {
         let (budget, mut needs) = (self.filter_budget(), self.needs(false));
         let of_serials = needs.iter().filter(|(need, _)| *need <= Need::Serials);
         // The margin keeps a filter at the edge of the budget from being dropped and loaded over and over.
@@ -92,16 +112,17 @@ impl Planner {
         if of_serials.map(|(_, part)| part.run.summary.filter_bytes()).sum::<u64>() + margin > budget {
             needs = self.needs(true);
         }
-        let (mut spare, mut wanted, mut unwanted) = (budget, Vec::new(), Vec::new());
+        let mut fit = Fit { spare_bytes: budget, ..Fit::default() };
         for (need, Part { run, filter, .. }) in needs {
             let (id, bytes, is_loaded) = (run.id(), run.summary.filter_bytes(), filter.is_some());
-            if bytes + if is_loaded { 0 } else { margin } <= spare {
-                spare -= bytes;
-                wanted.extend((!is_loaded && !self.damaged.contains(&id)).then_some((need, id)));
-            } else if is_loaded {
-                unwanted.push(id);
+            if bytes + if is_loaded { 0 } else { margin } <= fit.spare_bytes {
+                fit.spare_bytes -= bytes;
+                fit.to_load.extend((!is_loaded && !self.damaged.contains(&id)).then_some((need, id)));
+            } else {
+                fit.left_out.insert(id);
+                fit.to_drop.extend(is_loaded.then_some(id));
             }
         }
-        (wanted, unwanted)
+        fit
     }
 }

@@ -91,7 +91,7 @@ impl Engine {
 
     /// Without them every swap would read each run, so the engine does not answer before it has those of the small ones.
     fn load_issuing_filters(&mut self) {
-        let issuing = self.planner().fit_filters().0.into_iter().take_while(|(need, _)| *need == Need::Issuing);
+        let issuing = self.planner().fit_filters().to_load.into_iter().take_while(|(need, _)| *need == Need::Issuing);
         let mut fits = within(self.config.open_bytes - self.config.open_bytes / INDEXES_DIVISOR);
         let runs = issuing.filter_map(|(_, id)| self.epoch_tables.extent_of(id));
         let runs: Vec<_> =

@@ -8,7 +8,7 @@ use crate::format::{RunId, Settled};
 use crate::rows::Place;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use tallow_protocol::Position;
+use tallow_protocol::{EpochNumber, Position};
 
 /// With two, small merges go on while a large one runs.
 pub(super) const MERGES_MAX: usize = 2;
@@ -51,13 +51,16 @@ pub(super) struct Plan {
     /// The runs whose filters are to be loaded, neediest last, and those whose filters are to go.
     pub to_load: Vec<RunId>,
     pub to_drop: Vec<RunId>,
+    /// The newest epoch that the locator should cover.
+    pub locate_through: EpochNumber,
 }
 
 impl Planner {
     pub fn plan(mut self) -> Plan {
         // The owner then finds them ready when it takes a snapshot.
         self.layout.places().for_each(|(_, stacks)| _ = stacks.extents());
-        let (wanted, to_drop) = self.fit_filters();
+        let fit = self.fit_filters();
+        let locate_through = self.locate_through(&fit);
         let open = self.layout.places().filter(|(place, _)| self.flushed.stages.is_open(*place));
         let groups = open.flat_map(|(_, parts)| self.between_fences(parts.iter().filter(|it| self.is_mergeable(it))));
         let depth = groups.map(|(parts, _)| plan::depth(parts.into_iter())).max().unwrap_or(0);
@@ -65,7 +68,7 @@ impl Planner {
         let (is_behind, mut merges) = (depth > self.config.depth + 1, Vec::new());
         for (is_urgent, count_max) in [(true, if is_behind { URGENT_MERGES_MAX } else { 0 }), (false, MERGES_MAX)] {
             while self.merges.iter().filter(|class| class.is_urgent == is_urgent).count() < count_max
-                && let Some(merge) = self.best_merge(is_urgent)
+                && let Some(merge) = self.best_merge(is_urgent, locate_through)
             {
                 let is_open =
                     self.flushed.stages.is_open(merge.place) && merge.inputs[0].0.summary.place == merge.place;
@@ -75,14 +78,15 @@ impl Planner {
                 merges.push((merge, class));
             }
         }
-        Plan { depth, merges, to_load: wanted.into_iter().rev().map(|(_, id)| id).collect(), to_drop }
+        let to_load = fit.to_load.into_iter().rev().map(|(_, id)| id).collect();
+        Plan { depth, merges, to_load, to_drop: fit.to_drop, locate_through }
     }
 
     fn is_mergeable(&self, part: &Part) -> bool {
         part.since <= self.flushed_number && !self.damaged.contains(&part.run.id())
     }
 
-    fn best_merge(&self, is_urgent: bool) -> Option<Merge> {
+    fn best_merge(&self, is_urgent: bool, locate_through: EpochNumber) -> Option<Merge> {
         let stages = &self.flushed.stages;
         let is_free = |part: &&Part| self.is_mergeable(part) && !self.merging.contains(&part.run.id());
         let mut families = BTreeMap::<Place, Vec<&Part>>::new();
@@ -96,7 +100,7 @@ impl Planner {
         // Old blocks and bad filters cost no record, so they are rewritten only while no other merge runs.
         let is_idle = !is_urgent && self.merges.is_empty();
         let is_outworn = |id| is_idle && (id < self.first_packed || self.worn.contains(&id));
-        let for_locator = if only_open { None } else { self.locator_merge(&families) };
+        let for_locator = if only_open { None } else { self.locator_merge(&families, locate_through) };
         let due = families.into_iter().filter(|(place, _)| !only_open || stages.is_open(*place));
         let due = due.flat_map(|(place, parts)| self.between_fences(parts).map(move |group| (place, group)));
         let due = due.filter_map(|(place, (parts, config))| {

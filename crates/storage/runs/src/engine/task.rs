@@ -16,7 +16,7 @@ use crate::slots::Stretch;
 use crate::{Config, Damage};
 use std::io;
 use std::sync::Arc;
-use tallow_protocol::{Job, Pool, RecordSum, Slots};
+use tallow_protocol::{EpochNumber, Job, Pool, RecordSum, Slots};
 
 /// Something for the owner to run on another thread, and then pass to [`Engine::finish`](crate::Engine::finish).
 #[derive(Debug)]
@@ -34,6 +34,7 @@ pub(super) enum Work {
         settled: Settled,
         segments: Vec<Arc<Segment>>,
         sum: RecordSum,
+        locate_through: EpochNumber,
     },
     Merge {
         merge: Merge,
@@ -108,8 +109,8 @@ impl Job for Task {
         let Self { folder, config, work } = self;
         let scribe = Scribe { folder: &folder, config: &config, checks_blocks: matches!(work, Work::Flush { .. }) };
         Done(match work {
-            Work::Flush { checkpoint, settled, segments, sum } => {
-                scribe.flush(&settled, &segments, sum).map(|runs| Outcome::Flushed { checkpoint, runs })
+            Work::Flush { checkpoint, settled, segments, sum, locate_through } => {
+                scribe.flush(&settled, &segments, sum, locate_through).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
             Work::Merge { merge, stages, filter_bits, .. } => {
                 scribe.merge(&merge, filter_bits, &stages).map(|run| Outcome::Merged(merge, run))
@@ -158,7 +159,13 @@ struct Scribe<'a> {
 }
 
 impl Scribe<'_> {
-    fn flush(&self, settled: &Settled, segments: &[Arc<Segment>], sum: RecordSum) -> io::Result<Vec<(NewRun, bool)>> {
+    fn flush(
+        &self,
+        settled: &Settled,
+        segments: &[Arc<Segment>],
+        sum: RecordSum,
+        locate_through: EpochNumber,
+    ) -> io::Result<Vec<(NewRun, bool)>> {
         let Settled { stages, held, .. } = settled;
         let mut runs = Vec::new();
         let mut write = |place, sources: &[Rows]| {
@@ -167,7 +174,7 @@ impl Scribe<'_> {
                 let sources = sources.iter().map(|rows| Source::of_rows(rows, slots.prefixes()));
                 let filter = stages.filter_bits(place).map(|bits| Filter::bytes_for(count, bits));
                 let run = self.write(place, slots, filter, sources, stages)?.expect("rows in memory are never damaged");
-                runs.extend(run.map(|run| (run, stages.wants_locating(place))));
+                runs.extend(run.map(|run| (run, stages.is_past(place, locate_through))));
             }
             io::Result::Ok(())
         };
@@ -179,7 +186,7 @@ impl Scribe<'_> {
         if epoch_tables.iter().map(Rows::sum).sum::<RecordSum>() != sum {
             return Err(changed_in_memory());
         }
-        epoch_tables.retain(|rows| stages.wants_locating(rows.place));
+        epoch_tables.retain(|rows| stages.is_past(rows.place, locate_through));
         epoch_tables.iter_mut().for_each(Rows::locate);
         write(Place::Locator, &epoch_tables)?;
         Ok(runs)

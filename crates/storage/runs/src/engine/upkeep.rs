@@ -13,7 +13,7 @@ use crate::slots::Stretch;
 use crate::{Damage, Error};
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tallow_protocol::{Positions, SlotSet, Slots};
+use tallow_protocol::{EpochNumber, Positions, SlotSet, Slots};
 
 const FILTER_LOADS_MAX: usize = 4;
 /// How many small parts one step of the scrub takes. Each costs a few reads, however little it holds.
@@ -43,6 +43,7 @@ pub(super) struct Upkeep {
     loading: Vec<RunId>,
     /// From the last plan, neediest last.
     to_load: Vec<RunId>,
+    locate_through: EpochNumber,
     planned: Vec<Work>,
     /// The run being scrubbed, and its last prefix that is done with.
     scrubbed: Option<(RunId, u64)>,
@@ -164,7 +165,8 @@ impl Engine {
         self.upkeep.is_flushing = true;
         let segments = self.pending.iter().flat_map(|pending| pending.memtable.segments()).collect();
         let sum = self.pending.iter().map(|pending| pending.memtable.sum()).sum();
-        Some(Work::Flush { checkpoint: *number, settled: settled.clone(), segments, sum })
+        let locate_through = self.upkeep.locate_through;
+        Some(Work::Flush { checkpoint: *number, settled: settled.clone(), segments, sum, locate_through })
     }
 
     fn finish_flush(&mut self, checkpoint: u64, runs: Vec<(NewRun, bool)>) {
@@ -284,7 +286,8 @@ impl Engine {
         }
     }
 
-    fn follow(&mut self, Plan { depth, merges, to_load, to_drop }: Plan) {
+    fn follow(&mut self, Plan { depth, merges, to_load, to_drop, locate_through }: Plan) {
+        self.upkeep.locate_through = locate_through;
         (self.upkeep.is_planning, self.upkeep.depth, self.upkeep.to_load) = (false, depth, to_load);
         self.counters.plans += 1;
         self.upkeep.litter.filters.extend(to_drop.into_iter().filter_map(|id| self.epoch_tables.set_filter(id, None)));
