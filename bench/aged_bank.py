@@ -19,7 +19,6 @@ import subprocess
 import tempfile
 import threading
 import time
-import urllib.request
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -95,14 +94,15 @@ class AgedBank(Bank):
         subprocess.run(["cc", "-shared", "-fPIC", "-o", clock / "clock.so", WRONG_CLOCK], check=True)
         (clock / "dev").write_text(str(-LIVE_EPOCHS * EPOCH_SECONDS))
         env = os.environ | {"LD_PRELOAD": str(clock / "clock.so"), "WRONG_CLOCK": str(clock)}
+        if args.logs:
+            logs = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=args.logs)))
+            (folder / "data").mkdir()
+            for name in (name for name in NODES if "sequencer" in name):
+                (logs / name).mkdir(mode=0o700)
+                (folder / "data" / name).symlink_to(logs / name)
         super().__init__(argparse.Namespace(**vars(args) | {"port": port}), folder, stack, EPOCHS, env)
         self.start(*NODES)
         self.run("status", "--wait=2min")
-
-    def is_ready(self, node: str) -> bool:
-        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{self.ports[node] + 1}/ready"):
-            return True
-        return False
 
     def fill(self) -> None:
         self.stop(*STORES)
@@ -278,6 +278,7 @@ def main() -> None:
     parser.add_argument("--tombstones", type=int, default=0, help="in each zone, at the start")
     parser.add_argument("--template", type=Path, help="a folder that keeps the made-up records for the next run")
     parser.add_argument("--memory-bytes", type=int, help="each store's budget, in place of the example bank's share")
+    parser.add_argument("--logs", type=Path, help="a folder for the sequencers' files, as if they had their own disks")
     parser.add_argument("--cached", action="store_true", help="leave the files in the page cache")
     parser.add_argument("--rates", type=int, nargs="+", default=[4000] * 3, help="payments a second, of the peak's mix")
     parser.add_argument("--seconds", type=int, default=20, help="for each of them")
@@ -291,7 +292,7 @@ def main() -> None:
     args.memory = f"{args.memory_bytes} B"
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         args.template = args.template or Path(name, "template")
-        if not (args.template / "manifest").exists():
+        if set(args.steps) != {"empty"}:
             with timed("Making up the records"):
                 prefill(args)
         if not args.cached:

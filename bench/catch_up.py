@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Stops a store for longer than the log is kept, or erases it, and times its return under load.
+"""Stops a store or its whole zone for longer than the log is kept, or erases the store, and times the return under load.
 
-The other zones' stores are behind a relay with the given rate and round trip. Most records are made up by the
+The other zones are behind a relay with the given rate and round trip. Most records are made up by the
 `full_store` example of `tallow-runs`, so the books are wrong; the audit at the end checks that the replicas agree.
 """
 
@@ -22,8 +22,11 @@ from pathlib import Path
 ROLES = ("gateway", "signer", "sequencer", "store")
 NODES = [f"{zone}-{role}" for zone in "abc" for role in ROLES]
 ABSENT, PEERS = "c-store", ["a-store", "b-store"]
-RECORD_BYTES = 37
-"""The mean of a serial and an output."""
+ZONE = [name for name in NODES if name[0] == ABSENT[0]]
+RECORD_BYTES = 39
+"""The mean of a serial and an output with its tag."""
+DAY_RECORDS = 8e9
+"""What the example bank of `docs/sizing.md` writes in a day."""
 
 
 class Link:
@@ -33,11 +36,12 @@ class Link:
         self.rate, self.delay = bytes_per_second, delay
         self.free_at, self.lock = [0.0, 0.0], threading.Lock()
 
-    def listen(self, port: int, target: int) -> None:
+    def listen(self, port: int, target: int, is_outward: bool) -> None:
+        """`is_outward` says which way the diallers' bytes cross the line."""
         server = socket.create_server(("127.0.0.1", port))
-        threading.Thread(target=self.accept, args=(server, target), daemon=True).start()
+        threading.Thread(target=self.accept, args=(server, target, is_outward), daemon=True).start()
 
-    def accept(self, server: socket.socket, target: int) -> None:
+    def accept(self, server: socket.socket, target: int, is_outward: bool) -> None:
         while True:
             near = server.accept()[0]
             try:
@@ -45,7 +49,7 @@ class Link:
             except OSError:
                 near.close()
                 continue
-            for way, (source, sink) in enumerate([(near, far), (far, near)]):
+            for way, (source, sink) in enumerate([(near, far), (far, near)][:: 1 if is_outward else -1]):
                 sink.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
                 wire: queue.SimpleQueue[tuple[float, bytes]] = queue.SimpleQueue()
                 threading.Thread(target=self.send, args=(source, way, wire), daemon=True).start()
@@ -86,7 +90,7 @@ class Bank:
         self.ports = {name: args.port + 3 * index for index, name in enumerate(NODES)}
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         self.made_up = 0
-        self.relayed: list[str] = []
+        self.is_relayed = False
         self.pinned = ["taskset", "-c", args.bank_cores] if args.bank_cores else []
         extras = {"sequencer": 'log_budget = "16 MiB"\n', "store": f'memory = "{args.memory}"\n'}
         plan = 'version = 1\n[bank]\nname = "Catch up"\ndev = true\n[public]\nproxy = true\n' + tables
@@ -101,10 +105,11 @@ class Bank:
             command = [args.tallow, "format", f"--used-permits={folder}", folder / "machines" / zone]
             subprocess.run(command, check=True, capture_output=True)
 
-    def relay_peers(self, link: Link) -> None:
-        self.relayed = PEERS
-        for peer in PEERS:
-            link.listen(self.ports[peer] + 2, self.ports[peer])
+    def relay_zone(self, link: Link) -> None:
+        """Puts the link between the absent store's zone and the others."""
+        self.is_relayed = True
+        for name in NODES:
+            link.listen(self.ports[name] + 2, self.ports[name], is_outward=name not in ZONE)
 
     def run(self, *words: str, check: bool = True) -> str:
         command = [self.args.tallow, *words, f"--dir={self.folder}"]
@@ -116,7 +121,8 @@ class Bank:
     def start(self, *names: str) -> None:
         for name in names:
             node = [*self.pinned, self.args.tallow, "node", f"{self.folder}/machines/{name[0]}/{name}", "--threads=3"]
-            node += [f"--route={peer}=127.0.0.1:{self.ports[peer] + 2}" for peer in self.relayed if name == ABSENT]
+            across = [peer for peer in NODES if self.is_relayed and (peer in ZONE) != (name in ZONE)]
+            node += [f"--route={peer}=127.0.0.1:{self.ports[peer] + 2}" for peer in across]
             node += [f"--memory-dir={self.folder}/memory/{name}"] if "sequencer" in name else []
             log = self.stack.enter_context((self.folder / f"{name}.log").open("a"))
             self.processes[name] = self.stack.enter_context(subprocess.Popen(node, stderr=log))
@@ -134,6 +140,11 @@ class Bank:
         with contextlib.suppress(OSError), urllib.request.urlopen(url) as response:
             return sum(map(float, re.findall(rf"^tallow_{name}\S* (\S+)$", response.read().decode(), re.MULTILINE)))
         return 0
+
+    def is_ready(self, node: str) -> bool:
+        with contextlib.suppress(OSError), urllib.request.urlopen(f"http://127.0.0.1:{self.ports[node] + 1}/ready"):
+            return True
+        return False
 
     def make_up(self, records: int, stores: list[str], fence: float = 0) -> None:
         """Adds the same records to each of these stores, and merges none across the fence."""
@@ -160,14 +171,16 @@ class Bank:
 
 
 def measure(args: argparse.Namespace, bank: Bank) -> None:
-    bank.relay_peers(Link(args.megabits * 1e6 / 8, args.round_trip / 2000))
+    bank.relay_zone(Link(args.megabits * 1e6 / 8, args.round_trip / 2000))
     bank.start(*NODES)
     bank.run("status", "--wait=2min")
     bank.make_up(args.old, [*PEERS, ABSENT])
     bank.run("status", "--wait=2min")
     time.sleep(2)
     fence = bank.metric(ABSENT, "store_durable_position")
-    bank.processes[ABSENT].kill()
+    absent = ZONE if args.zone else [ABSENT]
+    for name in absent:
+        bank.processes[name].kill()
     # The log is trimmed by whole files of 32 MiB.
     while bank.metric(PEERS[0], "store_records_applied") < 3e6:
         bank.load(330_000 / args.rate).wait()
@@ -181,7 +194,7 @@ def measure(args: argparse.Namespace, bank: Bank) -> None:
     while not bank.metric(PEERS[0], "store_records_applied") > 20 * args.rate and load.poll() is None:
         time.sleep(0.1)
     started = time.monotonic()
-    bank.start(ABSENT)
+    bank.start(*absent)
     while not bank.metric(ABSENT, "store_rebuilds"):
         time.sleep(0.02)
     skipped = time.monotonic()
@@ -189,6 +202,9 @@ def measure(args: argparse.Namespace, bank: Bank) -> None:
     while bank.metric(ABSENT, "store_copied_slots") < 1 << 16:
         time.sleep(0.05)
     seconds, moved = time.monotonic() - skipped, bank.metric(ABSENT, "store_copy_received_bytes")
+    while not all(map(bank.is_ready, absent)):
+        time.sleep(0.05)
+    in_all = time.monotonic() - started
     note = "" if load.poll() is None else ", which ended before the copy"
     if load.wait():
         print((bank.folder / "load.log").read_text())
@@ -198,6 +214,8 @@ def measure(args: argparse.Namespace, bank: Bank) -> None:
     print(f"It moved {moved / 1e6:.0f} MB in {seconds:.1f} s, beside {args.rate} payments a second{note}:")
     print(f"{moved / missed / RECORD_BYTES:.3f} times what it lacked, at {moved / seconds / 1e6:.0f} MB/s,", end=" ")
     print(f"{moved * 8 / seconds / args.megabits / 1e6:.0%} of the link")
+    day_minutes = (in_all + seconds * (DAY_RECORDS / missed - 1)) / 60
+    print(f"Every node was ready after {in_all:.1f} s. At that pace, a day of the example takes {day_minutes:.0f} min.")
 
 
 def main() -> None:
@@ -206,6 +224,7 @@ def main() -> None:
     parser.add_argument("--full-store", default="target/release/examples/full_store", help="the example")
     parser.add_argument("--old", type=int, default=20_000_000, help="records from before the absence")
     parser.add_argument("--missed", type=int, default=50_000_000, help="made-up records during it")
+    parser.add_argument("--zone", action="store_true", help="every node of the store's zone is away")
     parser.add_argument("--erase", action="store_true", help="the store returns on an empty disk")
     parser.add_argument("--megabits", type=float, default=1000, help="what the link carries in a second")
     parser.add_argument("--round-trip", type=float, default=2, help="in milliseconds")

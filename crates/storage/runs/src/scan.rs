@@ -10,6 +10,8 @@ use tallow_protocol::Key;
 /// The rows of a run or a sorted memtable whose prefixes are in some range.
 pub(crate) struct Source<'a> {
     rows: Cow<'a, Rows>,
+    /// The size of each of those rows, and how many there are.
+    width: usize,
     count: usize,
     at: usize,
     more: Option<Blocks<'a>>,
@@ -18,12 +20,13 @@ pub(crate) struct Source<'a> {
 
 impl<'a> Source<'a> {
     pub fn of_rows(rows: &'a Rows, prefixes: (u64, u64)) -> Self {
-        Self { rows: Cow::Borrowed(rows), count: rows.len(), at: rows.count_below(prefixes.0), more: None, prefixes }
+        let (width, at) = (rows.place.row_bytes(), rows.count_below(prefixes.0));
+        Self { rows: Cow::Borrowed(rows), width, count: rows.len(), at, more: None, prefixes }
     }
 
     pub fn of_run(run: &'a Run, prefixes: (u64, u64)) -> Self {
         let rows = Cow::Owned(Rows::new(run.summary.place));
-        Self { rows, count: 0, at: 0, more: Some(run.blocks(prefixes)), prefixes }
+        Self { rows, width: 0, count: 0, at: 0, more: Some(run.blocks(prefixes)), prefixes }
     }
 
     /// The prefix of the current row, unless the source has ended. Its rows are on their way to `place`.
@@ -32,7 +35,7 @@ impl<'a> Source<'a> {
         if self.at == self.count && !self.read_on(place)? {
             return Ok(None);
         }
-        let prefix = prefix(&self.rows.bytes[self.at * self.rows.place.row_bytes()..]);
+        let prefix = self.prefix_at(self.at);
         Ok((prefix <= self.prefixes.1).then_some(prefix))
     }
 
@@ -47,6 +50,7 @@ impl<'a> Source<'a> {
             if place == Place::Locator {
                 self.rows.to_mut().locate();
             }
+            self.width = self.rows.place.row_bytes();
             (self.count, self.at) = (self.rows.len(), self.rows.count_below(self.prefixes.0));
         }
         Ok(true)
@@ -54,7 +58,19 @@ impl<'a> Source<'a> {
 
     #[inline(always)]
     fn key(&self, place: Place) -> &[u8] {
-        &self.rows.bytes[self.at * self.rows.place.row_bytes()..][..place.key_bytes()]
+        &self.rows.bytes[self.at * self.width..][..place.key_bytes()]
+    }
+
+    #[inline(always)]
+    fn prefix_at(&self, index: usize) -> u64 {
+        prefix(&self.rows.bytes[index * self.width..])
+    }
+
+    /// The current row, as `place` keeps it.
+    #[inline(always)]
+    fn row(&self, place: Place) -> Row<'_> {
+        let witness = place.epoch_table().and_then(|_| self.rows.witnesses.get(self.at));
+        Row { bytes: &self.rows.bytes[self.at * self.width..][..place.row_bytes()], witness }
     }
 }
 
@@ -67,15 +83,17 @@ pub(crate) struct Scan<'a> {
     sources: Vec<Source<'a>>,
     /// The prefix of each source's current row.
     heads: Vec<u64>,
-    /// The source, prefix and key of the row last returned. That source has yet to move on.
-    last: Option<(usize, u64, [u8; Key::BYTES])>,
+    /// The source of the row last returned, which has yet to move on.
+    last: Option<usize>,
+    /// No other source has a prefix below this one.
+    bound: u64,
 }
 
 impl<'a> Scan<'a> {
     pub fn new(place: Place, sources: impl IntoIterator<Item = Source<'a>>) -> Result<Self, Damage> {
         let mut ahead = Vec::from_iter(sources);
         ahead.sort_by_key(|source| Reverse(source.prefixes.0));
-        let mut scan = Self { place, ahead, sources: Vec::new(), heads: Vec::new(), last: None };
+        let mut scan = Self { place, ahead, sources: Vec::new(), heads: Vec::new(), last: None, bound: 0 };
         scan.reach_least()?;
         Ok(scan)
     }
@@ -86,32 +104,49 @@ impl<'a> Scan<'a> {
 
     #[inline(always)]
     pub fn next(&mut self) -> Result<Option<Row<'_>>, Damage> {
-        let key_bytes = self.place.key_bytes();
-        let least = loop {
-            if let Some((source, ..)) = self.last {
-                self.advance(source)?;
-            }
-            let Some(least) = self.reach_least()? else {
-                self.last = None;
-                return Ok(None);
-            };
-            let mut key = [0; Key::BYTES];
-            self.place.specialize(
-                #[inline(always)]
-                |place| key[..place.key_bytes()].copy_from_slice(self.sources[least].key(place)),
-            );
-            let before = self.last.replace((least, self.heads[least], key));
-            if before.is_none_or(|(_, prefix, before)| prefix != self.heads[least] || before != key) {
-                break least;
-            }
-        };
-        let source = &self.sources[least];
-        let row = source.rows.get(source.at);
-        Ok(Some(if self.place == Place::Tombstones {
-            Row { bytes: &row.bytes[..key_bytes], witness: None }
+        self.place.specialize(
+            #[inline(always)]
+            |place| self.next_in(place),
+        )
+    }
+
+    /// The same, for a caller that is [specialized](Place::specialize) to the scan's place.
+    #[inline(always)]
+    pub fn next_in(&mut self, place: Place) -> Result<Option<Row<'_>>, Damage> {
+        // In a merge into a much larger run, nearly every row follows the last in the same source.
+        if let Some(last) = self.last
+            && let (source, head) = (&mut self.sources[last], &mut self.heads[last])
+            && source.at + 1 < source.count
+            && let prefix = source.prefix_at(source.at + 1)
+            && (prefix < self.bound) & (prefix != *head)
+        {
+            (source.at, *head) = (source.at + 1, prefix);
         } else {
-            row
-        }))
+            self.change_source(place)?;
+        }
+        Ok(self.last.map(|last| self.sources[last].row(place)))
+    }
+
+    /// Moves on to the least key above the last, in whichever source has it.
+    #[inline(always)]
+    fn change_source(&mut self, place: Place) -> Result<(), Damage> {
+        let mut key = [0; Key::BYTES];
+        let before = self.last.map(|last| {
+            key[..place.key_bytes()].copy_from_slice(self.sources[last].key(place));
+            self.heads[last]
+        });
+        loop {
+            if let Some(last) = self.last.take() {
+                self.advance(last)?;
+            }
+            self.last = self.reach_least()?;
+            let is_repeat = |least: usize| {
+                before == Some(self.heads[least]) && *self.sources[least].key(place) == key[..place.key_bytes()]
+            };
+            if !self.last.is_some_and(is_repeat) {
+                return Ok(());
+            }
+        }
     }
 
     #[inline(always)]
@@ -127,13 +162,19 @@ impl<'a> Scan<'a> {
         Ok(())
     }
 
-    /// The source with the next row, once every source that could hold an earlier one has been opened.
+    /// The source with the next row, once every source that could hold an earlier one has been opened. It sets the bound.
     #[inline(always)]
     fn reach_least(&mut self) -> Result<Option<usize>, Damage> {
         loop {
             let least = self.least();
-            let is_reached = |source: &mut Source| least.is_none_or(|least| source.prefixes.0 <= self.heads[least]);
-            let Some(mut source) = self.ahead.pop_if(is_reached) else { return Ok(least) };
+            let is_reached =
+                |source: &mut Source| least.is_none_or(|(least, _)| source.prefixes.0 <= self.heads[least]);
+            let Some(mut source) = self.ahead.pop_if(is_reached) else {
+                let Some((least, second)) = least else { return Ok(None) };
+                let unopened = self.ahead.last().map_or(u64::MAX, |source| source.prefixes.0);
+                self.bound = second.min(unopened).min(self.sources[least].prefixes.1);
+                return Ok(Some(least));
+            };
             if let Some(head) = source.head(self.place)? {
                 self.heads.push(head);
                 self.sources.push(source);
@@ -141,19 +182,19 @@ impl<'a> Scan<'a> {
         }
     }
 
+    /// The source with the least key, and the lowest prefix of any other.
+    ///
     /// With few sources and random keys, a pass without branches beats a heap.
     #[inline(always)]
-    fn least(&self) -> Option<usize> {
-        let (mut least, mut lowest, mut tied) = (0, *self.heads.first()?, false);
+    fn least(&self) -> Option<(usize, u64)> {
+        let (mut least, mut lowest, mut second) = (0, *self.heads.first()?, u64::MAX);
         for (source, &head) in self.heads.iter().enumerate().skip(1) {
-            tied |= head == lowest;
             least = std::hint::select_unpredictable(head < lowest, source, least);
-            lowest = lowest.min(head);
+            (lowest, second) = (lowest.min(head), second.min(lowest.max(head)));
         }
-        if tied {
-            (0..self.sources.len()).min_by_key(|source| self.sources[*source].key(self.place))
-        } else {
-            Some(least)
+        if second == lowest {
+            least = (0..self.sources.len()).min_by_key(|source| self.sources[*source].key(self.place))?;
         }
+        Some((least, second))
     }
 }

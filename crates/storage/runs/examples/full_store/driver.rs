@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use tallow_cashu::Hex;
 use tallow_protocol::message::read::{Answer, Lookup, Read};
-use tallow_protocol::{EpochState, Job, Pool, Slots};
+use tallow_protocol::{EpochState, Job, Pool, Position, Records, Slots};
 use tallow_runs::{ColdAnswer, Done, Engine, Findings, Probe};
 
 const TURN_PAYMENTS: usize = 128;
@@ -69,7 +69,9 @@ impl Driver {
             let (lookups, entry) = (records.iter().map(payments::lookup).collect(), records.drain(..).collect());
             let turn = Instant::now();
             self.find_absent(lookups)?;
-            self.engine.insert_all(&entry, 0, |_| {});
+            // Each run is then of every age up to its store's position, so a replica that catches up is sent all of it.
+            self.engine.insert_all(&Records::default(), 1, |_| {});
+            self.engine.insert_all(&entry, Position::MAX, |_| {});
             if self.engine.wants_checkpoint() {
                 self.engine.checkpoint(self.note.clone());
             }

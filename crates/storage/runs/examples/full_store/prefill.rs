@@ -68,6 +68,9 @@ pub fn prefill(options: Options) -> Result<()> {
     if !is_filled {
         fill(&mut driver, &options)?;
     }
+    if options.tombstones > 0 && driver.engine.usage().tombstones == 0 {
+        add_tombstones(&mut driver, options.tombstones)?;
+    }
     driver.settle()?;
     for folder in folders {
         let replica = open(folder)?;
@@ -81,7 +84,7 @@ pub fn prefill(options: Options) -> Result<()> {
     gauges::print_usage(&driver.engine)
 }
 
-fn fill(driver: &mut Driver, &Options { payments, first, epochs, retired, tombstones, .. }: &Options) -> Result<()> {
+fn fill(driver: &mut Driver, &Options { payments, first, epochs, retired, .. }: &Options) -> Result<()> {
     let Some(count) = epochs else { return driver.pay(1, first..first + payments, None).map(drop) };
     for epochs in Vec::from_iter(1..=count).chunks(IMPORTS_AT_ONCE) {
         import(&mut driver.engine, epochs.iter().map(|epoch| (Slots::ALL, *epoch)), |import, epoch| {
@@ -91,15 +94,19 @@ fn fill(driver: &mut Driver, &Options { payments, first, epochs, retired, tombst
             Ok(())
         })?;
     }
+    (1..=retired).for_each(|epoch| driver.advance(epoch, EpochState::Retired));
+    Ok(())
+}
+
+fn add_tombstones(driver: &mut Driver, tombstones: u64) -> Result<()> {
     let runs = tombstones.div_ceil(RUN_TOMBSTONES).next_power_of_two();
     let width = (1 << 16) / runs;
     let slots = |run| Slots { first: (run * width) as u16, last: ((run + 1) * width - 1) as u16 };
-    for some in Vec::from_iter((0..runs).filter(|_| tombstones > 0).map(slots)).chunks(IMPORTS_AT_ONCE) {
+    for some in Vec::from_iter((0..runs).map(slots)).chunks(IMPORTS_AT_ONCE) {
         import(&mut driver.engine, some.iter().map(|slots| (*slots, *slots)), |import, slots| {
             Ok(import.pool_chunk(&Chunk::of_tombstones(slots, payments::tombstones(slots, tombstones / runs)))?)
         })?;
     }
-    (1..=retired).for_each(|epoch| driver.advance(epoch, EpochState::Retired));
     Ok(())
 }
 

@@ -64,6 +64,10 @@ impl File for UncachedFile {
         self.0.read_cached_at(buffer, offset)
     }
 
+    fn prefetch(&self, range: std::ops::Range<u64>) {
+        self.0.prefetch(range);
+    }
+
     fn write_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.0.write_at(bytes, offset)
     }

@@ -41,6 +41,8 @@ pub(super) enum Work {
         is_urgent: bool,
         stages: Arc<Stages>,
         filter_bits: Option<u64>,
+        /// Whether a run that stores no filter is to come with one in memory.
+        builds_filter: bool,
     },
     Plan(Box<Planner>),
     Save(Listing),
@@ -107,13 +109,20 @@ impl Job for Task {
 
     fn run(self) -> Done {
         let Self { folder, config, work } = self;
-        let scribe = Scribe { folder: &folder, config: &config, checks_blocks: matches!(work, Work::Flush { .. }) };
+        let checks_blocks = matches!(work, Work::Flush { .. });
+        let scribe = Scribe { folder: &folder, config: &config, checks_blocks };
         Done(match work {
             Work::Flush { checkpoint, settled, segments, sum, locate_through } => {
                 scribe.flush(&settled, &segments, sum, locate_through).map(|runs| Outcome::Flushed { checkpoint, runs })
             }
-            Work::Merge { merge, stages, filter_bits, .. } => {
-                scribe.merge(&merge, filter_bits, &stages).map(|run| Outcome::Merged(merge, run))
+            Work::Merge { merge, stages, filter_bits, builds_filter, .. } => {
+                scribe.merge(&merge, filter_bits, &stages).map(|mut result| {
+                    if let (true, Ok(Some(NewRun { run, filter: none @ None }))) = (builds_filter, &mut result) {
+                        // If this fails, the planner asks for the filter again, and that reports the damage.
+                        *none = run.load_filter(&[merge.slots]).ok();
+                    }
+                    Outcome::Merged(merge, result)
+                })
             }
             Work::Plan(planner) => Ok(Outcome::Planned(planner.plan())),
             Work::Save(listing @ Listing { checkpoint, .. }) => {
@@ -225,14 +234,19 @@ impl Scribe<'_> {
         if self.checks_blocks {
             writer.check_blocks();
         }
-        loop {
-            match scan.next() {
-                Ok(Some(row)) if place == Place::Locator && stages.is_archived(row.located_epoch()) => {}
-                Ok(Some(row)) => writer.push(row)?,
-                Ok(None) if writer.rows() == 0 => return self.folder.remove_run(writer.id()).map(|()| Ok(None)),
-                Ok(None) => return Ok(Ok(Some(writer.finish(slots)?))),
-                Err(damage) => return self.folder.remove_run(writer.id()).map(|()| Err(damage)),
-            }
+        let copied = place.specialize(
+            #[inline(always)]
+            |place| loop {
+                match scan.next_in(place) {
+                    Ok(Some(row)) if place == Place::Locator && stages.is_archived(row.located_epoch()) => {}
+                    Ok(Some(row)) => writer.push_in(place, row)?,
+                    ended => break io::Result::Ok(ended.map(drop)),
+                }
+            },
+        )?;
+        if copied.is_err() || writer.rows() == 0 {
+            return self.folder.remove_run(writer.id()).map(|()| copied.map(|()| None));
         }
+        Ok(Ok(Some(writer.finish(slots)?)))
     }
 }

@@ -307,13 +307,15 @@ impl Engine {
         stages.destiny(merge.place).filter(|place| *place == merge.place)?;
         let written = parts.iter().map(|part| part.written).reduce(Positions::join).expect("a merge has an input");
         let inputs: Vec<_> = parts.iter().map(|part| part.run.id()).collect();
-        // The largest run of tombstones would never get the memory for a filter.
+        // The largest run of tombstones stores no filter, since it outgrows any memory. Until then it has one in memory, which
+        // the new run must have from the start, or each unspent serial would read the disk while it was built again.
         let is_input = |part: &Part| inputs.contains(&part.run.id());
         let is_largest =
             merge.place == Place::Tombstones && self.epoch_tables.parts_over(merge.place, merge.slots).all(is_input);
         let filter_bits = stages.filter_bits(merge.place).filter(|_| !is_largest);
+        let builds_filter = is_largest && parts.iter().all(|it| it.filter.is_some() || it.epoch_table().is_some());
         self.upkeep.merges.push(Merging { class, inputs, written, emptied: SlotSet::default() });
-        self.upkeep.planned.push(Work::Merge { merge, is_urgent: class.is_urgent, stages, filter_bits });
+        self.upkeep.planned.push(Work::Merge { merge, is_urgent: class.is_urgent, stages, filter_bits, builds_filter });
         Some(())
     }
 

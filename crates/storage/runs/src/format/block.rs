@@ -50,29 +50,34 @@ impl BlockBuilder {
 
     /// Adds the row, unless it belongs in the next block. Rows with one prefix stay together, so that the index
     /// names a single block for any key.
+    ///
+    /// `place` is the builder's own, for a caller that is [specialized](Place::specialize) to it.
     #[inline(always)]
-    pub fn try_push(&mut self, row: Row) -> bool {
-        self.rows.place.specialize(
-            #[inline(always)]
-            |place| self.try_push_in(place, row),
-        )
-    }
-
-    #[inline(always)]
-    fn try_push_in(&mut self, place: Place, row: Row) -> bool {
-        let extent = self.extent.with(place, row);
-        let size = HEAD_BYTES + extent.bytes(place);
-        if size > self.room {
-            if self.extent.count > 0 && row.prefix() != self.extent.last_prefix {
-                let is_sparse = extent.witness_bytes > 0 && (self.room - self.bytes()) * PADDING_DIVISOR > self.room;
-                if !is_sparse || self.room >= STRETCH_PAGES * self.page_bytes {
-                    return false;
-                }
+    pub fn try_push(&mut self, place: Place, row: Row) -> bool {
+        let mut extent = self.extent.with(place, row);
+        if HEAD_BYTES + extent.bytes(place) > self.room {
+            extent = extent.tightened();
+            if !self.make_room(&extent) {
+                return false;
             }
-            self.room = size.next_multiple_of(self.page_bytes);
         }
         self.rows.push_in(place, row);
         self.extent = extent;
+        true
+    }
+
+    /// Begins as many pages as a larger extent needs, unless the block should end before it.
+    #[cold]
+    fn make_room(&mut self, extent: &Extent) -> bool {
+        let size = HEAD_BYTES + extent.bytes(self.rows.place);
+        if size > self.room && self.extent.count > 0 && extent.last_prefix != self.extent.last_prefix {
+            self.extent = self.extent.tightened();
+            let is_sparse = extent.witness_bytes > 0 && (self.room - self.bytes()) * PADDING_DIVISOR > self.room;
+            if !is_sparse || self.room >= STRETCH_PAGES * self.page_bytes {
+                return false;
+            }
+        }
+        self.room = self.room.max(size.next_multiple_of(self.page_bytes));
         true
     }
 
@@ -84,6 +89,7 @@ impl BlockBuilder {
     pub fn finish(&mut self, address: Address, out: &mut Vec<u8>) -> io::Result<Option<u64>> {
         let Some(first) = self.rows.iter().next().map(Row::prefix) else { return Ok(None) };
         let start = out.len();
+        self.extent = self.extent.tightened();
         out.resize(start + self.bytes().next_multiple_of(self.page_bytes), 0);
         let (checksum, body) = out[start..].split_at_mut(CHECKSUM_BYTES);
         let [low, middle, high, 0, ..] = self.extent.count.to_le_bytes() else { panic!("a block has under 2^24 rows") };

@@ -154,7 +154,14 @@ impl Filter {
     }
 
     pub fn insert_rows(&mut self, rows: &Rows) {
-        rows.iter().for_each(|row| self.insert(&Pattern::of_row(rows.place, row.bytes)));
+        let patterns = Vec::from_iter(rows.iter().map(|row| Pattern::of_row(rows.place, row.bytes)));
+        patterns.chunks(PATTERNS_MAX).for_each(|patterns| self.insert_all(patterns));
+    }
+
+    /// Inserts up to [`PATTERNS_MAX`] keys, whose cache misses overlap.
+    pub fn insert_all(&mut self, patterns: &[Pattern]) {
+        self.warm(patterns);
+        patterns.iter().for_each(|pattern| self.insert(pattern));
     }
 
     /// Loads the lines of these keys, in a loop so short that many of its loads are in flight at once.

@@ -80,23 +80,32 @@ impl RunWriter {
     /// Adds a row whose key is above all before it.
     #[inline(always)]
     pub fn push(&mut self, row: Row) -> io::Result<()> {
+        self.place.specialize(
+            #[inline(always)]
+            |place| self.push_in(place, row),
+        )
+    }
+
+    /// The same, for a caller that is [specialized](Place::specialize) to the run's place.
+    #[inline(always)]
+    pub fn push_in(&mut self, place: Place, row: Row) -> io::Result<()> {
         // A run that was out of order would call its own keys absent.
         let rank = rank(row.bytes);
         if rank < std::mem::replace(&mut self.rank, rank) {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the rows of a new run are out of order"));
         }
-        while !self.block.try_push(row) {
+        while !self.block.try_push(place, row) {
             self.end_block()?;
         }
         self.rows += 1;
         if let Some((sum, _)) = &mut self.check {
-            *sum += row.sum(self.place);
+            *sum += row.sum(place);
         }
-        if self.place == Place::Locator {
+        if place == Place::Locator {
             *self.census.entry(row.located_epoch()).or_default() += 1;
         }
         if self.filter.is_some() {
-            self.patterns.push(Pattern::of_row(self.place, row.bytes));
+            self.patterns.push(Pattern::of_row(place, row.bytes));
             if self.patterns.len() == PATTERNS_MAX {
                 self.fill_filter();
             }
@@ -106,8 +115,8 @@ impl RunWriter {
 
     fn fill_filter(&mut self) {
         if let Some(filter) = &mut self.filter {
-            filter.warm(&self.patterns);
-            self.patterns.drain(..).for_each(|pattern| filter.insert(&pattern));
+            filter.insert_all(&self.patterns);
+            self.patterns.clear();
         }
     }
 

@@ -19,7 +19,15 @@ fn serial(epoch: u32, n: u64) -> Record {
 
 /// All the epochs but the last are retired, and have had more of their coins spent since.
 fn bank(epochs: u32) -> Rig {
-    let mut rig = Rig::new(1, Config { memtable_bytes: 200_000, open_threads: 1, ..Config::default() });
+    bank_with(epochs, Config { unlocated_depth: 0, ..config() })
+}
+
+fn config() -> Config {
+    Config { memtable_bytes: 200_000, open_threads: 1, ..Config::default() }
+}
+
+fn bank_with(epochs: u32, config: Config) -> Rig {
+    let mut rig = Rig::new(1, config);
     for epoch in 1..=epochs {
         rig.advance(epoch - 1, EpochState::Retired);
         (LATE_ROUNDS..SERIALS).for_each(|n| rig.insert(serial(epoch, n)));
@@ -59,6 +67,20 @@ fn status_costs_no_more_with_more_epochs() {
             "{runs} runs and {reads} reads, with {epochs} epochs and no filters"
         );
     }
+}
+
+#[test]
+fn a_store_builds_a_locator_only_once_its_filters_are_too_many_or_do_not_fit() {
+    let mut rig = bank_with(8, config());
+    assert_eq!(rig.engine.usage().locator_disk, 0);
+    assert!(cost(&mut rig, 8)[1] < 0.55, "a spent coin costs one read, and an unspent one none");
+    rig.config.memory_bytes = 0;
+    rig.reopen().unwrap();
+    rig.settle();
+    assert!(rig.engine.usage().locator_disk > 0 && cost(&mut rig, 8)[1] <= COST_MAX);
+
+    let [runs, reads] = cost(&mut bank_with(256, config()), 256);
+    assert!(runs <= 32.0 + 4.0 + COST_MAX && reads < 1.1, "{runs} runs and {reads} reads");
 }
 
 #[test]

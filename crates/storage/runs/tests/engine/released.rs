@@ -31,7 +31,7 @@ fn format_1(seed: u64) -> (SimDisk, Vec<String>) {
 
 #[test]
 fn format_1_opens() {
-    let mut rig = Rig::on(format_1(1).0, 1, Config::default(), contents());
+    let mut rig = Rig::on(format_1(1).0, 1, Config { unlocated_depth: 0, ..Config::default() }, contents());
     // The second time it has a locator, and a manifest of the present version.
     for has_locator in [false, true] {
         assert_eq!(rig.engine.usage().locator_disk > 0, has_locator);
