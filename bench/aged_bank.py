@@ -143,7 +143,8 @@ class AgedBank(Bank):
         each = defaultdict(float, {name: count / report["cleared"] for name, count in used.items()})
         waits, threads = report["tally"]["latency"]["payment"], [each[name] for name in THREADS]
         print(
-            f"{what} {rate}: {report['cleared_per_second']:.0f}/s, p50 {waits['p50_ms']:.1f} p99 {waits['p99_ms']:.1f};",
+            f"{what} {rate}: {report['cleared_per_second']:.0f}/s,",
+            f"p50 {waits['p50_ms']:.1f} p99 {waits['p99_ms']:.1f};",
             f"µs {each['others']:.0f} + stores {sum(threads):.0f} ({' '.join(f'{it:.0f}' for it in threads)});",
             f"a key {each['runs_considered'] / each['runs_lookups']:.1f} runs",
             f"{each['runs_block_reads'] / each['runs_lookups']:.2f} reads; wrote {each['runs_written_bytes']:.0f} B",

@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Stops a store or its whole zone for longer than the log is kept, or erases the store, and times the return under load.
+"""Stops a store or its whole zone for longer than the log is kept, or erases the store, and times its return.
+
+Payments go on meanwhile.
 
 The other zones are behind a relay with the given rate and round trip. Most records are made up by the
 `full_store` example of `tallow-runs`, so the books are wrong; the audit at the end checks that the replicas agree.

@@ -11,6 +11,7 @@ use twox_hash::XxHash3_128;
 
 const DAY: u64 = 24 * 3600;
 const WEEK: u64 = 7 * DAY;
+const TAG_BYTES: usize = 4;
 const SAMPLES: u64 = 20_000;
 
 #[derive(clap::Args, Clone, Copy, Debug)]
@@ -89,7 +90,7 @@ impl Store {
             kind,
             denomination,
             spend: (kind == Kind::Coin).then_some(SpendId(Hex(spend))),
-            witness: None,
+            witness: (kind == Kind::Output).then(|| spend[Key::BYTES..][..TAG_BYTES].into()),
         }
     }
 
