@@ -123,19 +123,37 @@ fn invert_all<F: Field>(values: &mut [F], before: &mut [F]) -> Option<()> {
 }
 
 /// `sums[i] += others[i]` for six products each, and one inversion in all.
+///
+/// This is [`invert_all`] woven into the additions, so that a long list passes through the cache only twice.
 pub fn add_affine<F: Field>(sums: &mut [Affine<F>], others: &[Affine<F>], scratch: &mut Buffer<F>) -> Option<()> {
-    let cpu = scratch.cpu();
-    let (slopes, spare) = scratch.take(2 * sums.len()).split_at_mut(sums.len());
+    let (cpu, count, chains) = (scratch.cpu(), sums.len(), CHAINS.min(sums.len()));
+    // Each slope's place first holds the product of its chain's runs so far.
+    let (slopes, spare) = scratch.take(count + BLOCK).split_at_mut(count);
+    let others = &others[..count];
     kernel!(
         cpu,
-        for ((run, p), q) in slopes.iter_mut().zip(&*sums).zip(others) {
-            *run = q.x.sub_lazy(p.x);
+        for i in 0..count {
+            let run = others[i].x.sub_lazy(sums[i].x);
+            slopes[i] = if i < CHAINS { run.carry() } else { in_chain(run.mul_loose(&slopes[i - CHAINS]), i / CHAINS) };
         }
     );
-    invert_all(slopes, spare)?;
+    let mut totals = [slopes[0]; CHAINS];
+    (count - chains..count).for_each(|i| totals[i % CHAINS] = slopes[i]);
+    invert_few(&mut totals[..chains])?;
     kernel!(
         cpu,
-        for ((ps, qs), slopes) in sums.chunks_mut(BLOCK).zip(others.chunks(BLOCK)).zip(slopes.chunks_mut(BLOCK)) {
+        for start in (0..count).step_by(BLOCK).rev() {
+            let block = start..count.min(start + BLOCK);
+            for i in block.clone().rev() {
+                let total = &mut totals[i % CHAINS];
+                if i < CHAINS {
+                    slopes[i] = *total;
+                } else {
+                    slopes[i] = total.mul_lazy(&slopes[i - CHAINS]);
+                    *total = in_chain(others[i].x.sub_lazy(sums[i].x).mul_loose(total), i / CHAINS - 1);
+                }
+            }
+            let (ps, qs, slopes) = (&mut sums[block.clone()], &others[block.clone()], &mut slopes[block]);
             for ((p, q), slope) in ps.iter().zip(qs).zip(&mut *slopes) {
                 *slope = q.y.sub_lazy(p.y).mul(slope);
             }
@@ -150,6 +168,12 @@ pub fn add_affine<F: Field>(sums: &mut [Affine<F>], others: &[Affine<F>], scratc
         }
     );
     Some(())
+}
+
+/// A product at this step of a chain. A lazy field carries only at every second step.
+#[inline(always)]
+fn in_chain<F: Field>(product: F, step: usize) -> F {
+    if F::IS_LAZY && step % 2 == 1 { product } else { product.carry_unsigned() }
 }
 
 /// In each table, for each `[a, b, minus, plus]`, sets slots `minus` and `plus` to a - b and a + b. One inversion.
@@ -207,19 +231,19 @@ pub fn double<F: Field>(points: &mut [Jacobian<F>], times: usize, scratch: &mut 
         for block in points.chunks_mut(BLOCK) {
             for _ in 0..times {
                 for (p, [slope, _]) in block.iter_mut().zip(&mut *spare) {
-                    let (xx, y) = (p.x.square_loose(), p.y);
-                    *slope = xx.add(xx).add(xx).carry_unsigned();
-                    p.y = y.square_lazy();
-                    p.z = y.mul_loose(&p.z).shl(1).carry_unsigned();
+                    *slope = p.x.square_loose().triple().carry_unsigned();
+                    p.z = p.y.mul_loose(&p.z).shl(1).carry_unsigned();
+                    p.y = p.y.square_lazy();
                 }
                 for (p, [slope, run]) in block.iter_mut().zip(&mut *spare) {
-                    let s = p.x.mul_loose(&p.y).shl(2);
-                    let x = slope.square_loose().sub(s).sub(s);
+                    *run = p.x.mul_loose(&p.y).shl(2);
+                    let x = slope.square_loose().sub_shl(*run, 1);
                     p.x = x.carry();
-                    *run = s.sub_lazy(if F::IS_LAZY { p.x } else { x });
+                    *run = run.sub_lazy(if F::IS_LAZY { p.x } else { x });
                 }
                 for (p, [slope, run]) in block.iter_mut().zip(&*spare) {
-                    p.y = slope.mul_loose(run).sub(p.y.square_loose().shl(3)).carry();
+                    p.y = p.y.square_loose();
+                    p.y = slope.mul_loose(run).sub_shl(p.y, 3).carry();
                 }
             }
         }
@@ -245,7 +269,7 @@ pub fn add_mixed<F: Field>(sums: &mut [Jacobian<F>], others: &[Affine<F>], scrat
             for (p, [h, r, hh]) in ps.iter_mut().zip(&mut *spare) {
                 *h = hh.mul_lazy(h);
                 let v = p.x.mul_loose(hh);
-                let x = r.square_loose().sub(*h).sub(v).sub(v);
+                let x = r.square_loose().sub(*h).sub_shl(v, 1);
                 (*hh, p.x) = (v.sub_lazy(x), x.carry());
             }
             for (p, [hhh, r, run]) in ps.iter_mut().zip(&*spare) {

@@ -47,6 +47,18 @@ pub trait Simd: Copy + Send + Sync + 'static {
     }
 }
 
+/// A double in every lane of the widest vector.
+#[cfg(target_arch = "x86_64")]
+#[repr(C, align(64))]
+pub struct Repeated([f64; LANES_MAX]);
+
+#[cfg(target_arch = "x86_64")]
+impl Repeated {
+    pub const fn new(x: f64) -> Self {
+        Self([x; LANES_MAX])
+    }
+}
+
 /// A vector whose lanes can also be read as doubles.
 #[cfg(target_arch = "x86_64")]
 pub trait Doubles: Simd {
@@ -59,6 +71,12 @@ pub trait Doubles: Simd {
     fn mul_sub(self, b: Self, c: Self) -> Self;
     /// Reads it from memory each time, and in order. Short of registers, the compiler would load it early and then spill it.
     fn reread(&self) -> Self;
+    /// The same for a constant, which so takes no register and no instruction of its own.
+    fn read(self, constant: &Repeated) -> Self;
+    /// Has the value worked out here, before any later such value or read. It costs no instruction.
+    fn in_order(self) -> Self;
+    /// The nearest whole number.
+    fn nearest(self) -> Self;
 
     /// `x` in every lane of a vector like this one.
     #[inline(always)]
@@ -125,7 +143,7 @@ pub use x86::{Avx2, Avx512, Ifma};
 
 #[cfg(target_arch = "x86_64")]
 mod x86 {
-    use super::{Doubles, LANES_MAX, Simd};
+    use super::{Doubles, LANES_MAX, Repeated, Simd};
     use std::arch::asm;
     use std::arch::x86_64::*;
     use std::marker::PhantomData;
@@ -238,28 +256,50 @@ mod x86 {
     wide_vector!(Avx512, ["avx512f"]);
     wide_vector!(Ifma, ["avx512f", "avx512ifma"]);
 
+    /// To the nearest, and without noting that the result is inexact.
+    const NEAREST: i32 = _MM_FROUND_TO_NEAREST_INT | _MM_FROUND_NO_EXC;
+
     macro_rules! doubles {
-        ($name:ident, $from:ident, $to:ident, $add:ident, $sub:ident, $mul:ident, $fused:ident, $fused_sub:ident) => {
+        (
+            $name:ident($register:ty), $class:ident, $feature:literal, $from:ident, $to:ident,
+            $add:ident, $sub:ident, $mul:ident, $fused:ident, $fused_sub:ident, $round:ident
+        ) => {
             impl Doubles for $name {
+                #[inline(always)]
+                fn in_order(self) -> Self {
+                    #[inline]
+                    #[target_feature(enable = $feature)]
+                    fn pin(mut v: $register) -> $register {
+                        // SAFETY: the template is only a comment.
+                        unsafe { asm!("/* {0} */", inout($class) v, options(nomem, nostack, preserves_flags)) };
+                        v
+                    }
+                    // SAFETY: the vector proves this feature.
+                    Self(unsafe { $to(pin($from(self.0))) })
+                }
+
                 instructions! {
                     plus(self, b: Self) -> Self = Self($to($add($from(self.0), $from(b.0))));
                     minus(self, b: Self) -> Self = Self($to($sub($from(self.0), $from(b.0))));
                     times(self, b: Self) -> Self = Self($to($mul($from(self.0), $from(b.0))));
                     mul_add(self, b: Self, c: Self) -> Self = Self($to($fused($from(self.0), $from(b.0), $from(c.0))));
                     mul_sub(self, b: Self, c: Self) -> Self = Self($to($fused_sub($from(self.0), $from(b.0), $from(c.0))));
+                    nearest(self) -> Self = Self($to($round::<NEAREST>($from(self.0))));
                     reread(&self) -> Self = Self(std::ptr::read_volatile(&self.0));
+                    // `Repeated` is at least as large as any vector, and at least as well aligned.
+                    read(self, constant: &Repeated) -> Self = Self($to(std::ptr::from_ref(constant).cast::<$register>().read_volatile()));
                 }
             }
         };
     }
 
     doubles! {
-        Avx2, _mm256_castsi256_pd, _mm256_castpd_si256, _mm256_add_pd, _mm256_sub_pd, _mm256_mul_pd,
-        _mm256_fmadd_pd, _mm256_fmsub_pd
+        Avx2(__m256d), ymm_reg, "avx", _mm256_castsi256_pd, _mm256_castpd_si256, _mm256_add_pd, _mm256_sub_pd,
+        _mm256_mul_pd, _mm256_fmadd_pd, _mm256_fmsub_pd, _mm256_round_pd
     }
     doubles! {
-        Avx512, _mm512_castsi512_pd, _mm512_castpd_si512, _mm512_add_pd, _mm512_sub_pd, _mm512_mul_pd,
-        _mm512_fmadd_pd, _mm512_fmsub_pd
+        Avx512(__m512d), zmm_reg, "avx512f", _mm512_castsi512_pd, _mm512_castpd_si512, _mm512_add_pd, _mm512_sub_pd,
+        _mm512_mul_pd, _mm512_fmadd_pd, _mm512_fmsub_pd, _mm512_roundscale_pd
     }
 
     /// Adding the low or the high half of a product of 52-bit numbers, and a shift that keeps the sign.

@@ -121,6 +121,17 @@ pub trait Field: Copy + Send + Sync + 'static {
         limbwise!(self.cpu(), i => self.limbs()[i].shl(bits))
     }
 
+    #[inline(always)]
+    fn triple(self) -> Self {
+        self.add(self).add(self)
+    }
+
+    /// Less `b` times 2^bits, which some fields do in one step.
+    #[inline(always)]
+    fn sub_shl(self, b: Self, bits: usize) -> Self {
+        self.sub(b.shl(bits))
+    }
+
     /// `other` in the lanes where `mask` is all ones.
     #[inline(always)]
     fn or_if(self, mask: Self::V, other: &Self) -> Self {

@@ -115,12 +115,12 @@ fn holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
         for (i, limb) in x.limbs_mut().iter_mut().enumerate() {
             let size = most - draw("less", 8 * n + i, [1, 1 << 8, 1 << 36, most][draw("kind", n, 4)]);
             let is_negative = draw("sign", 8 * n + i * draw("mixed", n, 2), 2) == 1;
-            *limb = F::V::splat(cpu, (if is_negative { -(size as f64) } else { size as f64 }).to_bits());
+            *limb = F::V::splat(cpu, (if is_negative { -(size as f64) } else { size as f64 } / RADIX).to_bits());
         }
         x
     };
     let value = |x: &F, bound: f64| {
-        x.limbs().iter().rev().map(|limb| f64::from_bits(limb.store()[0])).fold(BigInt::ZERO, |sum, limb| {
+        x.limbs().iter().rev().map(|limb| f64::from_bits(limb.store()[0]) * RADIX).fold(BigInt::ZERO, |sum, limb| {
             assert!(limb.fract() == 0.0 && limb.abs() <= bound * RADIX, "{limb} {bound}");
             (sum << 43) + limb as i64
         })
@@ -139,6 +139,7 @@ fn holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
         let (bits, half) = (1 + n % 4, LIMB_MAX / 2.0);
         let (u, v, small) =
             (element(3 * n, half), element(3 * n + 1, half), element(3 * n, LIMB_MAX / f64::from(1 << bits)));
+        let quarter = element(3 * n + 2, half / 2.0);
         let results = kernel!(cpu, {
             let (all, none) = (F::V::splat(cpu, !0), F::V::splat(cpu, 0));
             [
@@ -148,12 +149,15 @@ fn holds_at_its_bounds<F: Field>(cpu: Cpu<F>) {
                 small.shl(bits).neg_if(all),
                 large.neg_if(none),
                 carried.neg_carried_if(all),
+                u.sub_shl(quarter, 1),
+                quarter.triple(),
             ]
         });
-        let [u, v, small, large, carried] = [u, v, small, large, carried].map(|it| value(&it, LIMB_MAX));
-        for (result, expected) in
-            results.iter().zip([&u + &v, &u - &v, &small << bits, -small << bits, large, -carried])
-        {
+        let [u, v, small, large, carried, quarter] =
+            [u, v, small, large, carried, quarter].map(|it| value(&it, LIMB_MAX));
+        let expected =
+            [&u + &v, &u - &v, &small << bits, -small << bits, large, -carried, &u - 2 * &quarter, 3 * quarter];
+        for (result, expected) in results.iter().zip(expected) {
             assert_eq!(value(result, LIMB_MAX), expected);
             let carried = kernel!(cpu, result.carry());
             assert!(is_zero(value(&carried, CARRIED) - &expected));
