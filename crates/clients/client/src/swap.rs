@@ -15,8 +15,7 @@ pub fn serial(secret: &str) -> Point {
 
 /// The same for several secrets, which costs less for each.
 pub fn serials<'a>(secrets: impl Iterator<Item = &'a String>) -> Vec<Point> {
-    let ys = Backend::fastest().hash_to_curve(&secrets.map(String::as_bytes).collect::<Vec<_>>());
-    ys.iter().map(|y| Hex(y.to_bytes())).collect()
+    Backend::fastest().serials(&secrets.map(String::as_bytes).collect::<Vec<_>>()).into_iter().map(Hex).collect()
 }
 
 /// Whether a coin has a lock whose witness holds for any outputs. One under SIG_ALL was made for another swap.

@@ -31,7 +31,13 @@ pub enum Fault {
 pub(crate) trait Arithmetic: Sync {
     fn name(&self) -> &'static str;
     fn hash_to_curve(&self, secrets: &[&[u8]]) -> Vec<Point>;
+    fn serials(&self, secrets: &[&[u8]]) -> Vec<PointBytes> {
+        self.hash_to_curve(secrets).iter().map(Point::to_bytes).collect()
+    }
     fn parse(&self, encodings: &[PointBytes]) -> Vec<Option<Point>>;
+    fn are_points(&self, encodings: &[PointBytes]) -> Vec<bool> {
+        self.parse(encodings).iter().map(Option::is_some).collect()
+    }
     fn verify(&self, coins: &[Coin]) -> Vec<Option<bool>>;
     fn draft(&self, outputs: &[Blinded]) -> Vec<Option<Draft>>;
     /// Whether each draft is the one right answer to its output. One wrong draft may fail them all. It must reuse nothing that `draft` computed.
@@ -92,9 +98,19 @@ impl Backend {
         self.chunks(secrets).flat_map(|(arithmetic, chunk)| arithmetic.hash_to_curve(chunk)).collect()
     }
 
+    /// The encodings of those points, which take no square root.
+    pub fn serials(self, secrets: &[&[u8]]) -> Vec<PointBytes> {
+        self.chunks(secrets).flat_map(|(arithmetic, chunk)| arithmetic.serials(chunk)).collect()
+    }
+
     /// [`Point::parse`] of each encoding.
     pub fn parse(self, encodings: &[PointBytes]) -> Vec<Option<Point>> {
         self.chunks(encodings).flat_map(|(arithmetic, chunk)| arithmetic.parse(chunk)).collect()
+    }
+
+    /// Whether each encoding is a point, in a fraction of the time that [`Backend::parse`] takes.
+    pub fn are_points(self, encodings: &[PointBytes]) -> Vec<bool> {
+        self.chunks(encodings).flat_map(|(arithmetic, chunk)| arithmetic.are_points(chunk)).collect()
     }
 
     /// Whether each coin bears its key's signature, in constant time.

@@ -8,6 +8,7 @@ use zeroize::Zeroizing;
 
 use crate::backend::Arithmetic;
 use crate::hashes::Candidates;
+use crate::library::Library;
 use crate::proof::Draft;
 use crate::scalar::Secret;
 use crate::{Blinded, Coin, Point, PointBytes, Proven, SigningKey, Unblinding, schnorr};
@@ -34,22 +35,30 @@ impl Arithmetic for Engine {
     }
 
     /// Each round tries the next candidate of every unfinished secret, and spends spare lanes on the ones after.
-    fn hash_to_curve(&self, secrets: &[&[u8]]) -> Vec<Point> {
-        // A square root is a long chain of dependent steps, so two vectors take hardly longer than one.
-        let candidates_min = 2 * self.lanes() - 1;
+    fn serials(&self, secrets: &[&[u8]]) -> Vec<PointBytes> {
         let mut candidates: Vec<_> = secrets.iter().map(|secret| Candidates::new(secret)).collect();
         let mut found = vec![None; secrets.len()];
         let mut unfinished: Vec<_> = (0..secrets.len()).collect();
         while !unfinished.is_empty() {
-            let count = unfinished.len().max(candidates_min).next_multiple_of(self.lanes());
-            let owners = unfinished.iter().cycle().take(count);
+            let owners = unfinished.iter().cycle().take(unfinished.len().next_multiple_of(self.tests_at_once()));
             let tried: Vec<_> = owners.clone().map(|&i| candidates[i].draw()).collect();
-            for (&i, point) in owners.zip(self.parse(&tried)) {
-                found[i] = found[i].or(point);
+            for ((&i, is_point), encoding) in owners.zip(self.are_points(&tried)).zip(tried) {
+                found[i] = found[i].or(is_point.then_some(encoding));
             }
             unfinished.retain(|&i| found[i].is_none());
         }
         found.into_iter().flatten().collect()
+    }
+
+    /// Only the candidates that win have their square roots taken.
+    fn hash_to_curve(&self, secrets: &[&[u8]]) -> Vec<Point> {
+        let points = self.parse(&self.serials(secrets)).into_iter().zip(secrets);
+        // Only a fault of the machine leaves a winner without a point.
+        points.map(|(point, secret)| point.unwrap_or_else(|| Library.hash_to_curve(&[secret])[0])).collect()
+    }
+
+    fn are_points(&self, encodings: &[PointBytes]) -> Vec<bool> {
+        self.are_points(encodings)
     }
 
     fn parse(&self, encodings: &[PointBytes]) -> Vec<Option<Point>> {

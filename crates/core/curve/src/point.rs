@@ -19,6 +19,15 @@ pub struct Point {
 }
 
 impl Point {
+    /// The generator G.
+    pub const GENERATOR: Self = {
+        let mut xy = [0; 64];
+        let (x, y) = xy.split_at_mut(32);
+        x.copy_from_slice(&secp256k1::constants::GENERATOR_X);
+        y.copy_from_slice(&secp256k1::constants::GENERATOR_Y);
+        Self { xy }
+    };
+
     /// `None` unless the tag is 02 or 03, and x is below the prime and belongs to a point.
     pub fn parse(bytes: &PointBytes) -> Option<Self> {
         PublicKey::from_byte_array_compressed(*bytes).ok().map(Self::from_library)

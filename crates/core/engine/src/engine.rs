@@ -67,9 +67,19 @@ impl Engine {
         self.lanes
     }
 
+    /// How many encodings [`Engine::are_points`] tests at once.
+    pub fn tests_at_once(&self) -> usize {
+        crate::symbol::width(self.lanes)
+    }
+
     /// The point of each encoding, or `None` if it has none.
     pub fn decompress(&self, encodings: &[Encoding]) -> Vec<Option<Xy>> {
         self.workspace.with_borrow(|workspace| workspace.decompress(encodings))
+    }
+
+    /// Whether each encoding has a point, in a fraction of the time that finding the points would take.
+    pub fn are_points(&self, encodings: &[Encoding]) -> Vec<bool> {
+        self.workspace.with_borrow(|workspace| workspace.are_points(encodings))
     }
 
     /// Whether each claim is true. A false one passes with probability at most 2^-118, and a true one always does.

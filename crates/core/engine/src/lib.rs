@@ -26,7 +26,8 @@
 //!
 //! # Layers
 //!
-//! `simd` (instructions); `words`, `scalar` and `inverse` (one number at a time); `field`; `lanes` and `points` (formulas
+//! `simd` (instructions); `words`, `scalar` and `inverse` (one number at a time); `field`; `symbol` (which numbers are squares);
+//! `lanes` and `points` (formulas
 //! over slices); `deal`, `comb`, `pairs` and `generator` (exact products); `weight`, `window`, `buckets` and `combination`, and on them
 //! `verify`, `audit` and `equations` (random linear combinations);
 //! `workspace` and `engine` (the public face).
@@ -71,6 +72,7 @@ mod scalar;
     expect(unsafe_code, reason = "calls instructions that need processor features")
 )]
 mod simd;
+mod symbol;
 #[cfg(test)]
 mod tests;
 mod verify;

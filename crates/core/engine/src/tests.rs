@@ -133,7 +133,8 @@ fn parses_edge_encodings<F: Field>(cpu: Cpu<F>) {
         }
     }
     let expected = encodings.iter().map(|bytes| PublicKey::from_byte_array_compressed(*bytes).ok().map(library_xy));
-    assert!(workspace::<F>(cpu).decompress(&encodings).into_iter().eq(expected));
+    assert!(workspace::<F>(cpu).decompress(&encodings).into_iter().eq(expected.clone()));
+    assert!(workspace::<F>(cpu).are_points(&encodings).into_iter().eq(expected.map(|point| point.is_some())));
 }
 
 /// Equal, opposite and related points must cause neither a wrong answer nor an exceptional case.
@@ -320,8 +321,11 @@ macro_rules! on_every_field {
 on_every_field! {
     agrees_at_every_size parses_edge_encodings takes_related_points multiplies_no_point_that_is_off_the_curve
     refuses_forgeries_that_cancel notices_every_wrong_point notices_a_wrong_entry_in_the_generators_table
-    misses_as_often_as_predicted
+    misses_as_often_as_predicted tells_squares
 }
 
 mod bounds;
 mod combinations;
+mod symbols;
+
+use symbols::tells_squares;

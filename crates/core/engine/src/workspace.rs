@@ -9,12 +9,13 @@ use crate::field::{Cpu, Field};
 use crate::generator::GeneratorTable;
 use crate::lanes::{scalars, store};
 use crate::points::{add_affine, decompress, load};
-use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, pairs, verify};
+use crate::{Claim, Encoding, Equation, Nonces, Scalar, Terms, Transcript, Xy, equations, pairs, symbol, verify};
 use std::sync::OnceLock;
 
 /// See [`Engine`](crate::Engine), which calls `wipe` after each of the others.
 pub trait Operations {
     fn decompress(&self, encodings: &[Encoding]) -> Vec<Option<Xy>>;
+    fn are_points(&self, encodings: &[Encoding]) -> Vec<bool>;
     fn verify(&mut self, claims: &[Claim]) -> Option<Vec<bool>>;
     fn prove(&mut self, items: &[(&Scalar, &Xy)], nonces: Nonces) -> Option<Vec<[Xy; 3]>>;
     fn audit(&mut self, transcripts: &[Transcript]) -> Option<bool>;
@@ -72,6 +73,20 @@ impl<F: Field> Workspace<F> {
 impl<F: Field> Operations for Workspace<F> {
     fn decompress(&self, encodings: &[Encoding]) -> Vec<Option<Xy>> {
         decompress::<F>(self.space.cpu(), encodings)
+    }
+
+    fn are_points(&self, encodings: &[Encoding]) -> Vec<bool> {
+        let mut verdicts = symbol::are_points::<F>(self.space.cpu(), encodings);
+        let open = || encodings.iter().zip(&verdicts).filter(|(_, verdict)| verdict.is_none());
+        if open().next().is_some() {
+            let points = self.decompress(&Vec::from_iter(open().map(|(encoding, _)| *encoding)));
+            verdicts
+                .iter_mut()
+                .filter(|it| it.is_none())
+                .zip(points)
+                .for_each(|(it, point)| *it = Some(point.is_some()));
+        }
+        verdicts.into_iter().map(|verdict| verdict == Some(true)).collect()
     }
 
     fn verify(&mut self, claims: &[Claim]) -> Option<Vec<bool>> {

@@ -33,11 +33,13 @@ pub(crate) enum Raw {
     Origin(Arc<Operation>, usize),
     /// A serial or an output.
     Point(Table, tallow_cashu::Point),
+    /// A point that is only tested for being on the curve, which needs no square root. It gives [`Decoded::TESTED`].
+    Test(tallow_cashu::Point),
 }
 
 impl Raw {
     pub fn is_secret(&self) -> bool {
-        !matches!(self, Self::Point(..))
+        !matches!(self, Self::Point(..) | Self::Test(_))
     }
 }
 
@@ -50,6 +52,11 @@ pub(crate) struct Decoded {
     pub is_genuine: bool,
     /// For [`Raw::SecretAndLocks`], whether every lock of the swap is known to be open, whatever the time.
     pub are_locks_open: bool,
+}
+
+impl Decoded {
+    /// Says that some point is on the curve, and nothing else of it.
+    const TESTED: Self = Self { point: Point::GENERATOR, key: Key([0; _]), is_genuine: false, are_locks_open: false };
 }
 
 /// Something that must hold before a spend is claimed.
@@ -72,7 +79,7 @@ const LOCK_WEIGHT: usize = 8;
 impl Item for Raw {
     fn weight(&self) -> usize {
         match self {
-            Self::Point(..) => DECODE_WEIGHT,
+            Self::Point(..) | Self::Test(_) => DECODE_WEIGHT,
             Self::Secret(..) | Self::Origin(..) => DECODE_WEIGHT + VERIFY_WEIGHT,
             Self::SecretAndLocks(_, input_count, _) => DECODE_WEIGHT + VERIFY_WEIGHT + input_count * LOCK_WEIGHT,
         }
@@ -182,21 +189,24 @@ impl Tools {
     /// `None` for an encoding that is not on the curve.
     pub fn decode(&self, items: &[Raw]) -> Vec<Option<Decoded>> {
         let (mut inputs, mut encodings) = (Vec::with_capacity(items.len()), Vec::with_capacity(items.len()));
-        let mut recouped = Vec::new();
+        let (mut recouped, mut tested) = (Vec::new(), Vec::new());
         for item in items {
             match item {
                 Raw::Origin(operation, index) => recouped.push(&Deal::expect(operation).inputs()[*index]),
                 Raw::Secret(operation, index, key) => inputs.push((&Deal::expect(operation).inputs()[*index], *key)),
                 Raw::SecretAndLocks(operation, _, key) => inputs.push((&Deal::expect(operation).inputs()[0], *key)),
                 Raw::Point(_, point) => encodings.push(point.0),
+                Raw::Test(point) => tested.push(point.0),
             }
         }
         let mut inputs = self.serials(&inputs).into_iter();
         let mut origins = self.origins(&recouped).into_iter();
         let mut parsed = self.backend.parse(&encodings).into_iter();
+        let mut tested = self.backend.are_points(&tested).into_iter();
         let decode = |item: &Raw| {
             let (table, (point, is_genuine)) = match item {
                 Raw::Secret(..) | Raw::SecretAndLocks(..) => (Table::Serials, inputs.next()?),
+                Raw::Test(_) => return tested.next()?.then_some(Decoded::TESTED),
                 Raw::Origin(..) => (Table::Outputs, origins.next()?),
                 // A fault in a square root could give the point's negative, whose signature would pass every check.
                 Raw::Point(table, sent) => (*table, (parsed.next()?.filter(|it| it.to_bytes() == sent.0)?, false)),
@@ -294,13 +304,8 @@ impl Tools {
                 keys.push(*key);
             }
         }
-        self.backend
-            .parse(&keys)
-            .into_iter()
-            .zip(&keys)
-            .filter(|(point, _)| point.is_none())
-            .map(|(_, key)| Hex(*key))
-            .collect()
+        let verdicts = self.backend.are_points(&keys).into_iter().zip(keys);
+        verdicts.filter(|(is_point, _)| !is_point).map(|(_, key)| Hex(key)).collect()
     }
 
     pub fn sign(&self, items: &[(KeyName, Point)]) -> Result<Vec<Signed>, Fault> {

@@ -40,6 +40,9 @@ fn agrees(backend: Backend, items: &[Item]) {
     let ys = backend.hash_to_curve(&each().map(|(_, (secret, ..))| &secret[..]).collect::<Vec<_>>());
     assert!(ys.iter().map(Point::to_bytes).eq(each().map(|(_, (secret, ..))| wallet::hash_to_curve(secret))));
 
+    let serials = backend.serials(&each().map(|(_, (secret, ..))| &secret[..]).collect::<Vec<_>>());
+    assert!(ys.iter().map(Point::to_bytes).eq(serials));
+
     let bs = backend.blind(&each().map(|(i, (_, _, r, _))| (ys[i], *r)).collect::<Vec<_>>());
     assert!(
         bs.iter().map(|b| b.map(|b| b.to_bytes())).eq(each().map(|(_, (secret, _, r, _))| wallet::blind(secret, r)))
@@ -52,6 +55,7 @@ fn agrees(backend: Backend, items: &[Item]) {
     let encodings: Vec<_> = each().flat_map(|(i, (.., bit))| [signed[i].c, flip(signed[i].c, *bit)]).collect();
     let parsed = backend.parse(&encodings);
     assert_eq!(parsed, encodings.iter().map(Point::parse).collect::<Vec<_>>());
+    assert!(backend.are_points(&encodings).into_iter().eq(parsed.iter().map(Option::is_some)));
     let blind_signature = |i: usize| parsed[2 * i].unwrap();
 
     let proofs = each().flat_map(|(i, (.., bit))| {

@@ -164,7 +164,7 @@ impl Watch {
         let ys: Result<Vec<Point>, _> = filters.iter().map(|y| parse::hex(y, "each filter")).collect();
         let ys = ys.map_err(|refusal| (BAD_PARAMETERS, refusal.detail))?;
         // One bad point would have the signer refuse a whole query, with other subscribers' coins in it.
-        if Backend::fastest().parse(&ys.iter().map(|y| y.0).collect::<Vec<_>>()).iter().any(Option::is_none) {
+        if Backend::fastest().are_points(&ys.iter().map(|y| y.0).collect::<Vec<_>>()).contains(&false) {
             return Err((BAD_PARAMETERS, "a filter is not a point on the curve".into()));
         }
         evicted.iter().for_each(|other| self.close(*other));

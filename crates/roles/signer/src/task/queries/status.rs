@@ -91,7 +91,7 @@ impl Status {
         Ok(Need::Reply(Outcome::Status(std::mem::take(&mut self.states))))
     }
 
-    /// After the first read, has the serials without a record decoded. Any other is a point, since it has been spent.
+    /// After the first read, has the serials without a record tested. Any other is a point, since it has been spent.
     fn check_unrecorded(&mut self, request: &StatusRequest) -> Option<Need> {
         if std::mem::replace(&mut self.is_checked, true) {
             return None;
@@ -99,7 +99,7 @@ impl Status {
         let is_recorded = |answer: &Answer| matches!(answer, Answer::Found(_) | Answer::Tombstone);
         let unrecorded = self.survey.answers.iter().zip(&request.ys).filter(|(answer, _)| !is_recorded(answer));
         let mut points = Few::with_capacity(unrecorded.clone().count());
-        points.extend(unrecorded.map(|(_, y)| Raw::Point(Table::Serials, *y)));
+        points.extend(unrecorded.map(|(_, y)| Raw::Test(*y)));
         (!points.is_empty()).then_some(Need::Decode(points))
     }
 
