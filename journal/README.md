@@ -148,6 +148,8 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
 - [Cheaper stores](cheaper-stores.md), and [a real bank with a billion records](a-large-real-bank.md)
+- [Cheaper arithmetic](cheaper-arithmetic.md): the order of a product's steps, and telling squares without taking roots
+- [Fetching the allocator's next block ahead](fetching-free-blocks.md)
 - [A field of doubles](floating-point-field.md), and [one combination for coins, locks and the audit](shared-doublings.md)
 - What [signers](signer-speed.md), [gateways](cold-memory.md) and [the merchant](merchant-speed.md) can gain outside the curve
 - [Timing syncs](timing-syncs.md), [asking less of busy sequencers](asking-less.md), and [the leader's beat](leaders-beat.md)

@@ -1,10 +1,17 @@
 //! The one binary: every role of a node, and every command of an operator.
 
+#[cfg(target_arch = "x86_64")]
+#[expect(unsafe_code, reason = "an allocator is unsafe by nature")]
+mod allocator;
+
+#[cfg(target_arch = "x86_64")]
+use allocator::Allocator;
+#[cfg(not(target_arch = "x86_64"))]
+use mimalloc::MiMalloc as Allocator;
 use std::process::ExitCode;
 
-/// Most of what a node allocates is freed on another thread, which is slow with the system's allocator.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: Allocator = Allocator;
 
 fn main() -> ExitCode {
     tallow::main()
