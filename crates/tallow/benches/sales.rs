@@ -28,6 +28,9 @@ struct Options {
     /// How many sales can be under way
     #[arg(long, default_value_t = 600)]
     payers: usize,
+    /// The build of tallow that serves the shops
+    #[arg(long, value_name = "PROGRAM", default_value = PROGRAM)]
+    server: String,
     /// Afterwards time this build of bench/cdk-wallet, on the same processors and bank
     #[arg(long, value_name = "PROGRAM")]
     cdk: Option<String>,
@@ -75,7 +78,7 @@ fn main() {
         command.args(["-c", &own.iter().map(usize::to_string).collect::<Vec<_>>().join(","), program]);
         command
     };
-    let serve = || market.serve_by(pinned(PROGRAM));
+    let serve = || market.serve_by(pinned(&options.server));
     let add = |number: usize| market.add_shop(&format!("shop-{number}"), &market.client.gateways().join(","), &[]);
     let mut tills = vec![add(0)];
     serve();
