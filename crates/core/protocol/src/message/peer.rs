@@ -65,11 +65,14 @@ pub enum Archiving {
     Leading {
         /// The end of the archive, if `at_risk` is set and the sender wrote that in this term.
         end: Option<ArchiveEnd>,
-        /// Whether it has ceased to archive, so that its followers should try the archive.
+        /// Whether it has ceased to archive, or is slow to, so that its followers should try the archive.
         is_stuck: bool,
     },
     /// The sender's leader is stuck. The sender has just tried the archive with success, and could take over.
-    Able,
+    Able {
+        /// Whether the trial took so little time that the sender would do better than a leader that is only slow.
+        is_quick: bool,
+    },
 }
 
 /// The last entry that the archive holds, and what the object that holds it says.

@@ -14,7 +14,7 @@ pub(crate) enum Relief {
     /// It is that leader.
     Wanted,
     /// It follows that leader, and the archive works for it.
-    Offered,
+    Offered { is_quick: bool },
 }
 
 impl Group {
@@ -28,7 +28,7 @@ impl Group {
             _ if self.is_elected() => {
                 Archiving::Leading { end: self.hold().and_then(Hold::written), is_stuck: self.relief == Relief::Wanted }
             }
-            Relief::Offered => Archiving::Able,
+            Relief::Offered { is_quick } => Archiving::Able { is_quick },
             _ => Archiving::Quiet,
         }
     }
@@ -42,11 +42,9 @@ impl Group {
         self.leader().is_some_and(is_stuck) && self.standing() != Standing::Forked && self.may_stand()
     }
 
-    /// The voters that say that the archive works for them.
-    pub fn able_voters(&self, now: Duration) -> Vec<NodeId> {
-        self.other_voters()
-            .into_iter()
-            .filter(|voter| self.sessions.archiving(*voter, now) == Archiving::Able)
-            .collect()
+    /// The voters that say that the archive works for them, and does so quickly if they `must_be_quick`.
+    pub fn able_voters(&self, must_be_quick: bool, now: Duration) -> Vec<NodeId> {
+        let is_able = |voter: &NodeId| matches!(self.sessions.archiving(*voter, now), Archiving::Able { is_quick } if is_quick || !must_be_quick);
+        self.other_voters().into_iter().filter(is_able).collect()
     }
 }

@@ -22,6 +22,9 @@ pub(super) struct Health {
     lag: Duration,
     /// When it last wrote an object. A leader with a backlog writes on without catching up.
     wrote_at: Duration,
+    /// When its latest write began, and how long the last one that succeeded took.
+    write_began_at: Duration,
+    write_time: Duration,
     leads: bool,
     errors: u64,
 }
@@ -50,8 +53,17 @@ impl Health {
         self.caught_up_at = self.caught_up_at.max(at);
     }
 
+    pub fn begin_write(&mut self, now: Duration) {
+        self.write_began_at = now;
+    }
+
     pub fn note_progress(&mut self, now: Duration) {
-        self.wrote_at = now;
+        (self.wrote_at, self.write_time) = (now, now - self.write_began_at);
+    }
+
+    /// Whether this leader's writes take so long that it is late at times. An entry waits for two of them.
+    pub fn is_slow(&self) -> bool {
+        2 * self.write_time > LAG_MAX
     }
 
     /// For how long it has had entries to archive, and has written none.
@@ -65,7 +77,9 @@ impl Health {
 
     pub fn watch(&mut self, leads: bool, now: Duration) {
         (self.leads, self.lag) = (leads, now - self.caught_up_at);
-        self.write_error.take_if(|_| !leads);
+        if !leads {
+            (self.write_error, self.write_time) = (None, Duration::ZERO);
+        }
         self.incident.take_if(|(_, at)| now >= *at + INCIDENT_MEMORY);
     }
 

@@ -6,6 +6,9 @@
 //!
 //! A trial writes no log, so it can pass where a real write fails, as under a quota. A sequencer that has handed over therefore
 //! rests: it makes no offer until somebody has extended the archive, or a time has passed that doubles with each failure.
+//!
+//! A leader whose writes are only slow asks too, but hands over only to a follower whose trial was quick. Large objects may be
+//! as slow for that follower, so the former leader then rests for the whole time, however the archive grows (dusk-3).
 
 use super::job::{Call, Task};
 use super::{LOOK_AGAIN, Shipper, place};
@@ -25,12 +28,16 @@ const OFFER_AGE_MIN: Duration = Duration::from_millis(1500);
 const HAND_OVER_AGAIN: Duration = Duration::from_secs(5);
 /// How long a passed trial counts. The next one may hang.
 const TRIAL_LIFE: Duration = Duration::from_secs(5);
+/// A trial is *quick* if it takes less than this, which is a third of the least that a slow write takes.
+const QUICK_TRIAL: Duration = Duration::from_millis(500);
 const REST_MIN: Duration = Duration::from_secs(30);
 const REST_MAX: Duration = Duration::from_mins(16);
 
 #[derive(Debug, Default)]
 pub(super) struct Trials {
     pub is_running: bool,
+    began_at: Duration,
+    was_quick: bool,
     /// When this follower's last trial ended, and the end of the archive if it passed.
     last: Option<(Duration, Option<Tip>)>,
     /// When this leader may hand over, while some follower offers to lead.
@@ -45,13 +52,14 @@ struct Rest {
     term: u64,
     since: Duration,
     length: Duration,
-    /// The last object that it knew of then.
+    /// The rest ends early once the archive has grown past this object.
     object: u64,
 }
 
 impl Trials {
     pub fn finish(&mut self, tip: Option<Tip>, now: Duration) {
         (self.is_running, self.last) = (false, Some((now, tip)));
+        self.was_quick = now < self.began_at + QUICK_TRIAL;
     }
 
     fn begin_rest(&mut self, term: u64, object: u64, now: Duration) {
@@ -74,13 +82,15 @@ impl Trials {
 impl Shipper {
     /// Hellos arrive four times a second, so it needs no turn of its own.
     pub(super) fn arrange_relief(&mut self, group: &mut Group, cx: &mut Context) {
-        let relief = if self.is_stuck(group, cx.now) {
-            self.take_offer(group, cx.now);
+        let is_needed = group.may_ship() && (self.is_required(group.replicated()) || group.awaits_archive());
+        let is_stuck = self.is_stuck(group, cx.now);
+        let relief = if is_needed && (is_stuck || self.health.is_slow()) {
+            self.take_offer(group, is_stuck, cx.now);
             Relief::Wanted
         } else if group.may_relieve(cx.now) {
             self.try_archive(group, cx);
             let is_able = self.trials.passed(cx.now).is_some_and(|tip| self.could_ship(tip, group));
-            if is_able { Relief::Offered } else { Relief::None }
+            if is_able { Relief::Offered { is_quick: self.trials.was_quick } } else { Relief::None }
         } else {
             self.trials.last = None;
             Relief::None
@@ -90,21 +100,20 @@ impl Shipper {
     }
 
     fn is_stuck(&self, group: &Group, now: Duration) -> bool {
-        let state = group.replicated();
-        let has_cause = self.health.is_failing() || self.is_misplaced(&state.ledger);
+        let has_cause = self.health.is_failing() || self.is_misplaced(&group.replicated().ledger);
         let patience = if has_cause { ASK_AFTER } else { ASK_AFTER_SILENCE };
-        let is_needed = self.is_required(state) || group.awaits_archive();
-        group.may_ship() && is_needed && self.health.standstill(now) > patience
+        self.health.standstill(now) > patience
     }
 
-    fn take_offer(&mut self, group: &mut Group, now: Duration) {
-        let able = group.able_voters(now);
+    fn take_offer(&mut self, group: &mut Group, is_stuck: bool, now: Duration) {
+        let able = group.able_voters(!is_stuck, now);
         self.trials.hand_over_at.take_if(|_| able.is_empty());
         let is_due = !able.is_empty() && now >= *self.trials.hand_over_at.get_or_insert(now + OFFER_AGE_MIN);
         if is_due && self.health.is_late() && group.hand_over_among(|voter| able.contains(&voter)) {
-            tracing::warn!("this leader cannot archive, and a follower can");
+            tracing::warn!(is_stuck, "this leader cannot archive in time, and a follower can");
             self.trials.hand_over_at = Some(now + HAND_OVER_AGAIN);
-            self.trials.begin_rest(group.term(), self.catalogue.as_ref().map_or(0, |it| it.tip.number), now);
+            let last = self.catalogue.as_ref().map_or(0, |it| it.tip.number);
+            self.trials.begin_rest(group.term(), if is_stuck { last } else { u64::MAX }, now);
         }
     }
 
@@ -114,7 +123,7 @@ impl Shipper {
         if let Some(archive) = self.archive.clone().filter(|_| is_due && self.successor.is_none()) {
             let call = Call::Try { may_be_empty: place::may_be_empty(group) };
             cx.spawn(Job(Work::Archive(Box::new(Task { archive, call }))));
-            self.trials.is_running = true;
+            (self.trials.is_running, self.trials.began_at) = (true, cx.now);
         }
     }
 }

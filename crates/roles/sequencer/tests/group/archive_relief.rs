@@ -119,8 +119,17 @@ fn a_leader_that_writes_answers_the_core_system_though_its_listings_fail() {
 }
 
 #[test]
-#[ignore = "known bug: dusk-3"]
-#[should_panic(expected = "the core system still waits")]
+fn the_lead_stays_while_the_bucket_is_slow_for_all() {
+    let (mut rig, bucket) = bank(6);
+    rig.run(ms(1000));
+    let before = term(&rig);
+    bucket.set_latency(ms(5000));
+    rig.run(ms(90_000));
+    assert_eq!(term(&rig), before);
+}
+
+/// dusk-3
+#[test]
 fn a_leader_whose_way_to_the_bucket_is_slow_hands_over() {
     let (mut rig, bucket) = bank(5);
     rig.run(ms(1000));
