@@ -139,6 +139,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [One signed drift in the books](drift.md)
 - [Sales that expire](sales-that-expire.md), and [redeeming coins that have](redemption.md)
 - The wallet's [core](wallet-core.md), its [commands](wallet-commands.md), and [importing old folders](importing-wallets.md)
+- [The wallet as a library](wallet-as-a-library.md), and a restore that can pay after 0.7 MB
 - [The merchant server](merchant-server.md), and [the wallet's core under it](wallet-core-for-a-server.md)
 - [Elections at a distance](elections-at-a-distance.md), and [one round trip between regions](deputies.md)
 - [Signers say how much they can take](rooms.md), and [lossy links](lossy-links.md)

@@ -31,4 +31,4 @@ pub use orders::*;
 pub use phrase::read as read_words;
 pub use seed::Seed;
 pub use tallow_client::*;
-pub use words::{Origin, generate as generate_words};
+pub use words::{Origin, generate as generate_words, search as search_words};

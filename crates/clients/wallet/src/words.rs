@@ -33,9 +33,14 @@ impl Origin {
 /// Ordinary BIP-39 words that carry the mark. They are searched for, and no bit of them is set, so guessing them still
 /// takes a hash for each of 2^128 candidates.
 pub fn generate(entropy: [u8; 16]) -> Mnemonic {
+    search(entropy, u64::MAX).expect("one candidate in a million has the mark")
+}
+
+/// The same search, which gives up after so many candidates.
+pub fn search(entropy: [u8; 16], candidates: u64) -> Option<Mnemonic> {
     let start = u128::from_be_bytes(entropy);
-    let marked = (0..).map(|step| start.wrapping_add(step).to_be_bytes()).find(|candidate| is_marked(candidate));
-    Mnemonic::from_entropy(&marked.expect("the search has no end")).expect("128 bits make twelve words")
+    let marked = (0..candidates).map(|step| start.wrapping_add(step.into()).to_be_bytes()).find(|it| is_marked(it))?;
+    Some(Mnemonic::from_entropy(&marked).expect("128 bits make twelve words"))
 }
 
 fn is_marked(entropy: &[u8]) -> bool {

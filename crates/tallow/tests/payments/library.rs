@@ -73,3 +73,11 @@ fn a_backup_is_noticed_and_a_deleted_folder_is_an_error_that_the_words_mend() {
         assert_eq!(available(&mut wallet), 70);
     }
 }
+
+#[test]
+fn an_open_wallet_takes_a_token_of_a_keyset_that_has_just_opened() {
+    let town = Town::start(&[]);
+    let mut ann = funded(&town, "ann");
+    town.rotate_seed();
+    assert_eq!(done(ann.receive("new", &town.issue(5), None)), (State::Received, Some(5)));
+}

@@ -12,10 +12,12 @@ use crate::{Backend, Options, Outcome, Result, State, WalletError};
 use std::time::Duration;
 use tallow_cashu::Hex;
 use tallow_wallet::{Driver, Error, Link, MAIN, OrderId, Origin, Seed, Settings, Shop, Wallet};
-use tallow_wallet::{generate_words, random, read_words};
+use tallow_wallet::{random, read_words, search_words};
 
 /// The key of the row that has the words, from which the seed was made.
 const WORDS: &str = "words";
+/// Marked words take a million hashes to find, which would freeze a phone's page for seconds.
+const CANDIDATES_AT_ONCE: u64 = 1 << 15;
 const PATIENCE_MAX: Duration = Duration::from_secs(24 * 3600);
 
 /// A wallet whose calls are asynchronous. A call may be dropped at any point, which has the effect of a crash.
@@ -34,7 +36,13 @@ impl<B: Backend> AsyncWallet<B> {
         if Self::load(&mut backend, options).await?.is_some() {
             return Err(Error::Exists.into());
         }
-        let words = generate_words(*random().first_chunk().expect("it has 32 bytes"));
+        let link = backend.link(options)?;
+        let words = loop {
+            match search_words(*random().first_chunk().expect("it has 32 bytes"), CANDIDATES_AT_ONCE) {
+                Some(words) => break words,
+                None => link.sleep(Duration::ZERO).await,
+            }
+        };
         let begin = |shop: &mut Shop| shop.set_remark(WORDS, &words.to_string());
         let wallet = Self::make(&mut backend, options, Seed(Hex(words.to_seed(""))), begin).await?;
         Self::new(backend, options, wallet)

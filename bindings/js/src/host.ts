@@ -1,0 +1,44 @@
+// What the WebAssembly module calls: storage, HTTP and a timer.
+
+import { messageOf, storageError } from "./errors.js";
+import type { Change, WalletStorage } from "./types.js";
+
+export function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}
+
+async function stored<T>(work: () => Promise<T>): Promise<T> {
+  try {
+    return await work();
+  } catch (error) {
+    throw storageError(error);
+  }
+}
+
+export function hostOf(storage: WalletStorage, carry: typeof fetch | undefined): object {
+  return {
+    revision: () => stored(() => storage.revision()),
+    rows: () => stored(() => storage.rows()),
+    write: (expected: string | undefined, changes: Change[]) => stored(() => storage.write(expected, changes)),
+    sleep,
+    async fetch(url: string, body: Uint8Array<ArrayBuffer> | undefined, limitMs: number) {
+      // No POST is cached, and `no-store` would cost each one a preflight request.
+      const request: RequestInit = body
+        ? { method: "POST", body, headers: { "content-type": "application/json" } }
+        : { cache: "no-store" };
+      try {
+        const response = await (carry ?? fetch)(url, {
+          ...request,
+          credentials: "omit",
+          redirect: "manual",
+          referrerPolicy: "no-referrer",
+          signal: AbortSignal.timeout(Math.ceil(limitMs)),
+        });
+        const retryAfter = response.headers.get("retry-after");
+        return { status: response.status, body: new Uint8Array(await response.arrayBuffer()), retryAfter };
+      } catch (error) {
+        throw new Error(messageOf(error), { cause: error });
+      }
+    },
+  };
+}

@@ -1,0 +1,179 @@
+// The installed package in Node, against a real bank that charges a fee.
+
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { copyFileSync, existsSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { after, test } from "node:test";
+import { promisify } from "node:util";
+import { type ErrorCode, type Options, Wallet, WalletError, inspect } from "tallow-wallet";
+import { Town, expect } from "./town.ts";
+
+const town = await Town.start("--fee-ppk", "100");
+after(() => town.stop());
+await town.openShop();
+
+async function funded(name: string, options: Options = town.options): Promise<Wallet> {
+  const wallet = await Wallet.create(town.path(name), options);
+  assert.equal(expect(await wallet.receive("funds", await town.issue(1001)), "received").amount, 1000n);
+  return wallet;
+}
+
+const offline: typeof fetch = () => Promise.reject(new Error("offline"));
+const available = async (wallet: Wallet) => (await wallet.balance()).available;
+const fails = (call: Promise<unknown>, code: ErrorCode) =>
+  assert.rejects(call, (error) => error instanceof WalletError && error.code === code);
+
+/** Runs a script in another process, in which `wallet` is this one. */
+function elsewhere(name: string, options: string, script: string): Promise<{ stdout: string }> {
+  const open = `Wallet.open(${JSON.stringify(town.path(name))}, { ...${JSON.stringify(town.options)}, ${options} })`;
+  const source = `import { Wallet } from "tallow-wallet"; const wallet = await ${open}; ${script}`;
+  return promisify(execFile)(process.execPath, ["--input-type=module", "--eval", source], { cwd: import.meta.dirname });
+}
+
+void test("a deposit, a sale and a withdrawal", async () => {
+  const ann = await Wallet.create(town.path("ann"), { ...town.options, urls: town.gateways });
+  const shop = await Wallet.create(town.path("shop"), town.options);
+  assert.equal(statSync(town.path("ann")).mode & 0o777, 0o600);
+  await town.transfer(expect(await ann.deposit("top-up", 100), "requested").request);
+  assert.deepEqual((await ann.balance()).open, [{ id: "top-up", state: "requested", amount: 100n, outgoing: false }]);
+  expect(await ann.renew(), "renewed");
+  assert.equal(expect(await ann.deposit("top-up", 100n), "received").amount, 100n);
+
+  const invoice = await shop.invoice("1001", 21, { memo: "tea", lockSeconds: 600 });
+  assert.deepEqual(await inspect(invoice), { kind: "invoice", amount: 21n, memo: "tea" });
+  const { token } = expect(await ann.pay("tea", invoice), "sent");
+  assert.equal(expect(await shop.receive("1001", token, invoice), "received").amount, 21n);
+  assert.equal(expect(await ann.pay("tea", invoice), "sent").token, token);
+  writeFileSync(town.path("evidence"), expect(await ann.settle("tea"), "collected").evidence ?? "");
+  const { pubkey } = (await (await fetch(`${town.url}/v1/info`)).json()) as { pubkey: string };
+  assert.match(await town.run("wallet", "verify", "evidence", "--bank-key", pubkey), /went to the payee/);
+
+  expect(await shop.withdraw("takings", 15, "DE89"), "withdrawn");
+  assert.match(await town.run("treasury", "--dir", "bank", "payouts", "--after", "0"), /DE89/);
+  const kinds = async (page = {}) => (await ann.history(page)).map(({ kind, id }) => `${kind} ${id ?? ""}`);
+  assert.deepEqual(await kinds(), ["collected tea", "sent tea", "deposited top-up"]);
+  assert.deepEqual([await kinds({ limit: 1, before: 3 }), await kinds({ before: 1 })], [["sent tea"], []]);
+});
+
+void test("a token counts once, and one that was settled is refused", async () => {
+  const [bob, cat] = [await funded("bob"), await funded("cat")];
+  const [first, second] = [expect(await bob.send("1", 10), "sent"), expect(await bob.send("2", 10), "sent")];
+  for (const id of ["a", "a"]) assert.equal(expect(await cat.receive(id, first.token), "received").amount, 10n);
+  expect(await cat.receive("b", first.token), "refused");
+  expect(await cat.receive("a", second.token), "refused");
+  for (const id of ["2", "2"]) assert.equal(expect(await bob.settle(id), "back").status, "done");
+  assert.equal(expect(await bob.send("2", 10), "back").status, "refused");
+  expect(await cat.receive("c", second.token), "refused");
+  expect(await bob.settle("1"), "taken");
+  assert.equal(await available(cat), 1010n);
+});
+
+void test("amounts past 2^53 are exact", async () => {
+  const whale = await Wallet.create(town.path("whale"), town.options);
+  expect(await whale.receive("funds", await town.issue(2n ** 60n + 2n)), "received");
+  assert.equal(await available(whale), 2n ** 60n + 1n);
+});
+
+void test("a wrong argument gives a typed error, and changes nothing", async () => {
+  const dan = await funded("dan");
+  const { token } = expect(await dan.send("used", 5), "sent");
+  const [before, odd] = [[await dan.balance(), await dan.history()], (value: unknown) => value as never];
+  for (const amount of [0, -1, 1.5, NaN, 2 ** 53, 2n ** 63n, 2n ** 64n + 5n, "5", null]) {
+    await fails(dan.send("new", odd(amount)), "invalid_argument");
+  }
+  for (const id of ["", "x".repeat(201), "a\nb", "\ud800", 7, undefined]) await fails(dan.send(odd(id), 5), "invalid_argument");
+  await fails(dan.withdraw("new", 5, ""), "invalid_argument");
+  await fails(dan.invoice("new", 5, odd("tea")), "invalid_argument");
+  await fails(dan.invoice("new", 5, { lockSeconds: 10 ** 7 }), "invalid_argument");
+  await fails(dan.send("used", 6), "id_conflict");
+  await fails(dan.deposit("used", 5), "id_conflict");
+  await fails(dan.send("new", 5000), "insufficient_funds");
+  await fails(dan.settle("new"), "no_such_payment");
+  for (const text of ["", "hello", token.slice(0, -40)]) await fails(dan.receive("new", text), "invalid_token");
+  for (const text of ["", "creqAx", token]) await fails(dan.pay("new", text), "invalid_invoice");
+  assert.deepEqual([await dan.balance(), await dan.history()], before);
+  expect(await dan.send("new", 7), "sent");
+
+  await fails(Wallet.create(town.path("dan"), town.options), "wallet_exists");
+  await fails(Wallet.restore(town.path("dan"), town.options, `${"abandon ".repeat(11)}about`), "wallet_exists");
+  await fails(Wallet.open(town.path("none"), town.options), "no_wallet");
+  await fails(Wallet.restore(town.path("none"), town.options, "twelve wrong words"), "invalid_words");
+  for (const options of [undefined, {}, { urls: [] }, { urls: ["bank"] }, { ...town.options, patience: -1 }]) {
+    await fails(Wallet.create(town.path("none"), odd(options)), "invalid_argument");
+  }
+  await fails(Wallet.create(town.path("none"), { ...town.options, patience: 0, fetch: offline }), "unreachable");
+  assert.ok(!existsSync(town.path("none")));
+  await dan.close();
+  await fails(dan.balance(), "invalid_argument");
+});
+
+void test("a payment that was never saved is not made later", async () => {
+  let isOnline = true;
+  await (await funded("eve")).close();
+  const carry: typeof fetch = (url, request) => (isOnline ? fetch : offline)(url, request);
+  const eve = await Wallet.open(town.path("eve"), { ...town.options, patience: 1, fetch: carry });
+  while ((await eve.renew()).status !== "done");
+  isOnline = false;
+  assert.equal(expect(await eve.send("1", 5), "pending").status, "unknown");
+  isOnline = true;
+  while ((await eve.renew()).status !== "done");
+  assert.deepEqual([await available(eve), (await eve.balance()).open], [1000n, []]);
+});
+
+void test("a process that is killed once its swap has cleared loses nothing", async () => {
+  const fay = await funded("fay");
+  const die = `fetch: async (url, request) => {
+    const reply = await fetch(url, request);
+    if (url.includes("/v1/swap") && reply.ok) process.kill(process.pid, "SIGKILL");
+    return reply;
+  }`;
+  await assert.rejects(elsewhere("fay", die, `await wallet.send("1", 21)`), { signal: "SIGKILL" });
+  assert.deepEqual((await fay.balance()).open, [{ id: "1", state: "pending", amount: 21n, outgoing: true }]);
+  const { token } = expect(await fay.send("1", 21), "sent");
+  assert.equal(expect(await (await funded("gus")).receive("1", token), "received").amount, 21n);
+  assert.equal(await available(fay), 977n);
+});
+
+void test("processes take turns with one file", async () => {
+  const hal = await funded("hal");
+  const script = `for (const id of "abc") console.log((await wallet.send(id, 10)).token)`;
+  const [first, ...others] = await Promise.all([1, 2, 3].map(async () => (await elsewhere("hal", "", script)).stdout));
+  assert.deepEqual([others, first?.match(/cashuB/g)?.length], [[first, first], 3]);
+  assert.deepEqual((await hal.history()).map((it) => it.kind), ["sent", "sent", "sent", "paid"]);
+});
+
+void test("a backup that is put back is noticed, and pays nothing twice", async () => {
+  const ida = await funded("ida");
+  expect(await ida.send("tip", 5), "sent");
+  copyFileSync(town.path("ida"), town.path("ida.backup"));
+  expect(await ida.settle("tip"), "back");
+  const { request } = await town.order("ida", 21);
+  expect(await ida.pay("tea", request), "delivered");
+  const left = await available(ida);
+
+  copyFileSync(town.path("ida.backup"), town.path("ida"));
+  expect(await ida.send("tip", 5), "back");
+  expect(await ida.renew(), "renewed");
+  assert.ok((await ida.history()).some((entry) => entry.kind === "restored"));
+  expect(await ida.pay("tea", request), "delivered");
+  assert.equal(await available(ida), left);
+});
+
+void test("a file that is deleted or damaged is a clear error, and the words restore the money", async () => {
+  const jon = await funded("jon");
+  const [words, { request }] = [await jon.words(), await town.order("jon", 21)];
+  expect(await jon.pay("tea", request), "delivered");
+  const left = await available(jon);
+  writeFileSync(town.path("damaged"), readFileSync(town.path("jon")).subarray(0, 6000));
+  await fails(Wallet.open(town.path("damaged"), town.options), "storage_damaged");
+  rmSync(town.path("jon"));
+  await fails(jon.send("1", 5), "storage_lost");
+
+  const restored = await Wallet.restore(town.path("jon"), town.options, words);
+  assert.deepEqual([await available(restored), (await restored.balance()).restoring], [left, true]);
+  expect(await restored.settle("tea", request), "collected");
+  expect(await restored.renew(), "renewed");
+  assert.deepEqual([await available(restored), (await restored.balance()).restoring], [left, false]);
+  writeFileSync(town.path("words"), words);
+  assert.equal(await town.run("wallet", "-w", "cli", "restore", "words", "--url", town.url), `cleared: ${left.toString()} sat`);
+});
