@@ -132,7 +132,8 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
         return float(sum(received[second] for second in range(begin, begin + args.seconds)) / args.seconds)
 
     def p99(second: int) -> float:
-        return math.inf if seconds[second]["failed"] else float(seconds[second]["latency"]["p99_ms"])
+        """Of the steady payments that fell due in a second. It is endless if any of them got no answer."""
+        return math.inf if seconds[second]["unanswered"] else float(seconds[second]["latency"]["p99_ms"])
 
     # The bank has recovered once p99 stays within 50 ms, or twice what it was in the starved bank before the bursts.
     usual = max(p99(second) for second in range(start + 1, bursts[3] - 1))

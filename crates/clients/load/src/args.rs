@@ -150,6 +150,11 @@ pub(crate) struct Load {
     /// Wait for as long as a 503's Retry-After says. Stock wallets do not.
     #[arg(long)]
     pub polite: bool,
+    // A gateway on a slow host then gets fewer requests, which shortens the tail. It is off since wallets cannot see each other's
+    // requests, so turn it on to stand for a load balancer that can. See journal/clients-failover.md.
+    /// Prefer the gateways that have the fewest requests in flight, as a load balancer can. Not for phones.
+    #[arg(long)]
+    pub least_busy: bool,
     /// The share of spent coins whose status is checked afterwards.
     #[arg(long, default_value_t = 1.0, value_name = "SHARE", value_parser = share::<1>)]
     pub audit: f64,

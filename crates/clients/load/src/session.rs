@@ -362,6 +362,7 @@ impl<'a> Session<'a> {
             timeout: load.timeout,
             give_up_after: load.give_up.then_some(load.patience),
             is_binary: load.binary,
+            prefers_least_busy: load.least_busy,
             batch: load.batch.map(usize::from),
             cut: if cuts_connections.is_some() { cut } else { Duration::ZERO..Duration::ZERO },
             storm_at_once: storm_at_once.div_ceil(drivers),

@@ -51,6 +51,9 @@ pub struct Second {
     pub cleared: u64,
     /// Requests that ended without an answer, and were sent again.
     pub failed: u64,
+    /// Payments that fell due in this second, and were given up.
+    #[serde(default)]
+    pub unanswered: u64,
     /// Of the payments that fell due in this second.
     pub latency: Latency,
 }
@@ -123,6 +126,7 @@ impl Tally {
             second.sent += more.sent;
             second.cleared += more.cleared;
             second.failed += more.failed;
+            second.unanswered += more.unanswered;
             second.latency.merge(&more.latency);
         }
     }

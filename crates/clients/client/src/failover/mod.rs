@@ -116,6 +116,11 @@ impl Gateways {
         }
     }
 
+    /// How many attempts at the gateway have begun and not ended.
+    pub fn in_flight(&self, gateway: usize) -> usize {
+        self.each[gateway].in_flight
+    }
+
     /// Whether the gateway has not failed since it last worked.
     pub fn is_up(&self, gateway: usize) -> bool {
         self.each[gateway].outage.is_none()

@@ -79,13 +79,14 @@ struct Trial {
     streams: usize,
     seconds: u64,
     give_up_after: Option<Duration>,
+    prefers_least_busy: bool,
 }
 
-const TRIAL: Trial = Trial { connections: 1, streams: 4096, seconds: 1, give_up_after: None };
+const TRIAL: Trial = Trial { connections: 1, streams: 4096, seconds: 1, give_up_after: None, prefers_least_busy: false };
 
 /// Sends 500 payments a second. Returns the connections and the swaps that each gateway had, and the unanswered payments.
 fn run<const N: usize>(healths: [Health; N], trial: Trial) -> ([usize; N], [usize; N], u64) {
-    let Trial { connections, streams, seconds, give_up_after } = trial;
+    let Trial { connections, streams, seconds, give_up_after, prefers_least_busy } = trial;
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
     let (mut urls, had_swap) = (Vec::new(), Arc::new(Notify::new()));
     let seen = healths.map(|health| {
@@ -110,6 +111,7 @@ fn run<const N: usize>(healths: [Health; N], trial: Trial) -> ([usize; N], [usiz
         give_up_after,
         batch: None,
         is_binary: false,
+        prefers_least_busy,
         cut: Duration::ZERO..Duration::ZERO,
         storm_at_once: 0,
         storm_later: 0,
@@ -160,4 +162,16 @@ fn a_client_that_gives_up_repeats_nothing_and_keeps_its_connection() {
     let trial = Trial { give_up_after: Some(Duration::from_millis(300)), ..TRIAL };
     let ([connections], [swaps], unanswered) = run([Health::Mute], trial);
     assert!(connections == 1 && swaps <= 500 && unanswered == 500, "{connections}, {swaps} and {unanswered}");
+}
+
+/// Nothing is hedged within the trial, so only the count of requests in flight shows which gateway is stuck.
+#[test]
+fn a_balancer_sends_less_to_a_gateway_whose_requests_pile_up() {
+    let stuck_swaps = |prefers_least_busy| {
+        let trial = Trial { connections: 2, seconds: 2, give_up_after: Some(Duration::from_secs(2)), prefers_least_busy, ..TRIAL };
+        let (_, [stuck, sound], _) = run([Health::Mute, Health::Sound], trial);
+        100 * stuck / (stuck + sound)
+    };
+    let [even, balanced] = [false, true].map(stuck_swaps);
+    assert!(even >= 40 && balanced <= 30, "it got {even}% and {balanced}%");
 }
