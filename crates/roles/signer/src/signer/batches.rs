@@ -33,7 +33,8 @@ impl Batches {
 impl Signer {
     /// Starts the requests of one message.
     pub(super) fn start_all(&mut self, gateway: Peer, requests: Vec<Request>, sent_after: Moment, cx: &mut Context) {
-        let may_batch = requests.len() > 1 && cx.now >= self.batches.paused_until;
+        // While a range has no store, gateways withdraw what is late before a batch would be split, and send it together again.
+        let may_batch = requests.len() > 1 && cx.now >= self.batches.paused_until && self.coverage.is_complete();
         let (mut batch, mut coins) = (Vec::new(), 0);
         for request in requests {
             let (id, charge, operation) = &request;

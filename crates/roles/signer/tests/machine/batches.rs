@@ -125,6 +125,17 @@ fn a_key_that_no_store_can_read_holds_up_the_others_only_briefly_and_once() {
     assert_eq!(outcomes(&rig), [None, states(&[false]), None, states(&[false])]);
 }
 
+/// sluice-3. The signer reports that a range has no store, so its gateways wait for no split.
+#[test]
+fn while_a_range_has_no_store_a_query_for_it_holds_up_no_other() {
+    let mut rig = rig_where_coin_0_is(Answer::Unavailable);
+    rig.has_every_range = false;
+    rig.run(600);
+    send(&mut rig, FIRST, &[about(&[coin(0)]), about(&[coin(1)])]);
+    rig.run(50);
+    assert_eq!(outcomes(&rig), [None, states(&[false])]);
+}
+
 #[test]
 fn a_query_that_is_withdrawn_or_repeated_leaves_its_batch_running() {
     let mut rig = Rig::new();

@@ -11,9 +11,10 @@ use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::operation::{Operation, Outcome, Ping, Pong, Requests};
 use tallow_protocol::message::read::{Answer, ReadReply};
 use tallow_protocol::message::recover::Inspect;
+use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
-use tallow_protocol::{Key, Metrics, Position, Term, View, fixture};
+use tallow_protocol::{Key, Metrics, Position, Slots, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
 pub const LEADER: u32 = 1;
@@ -43,6 +44,8 @@ pub struct Rig {
     /// What they say of particular keys instead, and each key that they have been asked about.
     pub answers: BTreeMap<Key, Answer>,
     pub keys: Vec<Key>,
+    /// Whether the stores say that they hold every range.
+    pub has_every_range: bool,
     pub answers_polls: bool,
     pub answers_read_indexes: bool,
     pub read_indexes: usize,
@@ -117,6 +120,7 @@ impl Rig {
             lookups: 0,
             answers: BTreeMap::new(),
             keys: Vec::new(),
+            has_every_range: true,
             answers_polls: true,
             answers_read_indexes: true,
             read_indexes: 0,
@@ -199,6 +203,14 @@ impl Rig {
                 answers: Vec::from_iter(
                     read.lookups.iter().map(|it| self.answers.get(&it.key).unwrap_or(&self.stores_answer).clone()),
                 ),
+            }
+            .into(),
+            Message::StoreQuery(query) if self.has_every_range => StoreStatus {
+                id: query.id,
+                generation: view.generation,
+                position: self.stores_at.position,
+                complete: Slots::ALL.into(),
+                ..StoreStatus::default()
             }
             .into(),
             _ => return None,
