@@ -86,8 +86,11 @@ impl Credits {
     }
 
     /// Charges for a spend that a signer worked on, and that paid nobody.
+    ///
+    /// It takes two to make a suspect. A proxy's new connection has used up its credit on requests before the first is answered,
+    /// and a refusal comes back sooner than a commit.
     pub(crate) fn record_waste(&mut self, caller: Caller) {
-        self.update(caller, |credit| (credit - GRANT).max(-DEBT_MAX));
+        self.update(caller, |credit| if credit < 0 { -DEBT_MAX } else { (credit - GRANT - 1).max(1 - DEBT_MAX) });
     }
 
     /// Charges for a spend with a wrong signature. A client that has never paid is a suspect at once, or a flood would get two
@@ -157,6 +160,8 @@ mod tests {
             credits.record_response(caller, &Response::error(404, ""));
         }
         assert!(!credits.has_credit(caller) && !credits.is_suspect(caller));
+        credits.record_waste(caller);
+        assert!(!credits.is_suspect(caller), "one spent coin made a suspect of a busy new connection");
         credits.record_waste(caller);
         credits.charge(caller, usize::MAX);
         assert!(credits.is_suspect(caller));

@@ -147,7 +147,7 @@ impl Signer {
             batches: Batches::default(),
             ready: Vec::new(),
             gateways: Gateways::default(),
-            intake: Intake::default(),
+            intake: Intake::new(config.threads),
             watched: Watched::default(),
             tracer: Tracer::default(),
             compute: Compute::default(),

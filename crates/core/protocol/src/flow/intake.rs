@@ -102,6 +102,8 @@ pub struct Intake {
     senders: Map<Peer, Sender>,
     /// See [`Rooms::floor`].
     pub floor: Duration,
+    /// How many computing threads the signer has beyond the first.
+    more_threads: u32,
 }
 
 #[derive(Debug, Default)]
@@ -129,6 +131,11 @@ struct Sender {
 type Spare = [f64; 2];
 
 impl Intake {
+    /// For a signer with so many computing threads.
+    pub fn new(threads: usize) -> Self {
+        Self { more_threads: threads.saturating_sub(1) as u32, ..Self::default() }
+    }
+
     /// Counts an operation that begins.
     pub fn admit(&mut self, from: Peer, Charge { lane, work }: Charge, now: Duration) {
         let (stages, sender) = (&mut self.lanes[lane as usize], self.senders.entry(from).or_default());
@@ -208,14 +215,17 @@ impl Intake {
     fn spare(&self, lane: Lane, now: Duration) -> Spare {
         let stages = &self.lanes[lane as usize];
         let (least, horizon) = (f64::from(lane.least()), horizon(self.floor));
+        // A signer starts warm: before it has finished anything, each of its threads has the least room for everyday traffic.
+        let more_threads = if matches!(lane, Lane::Payment | Lane::Status) { self.more_threads } else { 0 };
         let whole = if has_queued(stages.took, self.floor) {
             stages.whole.steady_spare((least * QUEUED_LEAST_SHARE) as u32, horizon, horizon.max(QUEUED_SPAN), now)
         } else {
-            let trust = TRUST_A_SECOND * self.floor.saturating_sub(FLOOR_SHORT).as_secs_f64();
+            let trust = f64::from(more_threads) + TRUST_A_SECOND * self.floor.saturating_sub(FLOOR_SHORT).as_secs_f64();
             let trust = if now < stages.trusts_from { 0.0 } else { trust };
             stages.whole.spare((least * (1.0 + trust)) as u32, horizon, now)
         };
-        [whole, stages.threads.spare(THREADS_LEAST, THREADS_HORIZON, now)].map(|spare| spare as f64)
+        let threads = stages.threads.spare(THREADS_LEAST * (1 + more_threads), THREADS_HORIZON, now);
+        [whole, threads].map(|spare| spare as f64)
     }
 }
 
@@ -303,6 +313,34 @@ mod tests {
             let (cleared, _) = bank.run(floor, 3, 3);
             assert_eq!(cleared.iter().sum::<u32>(), 3 * floor);
         }
+    }
+
+    /// A payment takes a millisecond at the threads, and ten in all.
+    #[test]
+    fn a_signer_with_many_threads_takes_ten_thousand_payments_a_second_from_a_cold_start() {
+        let longest_queued_millis = |threads| {
+            let (mut intake, gateway) = (Intake::new(threads), Peer::dialled(NodeId(7)));
+            let (mut waiting, mut sent, mut longest) = (VecDeque::new(), VecDeque::new(), 0);
+            for millis in 0..200 {
+                let now = Duration::from_millis(millis);
+                for _ in sent.iter().filter(|at| **at + 1 == millis) {
+                    intake.leave_threads(PAYMENT, Some(Duration::from_millis(1)), now);
+                }
+                while sent.pop_front_if(|at| *at + 10 == millis).is_some() {
+                    intake.release(gateway, PAYMENT, Some(Duration::from_millis(10)), now);
+                }
+                waiting.extend([millis; 10]);
+                let room = intake.rooms(gateway, now).work[0];
+                while let Some(since) = waiting.pop_front_if(|_| sent.len() as u32 * PAYMENT.work < room) {
+                    intake.admit(gateway, PAYMENT, now);
+                    intake.enter_threads(PAYMENT, now);
+                    sent.push_back(millis);
+                    longest = longest.max(millis - since);
+                }
+            }
+            longest
+        };
+        assert!(longest_queued_millis(1) > 10 && longest_queued_millis(5) == 0);
     }
 
     /// load-2
