@@ -82,7 +82,8 @@ struct Trial {
     prefers_least_busy: bool,
 }
 
-const TRIAL: Trial = Trial { connections: 1, streams: 4096, seconds: 1, give_up_after: None, prefers_least_busy: false };
+const TRIAL: Trial =
+    Trial { connections: 1, streams: 4096, seconds: 1, give_up_after: None, prefers_least_busy: false };
 
 /// Sends 500 payments a second. Returns the connections and the swaps that each gateway had, and the unanswered payments.
 fn run<const N: usize>(healths: [Health; N], trial: Trial) -> ([usize; N], [usize; N], u64) {
@@ -168,7 +169,13 @@ fn a_client_that_gives_up_repeats_nothing_and_keeps_its_connection() {
 #[test]
 fn a_balancer_sends_less_to_a_gateway_whose_requests_pile_up() {
     let stuck_swaps = |prefers_least_busy| {
-        let trial = Trial { connections: 2, seconds: 2, give_up_after: Some(Duration::from_secs(2)), prefers_least_busy, ..TRIAL };
+        let trial = Trial {
+            connections: 2,
+            seconds: 2,
+            give_up_after: Some(Duration::from_secs(2)),
+            prefers_least_busy,
+            ..TRIAL
+        };
         let (_, [stuck, sound], _) = run([Health::Mute, Health::Sound], trial);
         100 * stuck / (stuck + sound)
     };

@@ -27,6 +27,7 @@ pub(super) struct Flight {
     pub(super) lane: Lane,
     pub(super) origin: Origin,
     pub(super) size: Size,
+    pub(super) admitted_at: Duration,
     pub(super) stage: Stage,
     /// The signers that may hold it, the latest last.
     pub(super) tried: SmallVec<[NodeId; 2]>,
@@ -52,10 +53,6 @@ impl Origin {
 }
 
 impl Flight {
-    pub(super) fn queued(operation: Arc<Operation>, lane: Lane, origin: Origin, size: Size, spot: Spot) -> Self {
-        Self { operation, lane, origin, size, stage: Stage::Queued(spot), tried: SmallVec::new(), rebuffs: 0 }
-    }
-
     /// Puts it in a signer's outbox.
     pub(super) fn post(&self, id: RequestId, signer: &mut Signer, cx: &mut Context<NoJob>) {
         let charge = Charge { lane: self.lane, work: self.size.work };

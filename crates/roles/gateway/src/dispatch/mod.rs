@@ -24,7 +24,7 @@ use crate::screen::Screen;
 use crate::watch::Haste;
 use crate::{Caller, Numbered};
 use flight::{Flight, Stage};
-use lane::{LaneRules, Size};
+use lane::{LaneRules, Size, WAIT_MAX};
 use link::ROUND_BUSY;
 use queue::{Queue, TICK, Turn};
 use shares::Shares;
@@ -62,6 +62,8 @@ pub(crate) struct Dispatcher {
     able_at: Duration,
     /// Whether there was an outage at the last tick.
     was_outage: bool,
+    /// The last tick at which there was one.
+    outage_at: Duration,
     detours: u64,
     failovers: u64,
     hedges: u64,
@@ -83,6 +85,7 @@ impl Dispatcher {
             now: Duration::ZERO,
             able_at: Duration::ZERO,
             was_outage: false,
+            outage_at: Duration::ZERO,
             detours: 0,
             failovers: 0,
             hedges: 0,
@@ -130,14 +133,19 @@ impl Dispatcher {
         while (work > 0 || bytes > 0)
             && let Some(id) = self.queues[lane as usize].excess()
         {
-            let flight = self.remove(id, None).expect("only flights are queued");
-            (work, bytes) = (work.saturating_sub(flight.size.work), bytes.saturating_sub(flight.size.bytes));
-            self.queues[lane as usize].shed += 1;
-            self.displaced.push(id);
+            let size = self.displace(id);
+            (work, bytes) = (work.saturating_sub(size.work), bytes.saturating_sub(size.bytes));
         }
     }
 
-    /// The next operation that has lost its place to a newcomer. It will have no outcome.
+    fn displace(&mut self, id: RequestId) -> Size {
+        let flight = self.remove(id, None).expect("only flights are queued");
+        self.queues[flight.lane as usize].shed += 1;
+        self.displaced.push(id);
+        flight.size
+    }
+
+    /// The next operation that has lost its place to a newcomer, or has waited too long. It will have no outcome.
     pub(crate) fn poll_displaced(&mut self) -> Option<RequestId> {
         self.displaced.pop()
     }
@@ -174,7 +182,8 @@ impl Dispatcher {
         self.submitted += 1;
         let id = self.id_base + self.submitted;
         let spot = self.queues[lane as usize].push(origin.waiting(id, size, now), size);
-        self.flights.insert(id, Flight::queued(operation, lane, origin, size, spot));
+        let (stage, tried) = (Stage::Queued(spot), Default::default());
+        self.flights.insert(id, Flight { operation, lane, origin, size, admitted_at: now, stage, tried, rebuffs: 0 });
         id
     }
 
@@ -391,6 +400,8 @@ impl Dispatcher {
             self.shares.forgive_suspects(now);
         }
         let has_outage_ended = std::mem::replace(&mut self.was_outage, is_outage) && !is_outage;
+        self.outage_at = if is_outage { now } else { self.outage_at };
+        let mut expired = Vec::new();
         for (id, flight) in self.flights.iter_mut() {
             let queue = &mut self.queues[flight.lane as usize];
             let limit = queue.timing.limit;
@@ -420,9 +431,17 @@ impl Dispatcher {
                 Stage::Resting { until } if now >= *until || has_outage_ended => {
                     flight.stage = Stage::Queued(queue.push_overdue(flight.origin.waiting(id, flight.size, now)));
                 }
+                // New requests pass a backlog, so the bound on its size does not bound its wait. One that a signer has seen may
+                // have committed, and stays, since a stock wallet that gets a 503 throws its outputs away.
+                Stage::Queued(_)
+                    if flight.tried.is_empty() && now >= flight.admitted_at.max(self.outage_at) + WAIT_MAX =>
+                {
+                    expired.push(id);
+                }
                 _ => {}
             }
         }
+        expired.into_iter().for_each(|id| _ = self.displace(id));
     }
 
     /// Sends as much of a lane as the windows and its share allow.

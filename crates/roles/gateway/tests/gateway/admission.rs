@@ -95,6 +95,23 @@ fn a_slow_bank_holds_thirty_seconds_of_work_and_refuses_the_rest_at_once() {
     assert!(load.rig.responses.values().all(|(_, response)| response.status == 200), "a 503 was late");
 }
 
+/// The same bank, whose backlog gets only a third of it while the overload lasts.
+#[test]
+fn a_payment_that_new_ones_keep_passing_gets_its_503_after_thirty_seconds() {
+    let mut load = Load::new();
+    let slow_down = |rig: &mut Rig| {
+        let speed = if rig.now().is_multiple_of(10) { 2 } else { 0 };
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = speed);
+    };
+    let backlog = load.offer(1, 8000, slow_down);
+    load.offer(1, 31_000, slow_down);
+    let answer = |(sent, ticket): &(u64, Ticket)| load.rig.responses.get(ticket).map(|(at, it)| (at - sent, it.status));
+    let answers: Option<Vec<_>> = backlog.iter().map(answer).collect();
+    let answers = answers.expect("a payment was held for over 30 s");
+    assert!(answers.iter().any(|(wait, status)| *wait >= 30_000 && *status == 503), "none waited that long");
+    assert!(answers.iter().all(|(wait, _)| *wait <= 30_500));
+}
+
 /// tail-2. Its thread then gives it little time, since it may send the same again at once, and again.
 #[test]
 fn a_client_without_credit_floods_from_when_its_payment_is_refused() {
