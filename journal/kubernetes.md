@@ -47,8 +47,8 @@ A command in a bundle would let whoever edits a Secret run a program with the si
 
 ## Build time
 
-In a `fast` build on a machine at a load average near 70, `k8s-openapi` took 25 s unoptimised, `serde-saphyr` 12 s, and our crate 14 s. None was on the critical path of a build of 131 s,
-whose slowest crate took 65 s. We did not time `k8s-openapi` optimised.
+In a `fast` build on a machine at a load average near 70, `k8s-openapi` took 25 s, `serde-saphyr` 12 s, and our crate 14 s. They ran beside other crates in a build of 131 s,
+whose slowest crate took 65 s. We had turned off optimisation for `k8s-openapi`, and guessed wrongly that this mattered: with it, one build took 21 s, since the crate is almost all generic. So it has no settings of its own.
 
 ## The test
 

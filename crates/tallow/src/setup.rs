@@ -38,7 +38,9 @@ pub fn manifests(ManifestsOptions { bank, new_bank, only }: ManifestsOptions) ->
     let plan = folder.plan()?;
     let manifests = Manifests::new(&folder, &plan)?;
     if !new_bank && manifests.has_permits() {
-        eprintln!("note: no command here has seen this bank run; a new bank needs `tallow manifests --new-bank` first");
+        eprintln!(
+            "note: for a new bank, apply this only once the Jobs of `tallow manifests --new-bank` have completed"
+        );
     }
     let yaml = match only.as_deref() {
         _ if new_bank => manifests.new_bank()?,
@@ -103,7 +105,9 @@ pub fn init(InitOptions { bank, start_within }: InitOptions) -> Result<()> {
     let start_within = tallow_time::format_duration(start_within);
     let plan = folder.plan()?;
     let next = match plan.kubernetes {
-        Some(_) => format!("Within {start_within}, run:  tallow manifests --new-bank | kubectl create -f -"),
+        Some(_) => {
+            format!("Within {start_within}, run:  tallow manifests --new-bank | kubectl apply --server-side -f -")
+        }
         None => format!(
             "Copy each folder in machines/ to its machine, and within {start_within} run there:  tallow start --new-bank FOLDER"
         ),

@@ -245,7 +245,9 @@ class PodRunner(threading.Thread):
         now = datetime.now(UTC).strftime("%Y-%m-%dT%H:%M:%SZ")
         ready = {"type": "Ready", "status": str(is_ready), "lastTransitionTime": now}
         status = {"phase": phase, "podIP": self.address, "podIPs": [{"ip": self.address}], "conditions": [ready]}
-        status["startTime"] = self.pod["metadata"]["creationTimestamp"]
+        container = {key: self.container[key] for key in ("name", "image")} | {"ready": is_ready, "imageID": ""}
+        container |= {"restartCount": max(self.starts - 1, 0), "state": {"running": {}} if phase == "Running" else {}}
+        status |= {"startTime": self.pod["metadata"]["creationTimestamp"], "containerStatuses": [container]}
         self.tell("PATCH", f"{self.url}/status", {"metadata": {"uid": self.uid}, "status": status})
 
     def tell(self, method: str, url: str, body: Json) -> None:

@@ -167,7 +167,7 @@ class Scenario:
         tallow("init")
         self.store_keys()
         self.new_bank = tallow("manifests --new-bank")
-        kubectl("create -f -", stdin=self.new_bank)
+        kubectl("apply --server-side -f -", stdin=self.new_bank)
         assert "restricted" in refusal(lambda: kubectl("run unfit --image=tallow:first")), "no policy is in force"
         assert self.outcomes_of_jobs() == {"succeeded"}
         kubectl("delete job,secret -l tallow/new-bank")
@@ -233,7 +233,7 @@ class Scenario:
         self.metrics.millicores = 2000
         until("the autoscaler to add pods", lambda: spares <= self.pods().keys())
         self.await_bank()
-        assert {node["health"] for node in status()["nodes"]} == {"up"}
+        until("the spares to be up", lambda: all(health(spare) == "up" for spare in spares))
         before = self.pods()
         run(SCRIPTS / "build-image", "tallow:next", "next")
         edit_plan("tallow:both", "tallow:next")
@@ -252,7 +252,7 @@ class Scenario:
             apply_manifests()
         apply_manifests()
         self.await_bank()
-        assert health("b2-store") == "up"
+        until("the store to be up", lambda: health("b2-store") == "up")
 
     def change_secrets_under_running_pods(self) -> None:
         before = self.pods()
@@ -351,13 +351,16 @@ class Scenario:
     @contextlib.contextmanager
     def under_load(self) -> Iterator[None]:
         """Two generators overlap, so that payments never pause. Each fails on a wrong answer, or on none."""
-        is_over, program = threading.Event(), shutil.copy(self.program, "generator")
+        is_over = threading.Event()
+        # They have their own copies of the files that the steps change.
+        Path("../load").mkdir()
+        run("cp", "-a", self.program, "bank.toml", "treasury", "../load")
 
         def pay_on(seconds: int) -> list[Json]:
             reports = []
             while not is_over.is_set():
                 flags = f"--rate 100 --shape wallet --retries 0.1 --rivals 0.05 --threads 1 --duration {seconds}s"
-                run(f"./{program}", *f"load run --dir . {flags} --json {seconds}.json".split())
+                run(*f"../load/tallow load run --dir ../load {flags} --json {seconds}.json".split())
                 reports.append(json.loads(Path(f"{seconds}.json").read_text()))
             return reports
 

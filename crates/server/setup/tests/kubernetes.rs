@@ -41,6 +41,7 @@ fn what_cannot_run_on_kubernetes_is_named() {
         ("replicas = 4", "replicas = 0", "replicas = 0", "from 1 to 32"),
         ("replicas = 4", "name = 'a-store'", "name = 'a-store'", "is taken"),
         ("\"tallow\" ", "'Tallow'", "namespace", "not a namespace"),
+        ("\"tallow\" ", "'default'", "namespace", "for this bank alone"),
         ("tallow:0.7.0", "tallow 0.7.0", "image", "not an image"),
         ("# zone_label = \"", "zone_label = \"a/", "zone_label", "key of a label"),
         ("# operators = [", "operators = ['all', ", "operators", "not a network"),

@@ -81,11 +81,11 @@ impl Checker<'_> {
             given.get_ref().clone()
         };
         let is_image = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_graphic());
-        let is_namespace = |it: &str| it.len() <= 63 && is_label(it) && !it.starts_with("kube-");
+        let is_namespace = |it: &str| it.len() <= 63 && is_label(it) && !it.starts_with("kube-") && it != "default";
         let [storage_class, secret_provider_class] = [&table.storage_class, &table.secret_provider_class]
             .map(|given| given.as_ref().map(|it| checked(it, |it| is_name(it, "-."), "the name of a class")));
         Kubernetes {
-            namespace: checked(&table.namespace, is_namespace, "a namespace such as \"tallow\""),
+            namespace: checked(&table.namespace, is_namespace, "a namespace for this bank alone, such as \"tallow\""),
             image: checked(&table.image, is_image, "an image such as \"registry.example/tallow:0.7.0\""),
             zone_label: (table.zone_label.as_ref())
                 .map_or("topology.kubernetes.io/zone".into(), |it| checked(it, is_label_key, "the key of a label")),
