@@ -54,9 +54,11 @@ whose slowest crate took 65 s. We had turned off optimisation for `k8s-openapi`,
 
 The control plane, the autoscaler and kube-proxy are real. A script stands in for the kubelet, and takes each pod's command, user, mounts and probes from the API server.
 
-In three runs of a `fast` build, on 32 cores at load averages of 70 to 145, the generators cleared 23,906, 27,086 and 27,200 wallet-shaped payments at 200 a second.
-No request was sent again, and every answer was right. The worst p99 of any generator's run of 5 or 7 s was 1.5, 1.5 and 2.0 s. We did not trace those; an upgrade holds clients for about that long.
-The first two runs then failed, since the test looked for the notice of a restore in the wrong place. The third took 328 s.
+In five runs of a `fast` build, on 32 cores at load averages of 40 to 145, the generators cleared 21,788 to 27,200 wallet-shaped payments, at up to 200 a second.
+No request was sent again, and every answer was right. The worst p99 of any generator's run of 5 or 7 s was 1.5, 1.5, 2.0, 1.1 and 1.3 s. We did not trace those; an upgrade holds clients for about that long.
+The first two runs did not finish, since the test looked for the notice of a restore in the wrong place. The others took 262 to 330 s.
+
+By hand we also ran a bank with no archive, spare sequencers, a proxy and keys from a command. An image that did not exist took down one zone, where `replace-pods` stopped, and the bank still issued money.
 
 Our first judge of a restore asked `tallow status` from the operator's folder. That folder keeps a mark, which alone exposes the restore, so the test proved nothing about the cluster.
 It now asks as an auditor. Then only the archive knows better.

@@ -277,6 +277,10 @@ class Scenario:
         self.restore("early", ["c-sequencer", "c-store", "c-signer"])
         kubectl(f"uncordon {zone}c")
         self.await_bank()
+        lines = [json.loads(line) for line in self.log_of("c-sequencer-0").splitlines() if line.startswith("{")]
+        opened, joined = (next(it for it in lines if it["message"] == said) for said in ("opened the log", "joining"))
+        assert opened["marker"] == "None", "a marker vouched for the snapshot"
+        assert joined["floor"] > opened["last"], "the sequencer did not notice what it lacked"
 
     def take_snapshots(self, name: str, sets: list[str]) -> None:
         """Each is of one instant, as a cloud's is."""
