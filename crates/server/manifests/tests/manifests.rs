@@ -30,7 +30,11 @@ fn only_the_jobs_can_create_the_bank_and_only_until_it_has_run() {
     let (_scratch, folder, plan) = bank(KUBERNETES_EXAMPLE);
     let manifests = Manifests::new(&folder, &plan).unwrap();
     let (running, creating) = (manifests.all().unwrap(), manifests.new_bank().unwrap());
-    assert!(["permit", "format", "Job", "disks-are-current"].iter().all(|word| !running.contains(word)));
+    // The Secrets' base64 could spell any word.
+    let plain = manifests.without_secrets().unwrap();
+    assert!(["permit", "format", "Job", "disks-are-current"].iter().all(|word| !plain.contains(word)));
+    assert!(of_kind(&running, "Job").is_empty());
+    assert!(of_kind(&running, "Secret").iter().flat_map(files_of).all(|file| file != "permit.json"));
     assert_eq!(of_kind(&creating, "Job").len(), 3);
     for secret in of_kind(&creating, "Secret") {
         assert_eq!(files_of(&secret), ["genesis", "node.json", "permit.json"]);
@@ -62,6 +66,21 @@ fn no_secret_has_a_program_or_with_a_source_of_keys_a_seed() {
     assert!(secrets.iter().flat_map(files_of).all(|file| file != "keys.json" && !file.starts_with("program")));
     let rest = manifests.without_secrets().unwrap();
     assert!(of_kind(&rest, "Secret").is_empty() && rest.contains("--keys-command=$$(HOME)"));
+}
+
+#[test]
+fn the_plans_registry_and_storage_reach_the_jobs_and_the_nodes() {
+    let text = KUBERNETES_EXAMPLE.replace("# image_pull", "image_pull").replace("# storage_class", "storage_class");
+    let (_scratch, folder, plan) = bank(&text);
+    let manifests = Manifests::new(&folder, &plan).unwrap();
+    let (creating, sets) = (manifests.new_bank().unwrap(), of_kind(&manifests.all().unwrap(), "StatefulSet"));
+    for workload in of_kind(&creating, "Job").iter().chain(&sets) {
+        assert_eq!(workload["spec"]["template"]["spec"]["imagePullSecrets"][0]["name"], "registry");
+    }
+    let templates = sets.iter().map(|set| set["spec"]["volumeClaimTemplates"][0].clone());
+    for claim in of_kind(&creating, "PersistentVolumeClaim").into_iter().chain(templates) {
+        assert_eq!(claim["spec"]["storageClassName"], "ssd");
+    }
 }
 
 #[test]

@@ -20,6 +20,8 @@ pub struct Kubernetes {
     pub namespace: String,
     /// What new pods run.
     pub image: String,
+    /// The Secret that opens the image's registry.
+    pub image_pull_secret: Option<String>,
     /// The class of every volume, if not the cluster's default.
     pub storage_class: Option<String>,
     /// The label of the cluster's hosts whose values are the plan's zones.
@@ -82,13 +84,16 @@ impl Checker<'_> {
         };
         let is_image = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_graphic());
         let is_namespace = |it: &str| it.len() <= 63 && is_label(it) && !it.starts_with("kube-") && it != "default";
-        let [storage_class, secret_provider_class] = [&table.storage_class, &table.secret_provider_class]
-            .map(|given| given.as_ref().map(|it| checked(it, |it| is_name(it, "-."), "the name of a class")));
+        let [image_pull_secret, storage_class, secret_provider_class] =
+            [&table.image_pull_secret, &table.storage_class, &table.secret_provider_class].map(|given| {
+                given.as_ref().map(|it| checked(it, |it| is_name(it, "-."), "the name of a Kubernetes object"))
+            });
         Kubernetes {
             namespace: checked(&table.namespace, is_namespace, "a namespace for this bank alone, such as \"tallow\""),
             image: checked(&table.image, is_image, "an image such as \"registry.example/tallow:0.7.0\""),
             zone_label: (table.zone_label.as_ref())
                 .map_or("topology.kubernetes.io/zone".into(), |it| checked(it, is_label_key, "the key of a label")),
+            image_pull_secret,
             storage_class,
             secret_provider_class,
             operators: table.operators.iter().filter_map(|network| self.network(network)).collect(),

@@ -181,6 +181,7 @@ pub struct Keys {
 pub struct Kubernetes {
     pub namespace: Spanned<String>,
     pub image: Spanned<String>,
+    pub image_pull_secret: Option<Spanned<String>>,
     pub storage_class: Option<Spanned<String>>,
     pub zone_label: Option<Spanned<String>>,
     #[serde(default)]
