@@ -16,6 +16,9 @@ use ureq::unversioned::transport::{DefaultConnector, NextTimeout};
 const LIFE_MIN: Duration = Duration::from_secs(2);
 /// An old address may go on giving answers that look sound, such as another bank's.
 const LIFE_MAX: Duration = Duration::from_secs(60);
+/// `ureq` looks a host up for every request, even on an open connection, and starts a thread to do so. A pool reuses the answer
+/// for this long.
+const LOOKUP_LASTS: Duration = Duration::from_secs(1);
 
 /// A pool of connections, which is replaced as a whole. Requests in flight end on the old one.
 pub struct Connections {
@@ -28,7 +31,7 @@ pub struct Connections {
 
 impl Connections {
     pub fn new(config: Config, is_named: bool, resolver: impl Resolver) -> Self {
-        let addresses = Addresses { resolver: Arc::new(resolver), order: Arc::default() };
+        let addresses = Addresses { resolver: Arc::new(resolver), order: Arc::default(), latest: Arc::default() };
         Self { pool: Mutex::new((addresses.agent(config), Instant::now())), addresses, is_named }
     }
 
@@ -57,11 +60,21 @@ impl Connections {
 struct Addresses {
     resolver: Arc<dyn Resolver>,
     order: Arc<Mutex<Vec<SocketAddr>>>,
+    /// Each pool has its own, so a new pool asks afresh.
+    latest: Arc<Mutex<Option<Lookup>>>,
+}
+
+#[derive(Debug)]
+struct Lookup {
+    /// The host's, or its proxy's.
+    uri: Uri,
+    found: ResolvedSocketAddrs,
+    at: Instant,
 }
 
 impl Addresses {
     fn agent(&self, config: Config) -> Agent {
-        Agent::with_parts(config, DefaultConnector::default(), self.clone())
+        Agent::with_parts(config, DefaultConnector::default(), Self { latest: Arc::default(), ..self.clone() })
     }
 
     fn put_first_last(&self) {
@@ -74,10 +87,17 @@ impl Addresses {
 
 impl Resolver for Addresses {
     fn resolve(&self, uri: &Uri, config: &Config, timeout: NextTimeout) -> Result<ResolvedSocketAddrs, ureq::Error> {
-        let mut found = self.resolver.resolve(uri, config, timeout)?;
+        if let Some(latest) = &*lock(&self.latest)
+            && (latest.uri.scheme(), latest.uri.authority()) == (uri.scheme(), uri.authority())
+            && latest.at.elapsed() < LOOKUP_LASTS
+        {
+            return Ok(latest.found.clone());
+        }
+        let (at, mut found) = (Instant::now(), self.resolver.resolve(uri, config, timeout)?);
         let mut order = lock(&self.order);
         found.sort_by_key(|address| order.iter().position(|known| known == address).unwrap_or(usize::MAX));
         *order = found.to_vec();
+        *lock(&self.latest) = Some(Lookup { uri: uri.clone(), found: found.clone(), at });
         Ok(found)
     }
 }
@@ -154,6 +174,35 @@ pub mod tests {
         }
         connections.leave(made, made + LIFE_MIN * 5);
         assert_eq!([5, 100, 200].map(|turn| status(&connections, made + LIFE_MIN * turn)), [200; 3]);
+    }
+
+    #[test]
+    fn a_name_is_looked_up_once_a_second_at_most() {
+        #[derive(Debug)]
+        struct Counted(Name, Arc<AtomicUsize>);
+
+        impl Resolver for Counted {
+            fn resolve(
+                &self,
+                uri: &Uri,
+                config: &Config,
+                timeout: NextTimeout,
+            ) -> Result<ResolvedSocketAddrs, ureq::Error> {
+                self.1.fetch_add(1, Ordering::Relaxed);
+                self.0.resolve(uri, config, timeout)
+            }
+        }
+
+        let (name, lookups, began) = (Name::default(), Arc::new(AtomicUsize::new(0)), Instant::now());
+        name.point(&[server(200).0]);
+        let connections =
+            Connections::new(Agent::config_builder().proxy(None).build(), true, Counted(name, lookups.clone()));
+        assert_eq!([(); 100].map(|()| status(&connections, began)), [200; 100]);
+        let count = lookups.load(Ordering::Relaxed);
+        assert!(count as u128 <= 1 + began.elapsed().as_nanos() / LOOKUP_LASTS.as_nanos(), "{count} look-ups");
+        std::thread::sleep(LOOKUP_LASTS);
+        status(&connections, began);
+        assert_eq!(lookups.load(Ordering::Relaxed), count + 1);
     }
 
     #[test]
