@@ -129,6 +129,10 @@ impl Core {
         returned(self.0.history(limit, before).await)
     }
 
+    pub async fn continue_restore(&mut self) -> Js {
+        returned(self.0.continue_restore().await)
+    }
+
     pub async fn renew(&mut self) -> Js {
         returned(self.0.renew().await)
     }

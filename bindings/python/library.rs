@@ -92,6 +92,10 @@ impl Wallet {
 
     /// Brings the wallet up to date. Coins expire unless this is done now and then.
     pub fn renew(&self) -> Result<Outcome, WalletError> {
+        // A restore may take minutes on a slow line. The pause lets another thread's call take the lock between its steps.
+        while self.call(tallow_sdk::Wallet::continue_restore)? {
+            std::thread::sleep(Duration::from_millis(1));
+        }
         self.call(tallow_sdk::Wallet::renew)
     }
 

@@ -102,6 +102,11 @@ async function renew() {
   say(outcome?.status === "unknown" ? outcome.reason : "");
 }
 
+/** The user can pay meanwhile. If it fails, the user's next action meets the same trouble and shows it. */
+function renewQuietly() {
+  wallet?.renew().then(draw).catch(console.error);
+}
+
 /** @param {string} id @param {(text: string) => Promise<unknown>} action */
 function onSubmit(id, action) {
   const form = /** @type {HTMLFormElement} */ (document.getElementById(id));
@@ -122,7 +127,8 @@ onSubmit("create", async () => {
 onSubmit("restore", async (words) => {
   localStorage.setItem("bank", element("bank").value);
   wallet = await Wallet.restore("example", options(), words);
-  say("You can pay now. Refresh to find any older coins.");
+  say("You can pay now. The wallet goes on looking for older coins.");
+  renewQuietly();
 });
 
 onSubmit("deposit", async (text) => {
@@ -153,6 +159,6 @@ element("words").onclick = () =>
 
 void act(async () => {
   if (localStorage.getItem("bank")) wallet = await Wallet.open("example", options());
-  await draw();
-  await renew();
+  say();
+  renewQuietly();
 });

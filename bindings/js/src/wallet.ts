@@ -136,6 +136,8 @@ export class Wallet {
    * learns which tokens were collected, and asks whether it is a backup. Coins expire unless this is done now and then.
    */
   async renew(): Promise<T.Renewed | T.Unknown> {
+    // A restore may take minutes on a slow line, so other calls get their turns between its steps.
+    while (await this.#call<boolean>((core) => core.continue_restore()));
     return this.#call((core) => core.renew());
   }
 

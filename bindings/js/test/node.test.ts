@@ -171,8 +171,10 @@ void test("a file that is deleted or damaged is a clear error, and the words res
 
   const restored = await Wallet.restore(town.path("jon"), town.options, words);
   assert.deepEqual([await available(restored), (await restored.balance()).restoring], [left, true]);
+  const renewing = restored.renew();
+  assert.ok((await restored.balance()).restoring, "a call has waited for the whole restore");
   expect(await restored.settle("tea", request), "collected");
-  expect(await restored.renew(), "renewed");
+  expect(await renewing, "renewed");
   assert.deepEqual([await available(restored), (await restored.balance()).restoring], [left, false]);
   writeFileSync(town.path("words"), words);
   assert.equal(await town.run("wallet", "-w", "cli", "restore", "words", "--url", town.url), `cleared: ${left.toString()} sat`);

@@ -46,6 +46,11 @@ impl Wallet {
         block_on(self.0.history(limit, before))
     }
 
+    /// Takes a restore one request further: see [`AsyncWallet::continue_restore`].
+    pub fn continue_restore(&mut self) -> Result<bool> {
+        block_on(self.0.continue_restore())
+    }
+
     /// Brings the wallet up to date, and keeps its coins from expiring: see [`AsyncWallet::renew`].
     pub fn renew(&mut self) -> Result<Outcome> {
         block_on(self.0.renew())

@@ -11,7 +11,7 @@ use crate::backend::meet_bank;
 use crate::{Backend, Options, Outcome, Result, State, WalletError};
 use std::time::Duration;
 use tallow_cashu::Hex;
-use tallow_wallet::{Driver, Error, Link, MAIN, OrderId, Origin, Seed, Settings, Shop, Wallet};
+use tallow_wallet::{Driver, Error, Link, MAIN, OrderId, Origin, Save, Seed, Settings, Shop, Wallet};
 use tallow_wallet::{random, read_words, search_words};
 
 /// The key of the row that has the words, from which the seed was made.
@@ -128,10 +128,7 @@ impl<B: Backend> AsyncWallet<B> {
             }
         };
         driver.begin_call()?;
-        driver.shop(|shop| {
-            shop.put_payments_first(true);
-            Ok(())
-        })?;
+        put_payments_first(&mut driver, true)?;
         let result = work(&mut driver).await;
         if result.as_ref().is_err_and(WalletError::is_of_storage) {
             return result;
@@ -146,14 +143,21 @@ impl<B: Backend> AsyncWallet<B> {
         result
     }
 
+    /// Takes a restore one request further, and returns whether to call this again. [`Self::renew`] does all of it at once, which may
+    /// take minutes on a slow line. An app that calls this first can make payments between the steps.
+    pub async fn continue_restore(&mut self) -> Result<bool> {
+        self.call(async |driver| {
+            put_payments_first(driver, false)?;
+            Ok(driver.advance_scan().await?)
+        })
+        .await
+    }
+
     /// Brings the wallet up to date. It finishes open orders and a restore, mints paid deposits, swaps old coins for new ones,
     /// learns which tokens were collected, and asks whether it is a backup. Coins expire unless this is done now and then.
     pub async fn renew(&mut self) -> Result<Outcome> {
         self.call(async |driver| {
-            driver.shop(|shop| {
-                shop.put_payments_first(false);
-                Ok(())
-            })?;
+            put_payments_first(driver, false)?;
             Ok(match driver.catch_up().await? {
                 true => Outcome::done(State::Renewed, None),
                 false => verdicts::unanswered(driver, "the wallet is not up to date"),
@@ -161,6 +165,13 @@ impl<B: Backend> AsyncWallet<B> {
         })
         .await
     }
+}
+
+fn put_payments_first(driver: &mut Driver<impl Link + Save>, is_wanted: bool) -> Result<()> {
+    Ok(driver.shop(|shop| {
+        shop.put_payments_first(is_wanted);
+        Ok(())
+    })?)
 }
 
 fn order_id(id: &str) -> Result<OrderId> {

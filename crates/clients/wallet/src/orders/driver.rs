@@ -127,6 +127,20 @@ impl<L: Link + Save> Driver<L> {
         self.pursue(Aim::Everything, |shop| Ok(shop.has_made_first_pass())).await
     }
 
+    /// Takes the scan one request further. Returns `false` if there is no scan, or the bank has failed to answer.
+    pub async fn advance_scan(&mut self) -> Result<bool, Error> {
+        while self.doubt.is_empty()
+            && self.shop(|shop| Ok(shop.scan_gap().is_some()))?
+            && let Some(request) = self.next_request(Aim::Everything)?
+        {
+            self.attempt(&request).await?;
+            if request.ticket.subject.is_of_scan() {
+                return Ok(self.doubt.is_empty());
+            }
+        }
+        Ok(false)
+    }
+
     /// Begins another of the calls that a long-lived wallet takes: with a new deadline, and no stale keysets or time.
     pub fn begin_call(&mut self) -> Result<(), Error> {
         self.patience.renew();
