@@ -104,9 +104,10 @@ The change turned up one more fault, by reading. A spare hears only the leader, 
 
 ## Evidence
 
-**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 5, 5 to 3, 5 to 4, 4 to 3, 4 to 2, and a power cut during a swap or among five are safe in all of their states.
-It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if it hears one voter too few or goes by the larger majority, or if a change skips the joint list.
+**The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 5, 5 to 3, 5 to 4, 4 to 3, 4 to 2, and a power cut during a swap or among five are safe in all of their 415 million states.
+It breaks if a node that takes itself for a spare skips the rules for rejoining, if it asks the voters on its own disk, if proof takes one voter too few or goes by the larger majority, or if a change skips the joint list.
 We expected it also to break if a node ignored lists that are not yet committed, and for a swap it does not. The code keeps that rule.
+A search for the break when a power cut is followed by one report too few was stopped unfinished, at 17 GB.
 Our first worlds let the leader change back and forth and append at any time, and ran out of memory.
 
 **The simulator's `--spares` mode** gives most banks a spare in each zone, and some two in one zone or none in one. Without a disaster, once its lost zone is gone and the voters are four, it takes one more of them and allows no operator.
@@ -119,6 +120,8 @@ Each of the 30 disasters then ran on 20 seeds, and `--at-risk` on 60. Two failed
 | `--at-risk` | The simulator struck the leader 23 ms after it had ended the joint membership, before the others had heard of that commit. They still needed a majority of the old voters, and stopped. The library switches at the commit, so healing ends one message later than the leader thinks. The simulator now waits until all four know. |
 
 Both seeds pass now, though the changes may also have moved their schedules. The first has a scripted case. After those changes only 80 more seeds were run, and all of these are small numbers for a search.
+
+With five voters, the 200, 40, 30 and 40 seeds of CI's four kinds passed, and 40 seeds found the old rule out.
 
 **On real processes,** `tallow chaos run zone-then-one lost-sequencer` checks the answers, and the operator's tests cover `apply`, `upgrade`, `recover` and a power cut with spares.
 
