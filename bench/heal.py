@@ -26,6 +26,7 @@ from aged_bank import disk_speed, wait_for
 from banks import dev_bank, wait_until_ready
 
 CALM_SECONDS = 3
+COMPLETE, SLOTS = 'store_slots{state="complete"}', 1 << 16
 Json = dict[str, Any]
 
 
@@ -68,13 +69,14 @@ def lose(store: Json, nodes: list[Json], folder: Path, args: argparse.Namespace)
         nodes.remove(store)
         wait_for("the move to begin", is_moving, 60)
         began = time.time() - start
-        wait_for("the move to end", lambda: not is_moving(), 3600)
+        wait_for("the copy to end", lambda: any(metric(it, COMPLETE) == SLOTS for it in spares), 3600)
         ended = time.time() - start
+        wait_for("the move to end", lambda: not is_moving(), 60)
         said = load.communicate()[0]
     if load.returncode:
         raise SystemExit(f"the load failed:\n{said}")
     shutil.rmtree(store["data_dir"])
-    heir = max(spares, key=lambda it: metric(it, 'store_slots{state="complete"}'))
+    heir = max(spares, key=lambda it: metric(it, COMPLETE))
     size, tally = (
         metric(heir, "store_copy_received_bytes_total"),
         json.loads((folder / "load.json").read_text())["tally"],

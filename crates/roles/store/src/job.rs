@@ -127,7 +127,8 @@ impl tallow_protocol::Job for Job {
             Work::Search(_) => Pool::Compute,
             Work::Archive(task) => task.pool(),
             Work::Cold(_) | Work::Seen(_) | Work::FreeSpace(_) => Pool::Disk,
-            Work::Export { .. } | Work::Import { .. } | Work::Pool { .. } | Work::Sift { .. } => Pool::Transfer,
+            Work::Export { .. } | Work::Import { .. } => Pool::Idle,
+            Work::Pool { .. } | Work::Sift { .. } => Pool::Transfer,
             Work::Download { .. } => Pool::Remote,
             _ => Pool::Background,
         }

@@ -28,6 +28,7 @@ mod prometheus;
 mod remote;
 mod settings;
 mod spare;
+mod starvation;
 mod switching;
 mod transport;
 pub mod web;

@@ -1,7 +1,9 @@
 //! The threads that run a machine's jobs.
 
+use crate::starvation::Starvation;
 use std::collections::VecDeque;
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::{Duration, Instant};
 use tallow_protocol::{Job, Metrics, Pool};
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -13,12 +15,14 @@ const BACKGROUND_THREADS_MIN: usize = 2;
 const REMOTE_THREADS_MAX: usize = 2;
 /// A store may be sending eight chunks while it writes as many.
 const TRANSFER_THREADS_MAX: usize = 16;
+/// A process cannot end or switch programs until each of its threads has had a turn, so idle-class threads do not linger.
+const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 const BACKGROUND_NICENESS: i32 = 10;
 /// A payment passes a dozen event loops, and each would otherwise wait for a batch of cryptography to use up its slice.
 const COMPUTE_NICENESS: i32 = 5;
 
 /// One queue for each [`Pool`]. Their machine bounds them.
-pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 5]);
+pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 6]);
 
 struct Queue<J: Job> {
     pool: Pool,
@@ -33,6 +37,8 @@ struct State<J> {
     threads: usize,
     idle: usize,
     closed: bool,
+    /// Only [`Pool::Idle`] uses it.
+    starvation: Starvation,
 }
 
 impl<J: Job> Pools<J> {
@@ -43,17 +49,17 @@ impl<J: Job> Pools<J> {
             (Pool::Background, threads.max(BACKGROUND_THREADS_MIN)),
             (Pool::Remote, REMOTE_THREADS_MAX),
             (Pool::Transfer, TRANSFER_THREADS_MAX),
+            (Pool::Idle, TRANSFER_THREADS_MAX),
         ];
         Self(sizes.map(|(pool, threads_max)| {
-            let state = Mutex::new(State { jobs: VecDeque::new(), threads: 0, idle: 0, closed: false });
+            let (jobs, starvation) = Default::default();
+            let state = Mutex::new(State { jobs, threads: 0, idle: 0, closed: false, starvation });
             Arc::new(Queue { pool, threads_max, state, arrival: Condvar::new(), results: results.clone() })
         }))
     }
 
     pub fn spawn(&self, job: J) {
-        let pool = job.pool();
-        let queue = self.0.iter().find(|queue| queue.pool == pool).expect("every pool has a queue");
-        let mut state = queue.lock();
+        let (queue, mut state) = self.lock_queue_for(job.pool());
         state.jobs.push_back(job);
         if state.jobs.len() <= state.idle {
             drop(state);
@@ -62,13 +68,26 @@ impl<J: Job> Pools<J> {
             state.threads += 1;
             drop(state);
             let queue = queue.clone();
-            let thread = std::thread::Builder::new().name(name(pool).into());
+            let thread = std::thread::Builder::new().name(name(queue.pool).into());
             thread.spawn(move || queue.work()).expect("the system allows another thread");
         }
     }
 
+    /// An idle-class thread may lose its core for long while it holds its queue's lock, so nothing urgent waits for that lock.
+    fn lock_queue_for(&self, pool: Pool) -> (&Arc<Queue<J>>, MutexGuard<'_, State<J>>) {
+        let queue = self.0.iter().find(|queue| queue.pool == pool).expect("every pool has a queue");
+        if pool != Pool::Idle {
+            return (queue, queue.lock());
+        }
+        match queue.state.try_lock().ok().and_then(|mut state| state.starvation.admit(Instant::now()).then_some(state))
+        {
+            Some(state) => (queue, state),
+            None => self.lock_queue_for(Pool::Transfer),
+        }
+    }
+
     pub fn report(&self, metrics: &mut Metrics) {
-        for queue in &self.0 {
+        for queue in self.0.iter().filter(|queue| queue.pool != Pool::Idle) {
             let waiting = queue.lock().jobs.len() as f64;
             metrics.gauge("jobs_waiting", "Jobs that no thread has started.", waiting).label("pool", name(queue.pool));
         }
@@ -94,10 +113,16 @@ impl<J: Job> Queue<J> {
         match self.pool {
             Pool::Compute => lower_priority(COMPUTE_NICENESS),
             Pool::Background | Pool::Transfer => lower_priority(BACKGROUND_NICENESS),
+            Pool::Idle => enter_idle_class(),
             Pool::Disk | Pool::Remote => {}
         }
         while let Some(job) = self.next() {
-            if self.results.send(job.run()).is_err() {
+            let done = job.run();
+            if self.pool == Pool::Idle {
+                let now = Instant::now();
+                self.lock().starvation.finish(now);
+            }
+            if self.results.send(done).is_err() {
                 return;
             }
         }
@@ -110,8 +135,14 @@ impl<J: Job> Queue<J> {
                 return Some(job);
             }
             state.idle += 1;
-            state = self.arrival.wait(state).expect("no holder of the lock panics");
+            let life = if self.pool == Pool::Idle { IDLE_THREAD_LIFE } else { Duration::MAX };
+            let (woken, wait) = self.arrival.wait_timeout(state, life).expect("no holder of the lock panics");
+            state = woken;
             state.idle -= 1;
+            if wait.timed_out() && state.jobs.is_empty() {
+                state.threads -= 1;
+                break;
+            }
         }
         None
     }
@@ -124,8 +155,24 @@ fn name(pool: Pool) -> &'static str {
         Pool::Background => "background",
         Pool::Remote => "remote",
         Pool::Transfer => "transfer",
+        Pool::Idle => "idle",
     }
 }
+
+/// Makes this thread yield its core at once to any other. With the highest niceness it would still finish its slice first, and
+/// its core would count as busy for a thread that wakes. `journal/healing-stores.md` has the figures.
+#[cfg(target_os = "linux")]
+#[expect(unsafe_code, reason = "rustix sets no scheduling policy")]
+fn enter_idle_class() {
+    // SAFETY: `sched_param` holds only integers, and the call only reads it.
+    let error = unsafe { libc::pthread_setschedparam(libc::pthread_self(), libc::SCHED_IDLE, &std::mem::zeroed()) };
+    if error != 0 {
+        lower_priority(BACKGROUND_NICENESS);
+    }
+}
+
+#[cfg(not(target_os = "linux"))]
+fn enter_idle_class() {}
 
 /// Only Linux keeps a niceness for each thread.
 fn lower_priority(niceness: i32) {

@@ -90,7 +90,7 @@ impl World {
         let (speed, usual) = (self.nodes[&id].speed, self.setup.job_time_max);
         let (work, wait_max) = match job.cost {
             Some(cost) => (cost * speed.cpu, HAND_OVER_MAX),
-            None if matches!(job.pool, Pool::Background | Pool::Transfer) => (Duration::ZERO, usual * 4),
+            None if matches!(job.pool, Pool::Background | Pool::Transfer | Pool::Idle) => (Duration::ZERO, usual * 4),
             None => (Duration::ZERO, usual),
         };
         let longest = wait_max.max(self.nodes[&id].sluggish) / 2;

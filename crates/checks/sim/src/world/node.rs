@@ -64,7 +64,7 @@ pub(crate) struct Running {
     pub busy_until: Duration,
     /// When its next turn is scheduled. Turns scheduled for any other time are stale.
     pub turn_at: Duration,
-    pub pools: [Threads; 5],
+    pub pools: [Threads; 6],
     /// While it is paused, what has fallen due.
     pub paused: Option<Vec<Action>>,
 }

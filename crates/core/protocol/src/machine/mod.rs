@@ -80,8 +80,10 @@ pub enum Pool {
     Background,
     /// Calls to an object store. One that hangs must hold no thread that the node's own disk needs.
     Remote,
-    /// Copies and scrubs, at low priority. They wait for disks side by side, and must not queue behind long work.
+    /// Scrubs and a recovery's copies, at low priority. They wait for disks side by side, and must not queue behind long work.
     Transfer,
+    /// Short steps of a copy, which would fill every core. They use only cores that nothing else wants, unless there are none.
+    Idle,
 }
 
 /// The job of a machine that has none.

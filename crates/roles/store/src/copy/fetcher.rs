@@ -42,7 +42,7 @@ struct Piece {
     /// The peer that serves it, until that one fails. Any other would need a newer snapshot than the last chunk's, so
     /// peers that took turns would each take one, and sort their recent records, for nearly every chunk.
     peer: Option<NodeId>,
-    /// When every peer will have said that it has reached the piece's position. The first to do so is seldom the best.
+    /// By when every peer will have said that it has reached the piece's position. The first to do so is seldom the best.
     choose_at: Duration,
     /// When the peer was asked for the chunk, for how many bytes, and when to give up on it.
     asked: Option<(Duration, usize, Duration)>,
@@ -203,13 +203,15 @@ impl Fetcher {
     ) {
         let piece = &mut self.pieces[index];
         let Some(cursor) = piece.cursor.filter(|_| piece.unwritten.is_none()) else { return };
+        // Before the first fetch, some peers may not have answered at all.
+        let has_heard_all = !self.strides.is_empty() && peers.at(piece.position).count() == peers.at(0).count();
         match piece.asked {
             Some((.., until)) if cx.now < until => return,
             Some(_) => {
                 piece.is_overdue = true;
                 piece.give_up_on_peer(peers);
             }
-            None if cx.now < piece.choose_at => return,
+            None if cx.now < piece.choose_at && !has_heard_all => return,
             None => {}
         }
         // An older chunk could not be confirmed.

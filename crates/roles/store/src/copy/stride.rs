@@ -6,8 +6,9 @@
 use crate::Config;
 use std::time::Duration;
 
-/// What a fetch may take beyond its round trips. It covers reading the chunk.
-const SLACK: Duration = Duration::from_millis(100);
+/// What a fetch may take beyond its round trips. Between near stores this keeps chunks small, so that none holds an event
+/// loop or a core for long.
+const SLACK: Duration = Duration::from_millis(10);
 const ROUND_TRIPS: u32 = 2;
 /// The first chunk, and the smallest, is this fraction of a usual one. It must cross a narrow link within the time-out.
 const FIRST_DIVISOR: usize = 32;
