@@ -150,6 +150,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
 - [Cheaper stores](cheaper-stores.md), and [a real bank with a billion records](a-large-real-bank.md)
 - [Cheaper arithmetic](cheaper-arithmetic.md): the order of a product's steps, and telling squares without taking roots
+- [What a gateway and a sale cost](what-a-gateway-and-a-sale-cost.md): an extra packet in overload, each feature's time, and what did not help the merchant
 - [Fetching the allocator's next block ahead](fetching-free-blocks.md)
 - [A field of doubles](floating-point-field.md), and [one combination for coins, locks and the audit](shared-doublings.md)
 - What [signers](signer-speed.md), [gateways](cold-memory.md) and [the merchant](merchant-speed.md) can gain outside the curve

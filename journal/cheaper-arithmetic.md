@@ -53,6 +53,20 @@ The tests compare 40,000 numbers on each field with quadratic reciprocity. A qua
 | The same in batches of 8, 32, 64, 128 and 512 | | | | | | 0.90, 0.89, 0.92, 0.90, 0.89 |
 | IFMA: all three | 1.03 | 1.00 | 1.00 | 1.01 | 0.99 | 1.01 |
 
+Three more runs of the final code gave a coin 0.915, 0.885 and 0.880 with AVX2, 0.920, 0.940 and 0.934 with AVX-512F, and 0.996, 1.003 and 1.001 with IFMA. No Zen 3 and no Intel processor was timed.
+
+Two whole banks, from `fast` builds with AVX2, also ran at the same time on the same eight cores. The new one had other changes too, so only the computing threads are compared.
+
+| Computing threads, µs | Before | After |
+|---|---|---|
+| A wallet-shaped payment | 363, 345, 352 | 338, 327, 320 |
+| A status query, with a hundredth of a payment | 10.4, 11.3, 10.6 | 8.4, 9.4, 8.5 |
+| The same with IFMA | 8.5, 7.5, 7.5 | 8.0, 7.0, 7.4 |
+
+So a bank without IFMA should gain **about 5% for wallet-shaped payments, and 2 to 4% for status queries.** With IFMA it gains nothing that we can show.
+
+**Timing.** Under Valgrind the `taint` example reports the same kinds of branch as before, no address that depends on a secret, and the same bytes in freed memory. The `leakage` example was not run again.
+
 Affine additions now pass over a long list twice, not five times, and keep half as much to wipe. That gained nothing that we could measure here, where a core has 1 MB of cache.
 
 ## Counted or tried, and dropped
