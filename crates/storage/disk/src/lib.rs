@@ -58,6 +58,9 @@ pub trait Disk: Debug + Send + Sync {
         Ok(0)
     }
 
+    /// Long work that is in no hurry calls this often, and may be made to sleep so that other threads have its core.
+    fn rest(&self) {}
+
     /// Durably replaces a small file, by way of `NAME.new`. A crash leaves the old contents or the new.
     fn replace(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
         let draft = format!("{name}.new");

@@ -2,11 +2,13 @@
 
 use crate::{Disk, File};
 use rustix::io::Errno;
+use std::cell::Cell;
 use std::fs::{self, TryLockError};
 use std::io::{self, ErrorKind, Seek};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, RwLock, RwLockReadGuard};
+use std::time::{Duration, Instant};
 
 /// What devices and file systems say of bytes that are lost: ext4 and XFS use the second and third, and ZFS the last.
 #[cfg(target_os = "linux")]
@@ -16,6 +18,10 @@ const DAMAGE: [Errno; 1] = [Errno::IO];
 
 /// The name of a file while it is [written again](File::keep_name).
 const DRAFT: &str = "rewritten.new";
+
+/// Work that [rests](Disk::rest) takes about a quarter of a core. A rest is no longer for time that was spent blocked.
+const WORK_BETWEEN_RESTS: Duration = Duration::from_millis(1);
+const REST: Duration = Duration::from_millis(3);
 
 /// A folder that this process has to itself, for as long as this value or any file opened through it lives.
 #[derive(Debug)]
@@ -147,6 +153,14 @@ impl Disk for OsDisk {
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(&self.folder.locked)?;
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
+    }
+
+    fn rest(&self) {
+        thread_local!(static WOKE_AT: Cell<Option<Instant>> = const { Cell::new(None) });
+        if WOKE_AT.get().is_none_or(|at| at.elapsed() >= WORK_BETWEEN_RESTS) {
+            std::thread::sleep(REST);
+            WOKE_AT.set(Some(Instant::now()));
+        }
     }
 }
 

@@ -92,4 +92,8 @@ impl Disk for Sidestep {
     fn free_bytes(&self) -> io::Result<u64> {
         self.disk.free_bytes()
     }
+
+    fn rest(&self) {
+        self.disk.rest();
+    }
 }

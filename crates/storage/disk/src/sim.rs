@@ -27,6 +27,7 @@ struct Device {
     writes: u64,
     bytes_written: u64,
     syncs: u64,
+    rests: u64,
     writes_max: u64,
     capacity: Option<u64>,
     cached_percent: u8,
@@ -76,6 +77,7 @@ impl SimDisk {
             writes: 0,
             bytes_written: 0,
             syncs: 0,
+            rests: 0,
             writes_max: u64::MAX,
             capacity: None,
             cached_percent: 50,
@@ -140,6 +142,11 @@ impl SimDisk {
     /// How many times a file or the names have been synced.
     pub fn syncs(&self) -> u64 {
         lock(&self.0).syncs
+    }
+
+    /// How many times work has offered to [rest](Disk::rest), which takes no time here.
+    pub fn rests(&self) -> u64 {
+        lock(&self.0).rests
     }
 
     /// Limits the total size of the files. Growth past it fails with [`ErrorKind::StorageFull`].
@@ -362,6 +369,10 @@ impl Disk for Mount {
         device.synced_names = device.names.clone();
         device.unsynced_names.clear();
         Ok(())
+    }
+
+    fn rest(&self) {
+        lock(&self.disk.0).rests += 1;
     }
 
     fn free_bytes(&self) -> io::Result<u64> {

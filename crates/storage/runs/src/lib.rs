@@ -41,6 +41,7 @@ mod folder;
 mod format;
 mod ids;
 mod memtable;
+mod rests;
 mod rows;
 mod scan;
 mod slots;

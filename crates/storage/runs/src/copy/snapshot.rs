@@ -6,6 +6,7 @@ use crate::Damage;
 use crate::epochs::Stages;
 use crate::format::{CHUNK_VERSION, Run};
 use crate::memtable::{self, Segment};
+use crate::rests::Rests;
 use crate::rows::{Place, Rows, prefix};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
@@ -61,7 +62,7 @@ impl Snapshot {
     }
 
     fn in_memory(&self) -> &[Rows] {
-        self.0.sorted.get_or_init(|| memtable::sort(&self.0.segments))
+        self.0.sorted.get_or_init(|| memtable::sort(&self.0.segments, &Rests::default()))
     }
 
     /// Where its rows belong.

@@ -10,6 +10,7 @@ use crate::error::changed_in_memory;
 use crate::folder::Folder;
 use crate::format::{Filter, NewRun, Run, RunId, RunWriter, Settled};
 use crate::memtable::{self, Memtable, Segment};
+use crate::rests::Rests;
 use crate::rows::{Place, Rows};
 use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
@@ -24,6 +25,7 @@ pub struct Task {
     pub(super) folder: Arc<Folder>,
     pub(super) config: Config,
     pub(super) work: Work,
+    pub(super) rests: Rests,
 }
 
 #[derive(Debug)]
@@ -108,9 +110,9 @@ impl Job for Task {
     }
 
     fn run(self) -> Done {
-        let Self { folder, config, work } = self;
+        let Self { folder, config, work, rests } = self;
         let checks_blocks = matches!(work, Work::Flush { .. });
-        let scribe = Scribe { folder: &folder, config: &config, checks_blocks };
+        let scribe = Scribe { folder: &folder, config: &config, rests, checks_blocks };
         Done(match work {
             Work::Flush { checkpoint, settled, segments, sum, locate_through } => {
                 scribe.flush(&settled, &segments, sum, locate_through).map(|runs| Outcome::Flushed { checkpoint, runs })
@@ -163,6 +165,7 @@ fn scrub(stretches: &[(Owned, (u64, u64))], bytes: u64) -> Outcome {
 struct Scribe<'a> {
     folder: &'a Folder,
     config: &'a Config,
+    rests: Rests,
     /// It is off for merges, which write each record several times, and whose inputs it would not cover.
     checks_blocks: bool,
 }
@@ -187,7 +190,7 @@ impl Scribe<'_> {
             }
             io::Result::Ok(())
         };
-        let mut epoch_tables = memtable::sort(segments);
+        let mut epoch_tables = memtable::sort(segments, &self.rests);
         for rows in epoch_tables.iter().filter(|rows| stages.destiny(rows.place).is_some()) {
             write(rows.place, std::slice::from_ref(rows))?;
         }
@@ -242,6 +245,7 @@ impl Scribe<'_> {
                     Ok(Some(row)) => writer.push_in(place, row)?,
                     ended => break io::Result::Ok(ended.map(drop)),
                 }
+                self.rests.after(1);
             },
         )?;
         if copied.is_err() || writer.rows() == 0 {

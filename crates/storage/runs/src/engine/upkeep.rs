@@ -8,6 +8,7 @@ use super::planner::{MergeClass, Plan, Planner};
 use super::task::{Done, Litter, Outcome, Task, Work};
 use super::{Engine, Pending};
 use crate::format::{Filter, NewRun, Run, RunId};
+use crate::rests::{Hurry, Rests};
 use crate::rows::Place;
 use crate::slots::Stretch;
 use crate::{Damage, Error};
@@ -30,6 +31,7 @@ pub(super) struct Upkeep {
     pub litter: Litter,
     /// After a failed write, what is on the disk is unknown, so nothing more is written or deleted.
     has_failed: bool,
+    hurry: Hurry,
     is_flushing: bool,
     is_planning: bool,
     is_sweeping: bool,
@@ -79,6 +81,7 @@ impl Engine {
         if self.upkeep.has_failed {
             return None;
         }
+        self.upkeep.hurry.set(self.is_behind());
         let work = (self.next_flush().or_else(|| self.next_save()))
             .or_else(|| self.upkeep.planned.pop())
             .or_else(|| self.next_plan())
@@ -86,7 +89,27 @@ impl Engine {
             .or_else(|| self.next_scrub())
             .or_else(|| self.next_recheck())
             .or_else(|| self.next_sweep())?;
-        Some(Task { folder: self.folder.clone(), config: self.config, work })
+        let rests = if self.is_routine(&work) {
+            Rests::unless(self.upkeep.hurry.clone(), self.folder.disk.clone())
+        } else {
+            Rests::default()
+        };
+        Some(Task { folder: self.folder.clone(), config: self.config, work, rests })
+    }
+
+    /// Whether this work only follows from payments, so that nobody waits for it. An owner may wait for any other checkpoint.
+    fn is_routine(&self, work: &Work) -> bool {
+        match work {
+            Work::Flush { .. } => self.pending[0].memtable.bytes() >= self.config.memtable_bytes,
+            Work::Merge { merge, is_urgent, .. } => !is_urgent && self.flushed.stages.is_open(merge.place),
+            _ => false,
+        }
+    }
+
+    /// Whether a flush or a merge that took its time might soon hold up a checkpoint or a payment.
+    fn is_behind(&self) -> bool {
+        let is_filling = !self.pending.is_empty() && self.memtable.bytes() > self.config.memtable_bytes / 2;
+        is_filling || self.pending.len() > 1 || self.upkeep.depth > self.config.depth + 1
     }
 
     /// Takes in the result of a task. After an error the engine still answers, but saves nothing more.

@@ -1,6 +1,7 @@
 //! Puts the records of some segments in the order of runs.
 
 use super::segment::{self, Segment, Stored};
+use crate::rests::Rests;
 use crate::rows::{Place, Rows, prefix};
 use std::hint::black_box;
 use std::sync::Arc;
@@ -10,7 +11,7 @@ use tallow_protocol::EpochTable;
 const FETCHED_MAX: usize = 64;
 
 /// Sorts records by epoch table and key. Repeats stay.
-pub(crate) fn sort(segments: &[Arc<Segment>]) -> Vec<Rows> {
+pub(crate) fn sort(segments: &[Arc<Segment>], rests: &Rests) -> Vec<Rows> {
     // What is sorted is one word for each record: the first bits of its key, and then its number.
     let number_mask = (segments.len() * segment::RECORDS).next_power_of_two() as u64 - 1;
     let stored = |word: &u64| {
@@ -27,6 +28,7 @@ pub(crate) fn sort(segments: &[Arc<Segment>]) -> Vec<Rows> {
             });
             tables[index].1.push(prefix(&line.0) & !number_mask | number);
         }
+        rests.after(segment.lines.len());
     }
     let pack = |(epoch_table, mut words): (EpochTable, Vec<u64>)| {
         words.sort_unstable();
@@ -35,14 +37,14 @@ pub(crate) fn sort(segments: &[Arc<Segment>]) -> Vec<Rows> {
         }
         Place::EpochTable(epoch_table).specialize(
             #[inline(always)]
-            |place| gather(place, &words, stored),
+            |place| gather(place, &words, stored, rests),
         )
     };
     tables.into_iter().map(pack).collect()
 }
 
 #[inline(always)]
-fn gather<'a>(place: Place, words: &[u64], stored: impl Fn(&u64) -> Stored<'a>) -> Rows {
+fn gather<'a>(place: Place, words: &[u64], stored: impl Fn(&u64) -> Stored<'a>, rests: &Rests) -> Rows {
     let (mut rows, mut fetched) = (Rows::new(place), Vec::with_capacity(FETCHED_MAX));
     rows.bytes.reserve(words.len() * place.row_bytes());
     for words in words.chunks(FETCHED_MAX) {
@@ -53,6 +55,7 @@ fn gather<'a>(place: Place, words: &[u64], stored: impl Fn(&u64) -> Stored<'a>) 
         for stored in fetched.drain(..) {
             rows.push_in(place, stored.row_in(place));
         }
+        rests.after(words.len());
     }
     rows
 }
