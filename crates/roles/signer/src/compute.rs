@@ -13,14 +13,19 @@ use tallow_cashu::{Digest, Signature};
 use tallow_curve::{Fault, Point, Signed};
 use tallow_protocol::{Class, Pool};
 
-/// Batches gain little from growing past this, and hold a thread for longer.
-const BATCH_WEIGHT_MAX: usize = 256 * SIGN_WEIGHT;
+/// Batches gain little from growing past this, and every payment in one waits for all of it.
+const BATCH_WEIGHT_MAX: usize = 128 * SIGN_WEIGHT;
 /// Smaller for bulk work, so that an honest large spend does not wait long for its turns beside a flood.
 const BULK_WEIGHT_MAX: usize = 64 * SIGN_WEIGHT;
 /// Work is split among idle threads only down to batches of this size.
 const BATCH_WEIGHT_SPLIT: usize = 16 * SIGN_WEIGHT;
 /// A wallet's usual payment stays within this at each step.
 const BRIEF_WEIGHT_MAX: usize = 16 * SIGN_WEIGHT;
+/// New work goes ahead of signing a spend that began less than this long before it.
+///
+/// That is about the time of a read and a commit on a busy bank, which then pass while the threads sign. If signing always went
+/// first, the threads would run out of it just as the new work was leaving for the stores. See `journal/waits-near-the-ceiling.md`.
+const HEAD_START: Duration = Duration::from_millis(12);
 
 /// A batch of cryptography for a computing thread.
 #[derive(Debug)]
@@ -113,7 +118,7 @@ pub(crate) struct Compute {
     pub payment_items: usize,
 }
 
-/// The waiting lines of one class. Signing a committed spend goes first; the other lines are served oldest first.
+/// The waiting lines of one class. They are served oldest first, and a spend to sign is as old as its request, less [`HEAD_START`].
 #[derive(Default)]
 pub(crate) struct Lines {
     pub decode: Queue<Raw, Option<Decoded>>,
@@ -131,15 +136,17 @@ impl Compute {
     }
 
     /// Starts jobs until the threads are busy or nothing is ready. Returns when it next needs a turn.
+    ///
+    /// `began_at` gives `None` for a task that is gone.
     pub fn flush(
         &mut self,
         threads: usize,
         tools: &Tools,
-        is_alive: impl Fn(TaskId) -> bool,
+        began_at: impl Fn(TaskId) -> Option<Duration>,
         cx: &mut Context,
     ) -> Duration {
         for (class, weight_max) in Class::ALL.into_iter().zip([BATCH_WEIGHT_MAX, BULK_WEIGHT_MAX]) {
-            while let Some((line, weight)) = self.next_line(class, cx.now) {
+            while let Some((line, weight)) = self.next_line(class, cx.now, &began_at) {
                 let running = self.lines(class).running;
                 let idle = threads.saturating_sub(running);
                 // A full batch may queue behind a running job, so that its thread need not wait for our next turn.
@@ -150,7 +157,7 @@ impl Compute {
                 let parts = if convoy::size(self.payment_items) > 0 { weight.div_ceil(weight_max) } else { idle };
                 let limit = weight.div_ceil(parts.max(1)).next_multiple_of(BATCH_WEIGHT_SPLIT);
                 let limit = limit.clamp(BATCH_WEIGHT_SPLIT, weight_max);
-                let job = self.take((class, line), limit, tools, cx.now, &is_alive);
+                let job = self.take((class, line), limit, tools, cx.now, |id| began_at(id).is_some());
                 cx.spawn(job.into());
             }
         }
@@ -160,7 +167,7 @@ impl Compute {
 
     /// The next job, if it is too short to be worth waking a thread for. The caller runs it.
     pub fn take_brief(&mut self, tools: &Tools, now: Duration, is_alive: impl Fn(TaskId) -> bool) -> Option<Job> {
-        let next = Class::ALL.into_iter().find_map(|class| Some((class, self.next_line(class, now)?)));
+        let next = Class::ALL.into_iter().find_map(|class| Some((class, self.next_line(class, now, |_| None)?)));
         let (class, (line, weight)) = next.filter(|&(_, (_, weight))| weight <= BRIEF_WEIGHT_MAX)?;
         Some(self.take((class, line), weight.max(1), tools, now, is_alive))
     }
@@ -227,8 +234,15 @@ impl Compute {
         })
     }
 
-    fn next_line(&self, class: Class, now: Duration) -> Option<(Line, usize)> {
-        let next = self.ready(class, now).min_by_key(|&(line, since, _)| (line != Line::Sign, since));
+    fn next_line(
+        &self,
+        class: Class,
+        now: Duration,
+        began_at: impl Fn(TaskId) -> Option<Duration>,
+    ) -> Option<(Line, usize)> {
+        let signing_due = self.classes[class as usize].sign.next_task().and_then(began_at).map(|at| at + HEAD_START);
+        let due = |line, since| if line == Line::Sign { signing_due } else { Some(since) };
+        let next = self.ready(class, now).min_by_key(|&(line, since, _)| due(line, since));
         next.map(|(line, _, weight)| (line, weight))
     }
 }
@@ -267,8 +281,22 @@ mod tests {
             [(Class::Bulk, 1000, &[Pool::Background; 2][..]), (Class::Payment, 1, &[Pool::Compute])]
         {
             compute.lines(class).attest.push(1, vec![tallow_cashu::Hex([0; 32]); items].into(), cx.now);
-            compute.flush(1, &tools, |_| true, &mut cx);
+            compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
             assert_eq!(cx.jobs.drain(..).map(|job| job.pool()).collect::<Vec<_>>(), pools);
         }
+    }
+
+    #[test]
+    fn new_work_passes_a_committed_spend_only_if_that_began_shortly_before_it() {
+        let first_after = |gap: Duration| {
+            let (mut compute, point) = (Compute::default(), Backend::library().hash_to_curve(&[b"a"])[0]);
+            let name = KeyName { epoch: 1, denomination: tallow_cashu::Denomination::of(1).unwrap() };
+            let lines = compute.lines(Class::Payment);
+            let raw = Raw::Point(tallow_protocol::Table::Outputs, tallow_cashu::Hex(point.to_bytes()));
+            lines.decode.push(2, smallvec::smallvec![raw], gap);
+            lines.sign.push(1, smallvec::smallvec![(name, point)], 3 * HEAD_START);
+            compute.next_line(Class::Payment, 3 * HEAD_START, |_| Some(Duration::ZERO)).unwrap().0
+        };
+        assert_eq!([HEAD_START / 2, 2 * HEAD_START].map(first_after), [Line::Decode, Line::Sign]);
     }
 }

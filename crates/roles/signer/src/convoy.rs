@@ -41,10 +41,10 @@ mod tests {
         compute.payment_items = under_way;
         let points = (0..items).map(|_| Raw::Point(Table::Serials, Hex([2; 33])));
         compute.lines(class).decode.push(1, points.collect(), cx.now);
-        let turn_at = compute.flush(1, &tools, |_| true, &mut cx);
+        let turn_at = compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
         if cx.jobs.is_empty() {
             cx.now = turn_at;
-            compute.flush(1, &tools, |_| true, &mut cx);
+            compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
         }
         assert_eq!(cx.jobs.len(), 1);
         cx.now

@@ -83,6 +83,11 @@ impl<I: Item, O> Queue<I, O> {
         self.waiting.front().map(|waiting| waiting.since)
     }
 
+    /// The task that is next.
+    pub fn next_task(&self) -> Option<TaskId> {
+        self.waiting.front().map(|waiting| waiting.task)
+    }
+
     /// Takes items until they weigh `limit`, dropping those of tasks that are gone.
     pub fn take(&mut self, limit: usize, now: Duration, is_alive: impl Fn(TaskId) -> bool) -> Batch<I> {
         // The items of one line mostly weigh the same.

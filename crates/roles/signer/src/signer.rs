@@ -630,7 +630,8 @@ impl Machine for Signer {
         let read_index_due =
             self.read_indexes.flush(&self.follower, local_follower, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
-        let compute_due = self.compute.flush(self.threads, &self.tools, is_alive, cx);
+        let began_at = |id| self.tasks.get(&id).map(|running| running.began_at);
+        let compute_due = self.compute.flush(self.threads, &self.tools, began_at, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
         let waiting_since =
