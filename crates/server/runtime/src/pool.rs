@@ -18,8 +18,6 @@ const TRANSFER_THREADS_MAX: usize = 16;
 /// A process cannot end or switch programs until each of its threads has had a turn, so idle-class threads do not linger.
 const IDLE_THREAD_LIFE: Duration = Duration::from_secs(1);
 const BACKGROUND_NICENESS: i32 = 10;
-/// A payment passes a dozen event loops, and each would otherwise wait for a batch of cryptography to use up its slice.
-const COMPUTE_NICENESS: i32 = 5;
 
 /// One queue for each [`Pool`]. Their machine bounds them.
 pub(crate) struct Pools<J: Job>([Arc<Queue<J>>; 6]);
@@ -111,10 +109,9 @@ impl<J: Job> Queue<J> {
 
     fn work(&self) {
         match self.pool {
-            Pool::Compute => lower_priority(COMPUTE_NICENESS),
             Pool::Background | Pool::Transfer => lower_priority(BACKGROUND_NICENESS),
             Pool::Idle => enter_idle_class(),
-            Pool::Disk | Pool::Remote => {}
+            Pool::Compute | Pool::Disk | Pool::Remote => {}
         }
         while let Some(job) = self.next() {
             let done = job.run();
