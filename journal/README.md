@@ -172,6 +172,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [Six leads on the answers of 0.6.0, and nine promises that it had weakened](leads-and-promises-of-0.6.md)
 - [What the fixes of 0.7.0 cost](cost-of-the-fixes-of-0.7.md)
 - [The speed of 0.7.0 against 0.6.0](speed-of-0.7.md), and one gateway thread or two
+- [Waits near the ceiling](waits-near-the-ceiling.md): twenty settings of scheduling, and flushes that rest
 - [Clearing swaps a batch at a time](lanes.md), and deciding a spend in one function
 - [One failover for all clients](clients-failover.md), and the generator as an instrument
 - [Where the time goes at full size](where-the-time-goes.md)

@@ -1,0 +1,77 @@
+# Waits near the ceiling
+
+## The problem
+
+A bank on 8 cores held a p99 of 50 ms only up to about 70% of its ceiling, and to half of it with bursty traffic. A payment is 0.2 ms of arithmetic, so an ideal queue would hold over 95%.
+We expected to find the difference in how signers and the kernel schedule the cryptography. **Most of it was elsewhere.**
+
+Unless it says otherwise, a figure is from a 32-core AMD EPYC virtual machine without IFMA, which ran nothing else. The bank had 8 cores, real syncs and a file archive. Builds had the `fast` profile with thin link-time optimisation.
+
+## Where the slowest payments wait
+
+These are wallet-shaped payments before any change, on a day when the host was contended and the ceiling was 19,100. Each row is from four or five samples of 0.8 s.
+
+| Share of the ceiling | Median, p99 in ms | Cores in use | Cryptography | Signers' own threads | Gateways | Stores | Sequencers | Threads awaiting a core | Slowest tenth: verifying, signing, all other hops, in ms |
+|---|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 55%, in bursts | 22, 56 | 6.5 | 3.1 | 0.8 | 0.9 | 0.7 | 1.0 | 5.3 | 14, 17, 13 |
+| 70%, in bursts | 31, 73 | 6.7 | 3.6 | 0.7 | 1.0 | 0.5 | 0.8 | 5.5 | 20, 20, 15 |
+| 78% | 33, 75 | 7.0 | 3.9 | 0.7 | 0.9 | 0.9 | 0.6 | 6.1 | 23, 20, 16 |
+| 88% | 35, 113 | 7.2 | 4.2 | 0.7 | 1.0 | 0.7 | 0.6 | 6.4 | 24, 24, 22 |
+| The ceiling | | 7.6 | 4.6 | 0.6 | 0.9 | 0.9 | 0.7 | | |
+
+**The bank is never far from full.** Everything but cryptography takes about three cores at any rate, because each stage makes smaller batches when it has time. At 78% of its ceiling the bank uses 92% of the processor time that it uses at the ceiling.
+So the ideal queue is the wrong model. What is spare comes only from making batches larger, which is itself a wait, and anything that takes one more core for a moment builds a queue at the signers.
+
+## How the settings were compared
+
+Earlier trials of settings [showed nothing](rate-within-50-ms.md#settings-for-the-tail), since one run's p99 differs from the next by more than any setting gains. Our first trial, with five samples for each setting, failed in the same way.
+So [experiments/waits](../experiments/waits/README.md) draws twenty settings at random in every second of one long run, rests the load between samples, and fits all effects together. Every sample then bears on every setting.
+
+These are changes of p99 in percent, with their standard errors. The last column is the change in the bank's processor time in the bursty run, whose errors are under 0.4.
+
+| Setting | Wallet, 77% of the ceiling, 159 samples | Bursty, 62%, 129 | One coin, 109 | CPU | |
+|---|--:|--:|--:|--:|---|
+| *For each core that background threads used* | +85 ± 11 | +26 ± 6 | +100 ± 19 | | |
+| Signing jobs of 128 outputs, not 256 | −7 ± 6 | −5 ± 2 | 0 ± 5 | −0.1 | Kept |
+| Of 64 | −6 ± 6 | −6 ± 2 | −2 ± 5 | +0.7 | |
+| Verifying jobs half as long | −7 ± 5 | −1 ± 2 | +9 ± 4 | 0.0 | Kept, so that there is one limit |
+| New work has a head start of 8 ms over signing | −6 ± 6 | −5 ± 2 | −12 ± 5 | +0.5 | Kept, at 12 ms |
+| Of 20 ms | −9 ± 6 | −5 ± 2 | −8 ± 6 | +0.1 | |
+| Cryptography at niceness 0, not 5 | −4 ± 5 | −5 ± 2 | −2 ± 4 | −0.9 | Kept |
+| Stores' searches at niceness 0 | −1 ± 5 | −3 ± 2 | −1 ± 4 | −0.2 | Kept |
+| The leader gathers claims for half of the queueing, not a fifth | −1 ± 5 | −5 ± 2 | −2 ± 5 | −3.4 | See below |
+| For 8 ms at most, not 4 | −1 ± 5 | −5 ± 2 | −8 ± 5 | −0.4 | See below |
+| Slices of 0.3 ms for event loops | +5 ± 5 | +5 ± 2 | +7 ± 4 | +2.0 | |
+| `SCHED_BATCH` for cryptography | −2 ± 5 | 0 ± 2 | −7 ± 4 | −0.4 | |
+| Background threads at niceness 19 | −4 ± 5 | −2 ± 2 | −2 ± 4 | +0.1 | |
+| Five computing threads for each signer, not three | −2 ± 5 | +5 ± 2 | +1 ± 4 | +0.8 | |
+| Signing is split among idle threads | +6 ± 5 | +3 ± 2 | 0 ± 4 | +0.7 | |
+| No job queues behind a running one | +3 ± 5 | +1 ± 2 | −1 ± 4 | −0.7 | |
+| A convoy sets off whole | +3 ± 5 | −3 ± 2 | −2 ± 4 | +0.4 | |
+| Convoys wait 2.5 ms, not 5 | +5 ± 5 | +2 ± 2 | +8 ± 4 | +0.4 | |
+| Convoys half as large | +2 ± 5 | +3 ± 2 | −3 ± 4 | +2.6 | |
+| Signers admit 40 ms of work, not 20 | +3 ± 5 | −1 ± 2 | −7 ± 4 | −0.2 | |
+| And at least 512 units, not 32 | −1 ± 5 | −4 ± 2 | 0 ± 4 | −0.6 | |
+| Gateways wake half as often | +1 ± 5 | −4 ± 2 | −4 ± 4 | −0.9 | It would cost a lightly loaded bank |
+
+We chose among these by the same samples, so the kept effects are likely to be a little smaller than they look.
+
+## Flushes and merges rest
+
+The first row dwarfs the others. A flush took a whole core for 100 to 150 ms, on each of three stores every two or three seconds, and a merge for twice as long. A low priority does not help: the kernel balances cores by moving the other threads away.
+
+A routine flush or merge now [sleeps 3 ms after each millisecond of work](../crates/storage/runs/src/rests.rs). It stops resting once the next memtable is half full, another checkpoint waits, or the stacks are too deep, so a store can take in as much as before.
+Sampled every 100 ms on a busy machine, a flush now takes 25 to 35 ms of each sample, where it took up to 113. We did not use `SCHED_IDLE`, since an unprivileged thread cannot leave it when its store falls behind.
+
+## Locks in the coins' job
+
+A locked payment waited three times for a thread, and the main thread read its witnesses. A lock that its payee opens is open at any time, so it needs neither the view nor a record. The job that verifies a small swap's coins now tries its locks too,
+if its first coin is genuine and no lock costs more than usual. Any other result is dropped, and those locks are judged after the read as before. So a refund or a wrong witness is checked twice, and a retry or a double spend now has its locks checked once.
+
+## Wrong guesses
+
+- **That event loops should interrupt cryptography.** They then wake more often for less, and that costs more than it saves. `SCHED_IDLE` for cryptography was worse still: p99 was 95 and 124 ms where it was otherwise 68 and 76.
+- **That convoys hold work while threads idle.** They do, and shorter or smaller ones made p99 worse.
+- **That admission holds bursts back.** The slowest tenth spent at most 2 ms in the gateways' queues.
+
+Signing during the commit was not built. A head start hides the same round trip behind other payments' work, and keeps the rule that nothing is signed before it is committed.
