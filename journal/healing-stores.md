@@ -64,14 +64,49 @@ The guess was that up to sixteen copying threads outweigh the signers' threads o
 too little to tell from noise, so it was not kept. With the stores on four cores of their own, on a very busy host with IFMA, 6,000 payments a second had p99 of
 **78, 44 and 51** ms during the copy, against 24 to 31 before. On that host with shared cores and 12,250 a second, the bank was behind even before the death, and p99 reached 2 s.
 
-The disk wrote 2,300 MB/s, thirteen times the copy's rate, and the link was loopback. A copy takes its records apart and builds runs and filters anew, so the
-processor is the likely limit, but it was not profiled. Next to try: copy fewer pieces at once while look-ups wait, and send whole runs.
+The disk wrote 2,300 MB/s, thirteen times the copy's rate, and the link was loopback. [The next section](#copying-on-idle-cores) has the cause.
 
 The chaos scenarios `lose-store` and `one-by-one` passed three times each, with no failed request. In the second, the leader's zone loses its leader and then three
 stores, and `status` warns before each spare store is the last and after it.
 
 The simulator ran about 500 seeds with `--heal`: alone, with spare sequencers, an archive or distance, and 12 with each of nine disasters. That is few. One showed [a fault in the writing of bases](bugs/base-1-busy-bases-starve-a-range.md). The check on the last copy
 caught a leader and a store that were both broken after 32 seeds.
+
+## Copying on idle cores
+
+**The profile.** On a busy host with IFMA, copying 12 million records took about 10 s of processor: 2.9 s to read them at the two peers, 2.6 s to write them, 3.2 s in the spare's merges and filters, and over 1 s in event loops.
+No function stood out but `memmove`, at a seventh of the copying threads. Meanwhile a bank at half of its ceiling leaves only 1.3 to 1.5 of its 8 cores idle, since its batches shrink with the load. So the copy's 24 threads compete with payments, and at niceness 10 they together outweigh the signers' six.
+
+**Our first guess was wrong.** Chunks may grow to 12 MB, which pass through a store's event loop, and we blamed those. Small chunks alone changed nothing.
+
+These variants ran in random order within each of three runs, on a quiet virtual machine without IFMA, at 11,100 payments a second. That was over half of its ceiling, which was not measured, and p99 was 31 to 73 ms with no copy.
+A time limit cut off each run's last variant. The rates include up to 1 s of hand-over.
+
+| Variant | p99 while copying, ms | MB/s |
+|---|---|---|
+| As before | 569, 885 | 181, 159 |
+| Chunks sized for 10 ms, not 100 | 549, 877, 1,229 | 131, 165, 118 |
+| That, and no 100 ms pause before each piece once all peers have answered | 1,475, 138, 112 | 147, 242, 242 |
+| Both, and three pieces at once in place of eight | 432, 383, 174 | 98, 99, 104 |
+| Only Linux's idle class, for copies and merges | 71, 76 | 106, 133 |
+| Small chunks, no pause, and the idle class | 85, 75 | 99, 110 |
+
+Throttling to 100 MB/s did not protect payments, and the idle class did at the same rate. A thread of any niceness finishes its slice, and its core counts as busy when another thread wakes. One of the idle class gives way at once.
+
+**The idle class can starve,** and a copy must end even at the ceiling. So when its steps take over 0.4 s, the next 30 s of them go to ordinary threads. Small chunks make that time a sign of starvation, and not of size.
+With two spinning processes on each core, a copy still ran at 24 MB/s. Merges keep their priority, since a merge is one long job, and a store that starves it stops taking payments.
+
+**The result,** [at half of a measured ceiling](../docs/sequencers.md#how-soon-the-bank-heals), with a second bank on the same disk:
+
+| Run | Payments a second | p99 before, ms | With the store dead | While the spare copies | MB/s |
+|---|--:|---|---|---|---|
+| 1 | 9,800 | 32, 39 | 26, 33 | **83, 70** | 87, 93 |
+| 2 | 9,700 | 29, 25 | 25, 25 | 49, 49 | 107, 116 |
+| 3 | 10,300 | 27, 22 | 24, 28 | **75, 65** | 110, 115 |
+
+**Both halves are still missed,** and on shared cores the copy now takes about 1.6 times as long as in the earlier runs, which were not made by turns with these. We kept the change for the first table: a little above half of the ceiling, the old copy held payments for most of a second.
+We take the spare's merges and the event loops for what is left of the delay, and have not shown it. Stores on cores of their own were not measured again.
+At about 50 MB for each second of processor, the disk's speed would take dozens of cores. Only sending whole runs would reach it, which [was turned down](catching-up.md#filling-the-link) as a second way of copying.
 
 ## What is left
 

@@ -127,7 +127,7 @@ With five voters, the 200, 40, 30 and 40 seeds of CI's four kinds passed, and 40
 
 ## What is left
 
-- Nothing was measured near the ceiling, on real disks, or between machines. The faults above were kills, which close connections. A silent loss adds an election time-out, and only simulated runs had those.
+- At half of the ceiling and on a real disk, [the longest wait in three runs](../docs/sequencers.md#how-soon-the-bank-heals) was 322 ms, and the voters changed in 2.0 to 2.1 s. Nothing was measured nearer the ceiling, or between machines. The faults above were kills, which close connections. A silent loss adds an election time-out, and only simulated runs had those.
 - In the first minute without a zone, with one of the four dead, a reboot of another stops the bank until one of the absent is back.
 - A link that stays bad for over a minute still costs a zone its vote, with spares or without. The leader could hand over to a voter that hears all three zones.
 - After a power cut all three voters must return, even if a spare does.
