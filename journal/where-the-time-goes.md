@@ -163,3 +163,7 @@ These ran once each, unless two figures are given. Each of three zones had the m
 | The same on nine | | 995,000, with a p99 of 101 ms |
 
 The storm was back to its usual rate after 21 s, and signing machines were at most three quarters busy. The rest of the time went to stragglers: 42,590 connections and 14,443 requests timed out.
+
+## With fewer detours and warm starts
+
+**The questions.** On the same machines, by turns, what do those two changes gain at the peak? Would a balancer that prefers idle gateways remove the tail of a slow host? Were the storm's stragglers lost packets, or the gateways' doing?
