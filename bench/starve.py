@@ -28,11 +28,11 @@ LEAD_SECONDS = 8
 CALM_SECONDS = 9
 # Few enough that none is shed, and enough to keep a starved bank full.
 IN_FLIGHT = 1536
-# A generator fills one connection before the next, so with many streams it loads one gateway at a time.
 STREAMS = 16
-# The steady load and a burst each have room for this many payments, which is several seconds of a starved bank's work.
-STEADY_IN_FLIGHT = 6144
+# A burst has room for this many payments, which is several seconds of a starved bank's work.
 BURST_IN_FLIGHT = 24_576
+# The steady load has as much, on fewer connections. Its overdue payments must not keep its new ones from being sent.
+STEADY = ["--http2", "--connections=384", "--streams=64"]
 SAMPLE_SECONDS = 0.1
 # The starved part is the limit only if the bank clears far less of this load than it did just before.
 PROBE_RATE = 15_000
@@ -106,7 +106,7 @@ def measure(args: argparse.Namespace, bank: Bank, part: str) -> tuple[str, bool]
     patience = "--patience=100ms"
     turns = {times: LEAD_SECONDS + turn * (args.seconds + CALM_SECONDS) for turn, times in enumerate([3, 10])}
     length = turns[10] + args.seconds + CALM_SECONDS
-    steady = Load(args.load, bank, length, limit / 2, "--threads=1", patience, *room_for(STEADY_IN_FLIGHT))
+    steady = Load(args.load, bank, length, limit / 2, "--threads=1", patience, *STEADY)
     loads = [
         Load(args.load, bank, args.seconds, (times - 0.5) * limit, patience, *room_for(BURST_IN_FLIGHT))
         for times in turns
