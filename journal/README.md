@@ -68,6 +68,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 ## Clients and gateways
 
 - [Admission](admission.md), and [holding requests instead of refusing them](holding-not-refusing.md)
+- [The targets for faults, noise and overload on a quiet machine](targets-on-a-quiet-machine.md), and [which rules of flow control can go](fewer-flow-rules.md)
 - [One client](one-client.md)
 - [A crowd of new connections](crowd.md)
 - [Telling subscribers of a spend](subscriptions.md)

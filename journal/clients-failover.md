@@ -67,6 +67,11 @@ The clients' own part is the wait before a hedge, of 100 to 150 ms. A payment th
 
 **One weakness is known, and did not show in these runs.** A request is late only after three times its gateway's usual wait. If a zone falls silent while waits are already over 170 ms, its requests get their hedges after more than 500.
 
+## A balancer that counts requests in flight
+
+On many machines, a gateway whose host stole 45% of its time kept its full share of the requests, and made the tail. Separate wallets cannot know better, but a load balancer can. With `--least-busy` the generator gives each request to the least busy of four
+free streams. It is off by default, for the reason above. The proxies in `deploy/` still take turns: they count a WebSocket as a request in flight, so by our reading a gateway that had just started would get all new requests.
+
 ## What failed
 
 - **Hedging after 15 or 20 ms,** in a prototype, gave p99 of 43 against 57 ms under noise while processors were spare. On busy gateways it gave 983 against 158 ms, and 38,000 503s.

@@ -83,4 +83,4 @@ So **90% is not shown on real processes,** and no overload of a minute was run t
 
 - **Past the bounds, refusals can still take a shared core.** Rule 4 holds only clients that have no credit, so not a trusted proxy, nor a connection whose other payments clear. It takes about 26,000 waiting payments for each thread to get there.
 - **It is not smaller.** The dispatcher has one file fewer, and as many lines and constants. Turns, shares, the limit for a full link and the HTTP server's lines each still have a test that needs them, and we did not try to remove them.
-- [load-1](bugs/load-1-a-starved-gateway-collapses.md) is untouched: a starved gateway's backlog stands in its sockets, in front of this queue. For [load-8](bugs/load-8-a-full-bank-spreads-its-queries.md) there is an [untimed patch](../experiments/detours/README.md).
+- [load-1](bugs/load-1-a-starved-gateway-collapses.md) is untouched: a starved gateway's backlog stands in its sockets, in front of this queue. [Later entries](targets-on-a-quiet-machine.md) measure all this on a quiet machine, and [try to remove each rule](fewer-flow-rules.md).

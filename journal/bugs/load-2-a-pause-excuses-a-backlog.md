@@ -74,6 +74,8 @@ In the worst that we traced, the leader was always busy and spent four fifths of
 **On real processes,** at f30bd4bc, one run of starved stores met every target. Stores' disks cleared 74% at ten times the load, and had not recovered after 4 s. By then they cleared 1,150 a second of a steady 1,290, so their limit seems to fall as their files grow.
 Starved sequencers cleared 39 a second while the benchmark looked for their limit. At about 72e92478 they cleared 4,700 there in two runs, which is too much for it to give a verdict.
 
+**On a quiet machine** [three causes were traced](../targets-on-a-quiet-machine.md#starved-parts): rooms that stop growing when any payment takes 250 ms, a young log's zeros, and a benchmark that misjudged recovery.
+
 **The last ordinary misses** were starved links with a zone down. Just before 0bf62b8a, `0..48 --load starved-links,starved-links,cold-gateway` had 14 such runs, and two missed: seed 3 recovered late, and seed 25 cleared 88%.
 The links between gateways and signers seem to be the limit there. A signer cannot see their queue, and the gateways have over half a second of work in flight. Since b7585ab9 a gateway sends less over such a link.
 At d763a854, `0..40 --load starved-links` and `0..110 --load` all passed, and CI now allows no miss.

@@ -52,4 +52,6 @@ After two of four kills of a zone, and all four losses of power, the slowest pay
 
 On the rig, five zone faults in a row at 80% of the ceiling then gave longest waits of 3.3 to 6.7 s with that generator. With the mended one, on a busy host, six of seven runs gave 272 to 631 ms. The other gave 1.9 s, while the host stole enough time to overload the bank.
 
+On a quiet host they [kept within 500 ms](../targets-on-a-quiet-machine.md). At the peak on 28 machines, [one frozen zone of two](../where-the-time-goes.md) held a payment for 598 ms.
+
 **No sure test:** `bench/lead.py --round-trip 2 --peak --tries 4 --faults kill-zone pause-zone kill-leader` showed it in one run of four, on a quiet machine of 32 cores.

@@ -19,4 +19,7 @@ is told to read at a position that has not committed, and then asks its store ev
 **On a quiet machine** of 32 cores we ran it three times with `--rate 14000 --overloaded`, and cut each run off at 80 s, before its verdict. Over 40 s after the load had ended, each still cleared only 2,200 to 3,800 a second, and 7,600 to 29,000 payments waited.
 That was not traced, and no fix was tried.
 
+**Since gateways hold requests,** one run on the rig did not collapse. At 9,000 payments a second, which kept its fronts 83% busy, syncs of 1 s cost about 4 s of payments at first. The last ten seconds cleared 8,500 a second, with no 503, and the longest wait was 20 s.
+That load is near the ceiling and not past it, and the benchmark above was not run again.
+
 **No sure test:** only `bench/lossy.py --sync 1000` shows it.
