@@ -282,7 +282,10 @@ impl Nemesis {
         let is_left = |it: &&Member| it.zone != *outcast && !world.nodes[&it.id].retired;
         let left = Vec::from_iter(world.log().view().members_with(Role::Sequencer).filter(is_left));
         let has_two = |one: &&Member| left.iter().filter(|other| other.zone == one.zone).count() > 1;
-        world.setup.has_spares() && left.iter().all(has_two)
+        // A sequencer that the operator has started there since is in reach, and rightly takes the zone's vote.
+        let is_away = |id: &NodeId| world.network.isolated.contains(id) || world.nodes[id].running.is_none();
+        let is_zone_away = world.ids(|it| it.role == Role::Sequencer && it.zone == *outcast).iter().all(is_away);
+        world.setup.has_spares() && is_zone_away && left.iter().all(has_two)
     }
 
     /// The four voters outside the lost zone, once they have settled and none of them is recovering.
