@@ -63,7 +63,8 @@ impl<'a> Sieve<'a> {
         self.probes.clear();
         self.verdicts.clear();
         for query in queries {
-            let runs = self.gather(&query.lookup, layout).filter(|_| query.recalled.is_none());
+            // After a record in a memtable, only the few runs of newer epochs are asked.
+            let runs = query.recalled.is_none().then(|| self.gather(&query.lookup, layout)).flatten();
             self.verdicts.push(runs);
         }
         // This loop is so short that many of its loads are in flight at once.
