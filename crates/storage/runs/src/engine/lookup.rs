@@ -20,6 +20,10 @@ use tallow_protocol::{EpochNumber, EpochTable, Key, Record, Table};
 /// So after one miss, this many look-ups go straight to the disk's threads.
 const SKIPS_AFTER_MISS: u8 = 15;
 
+/// A [`Sieve`] takes no more keys once it has this many lines. Each is on a page of its own, and with more the processor
+/// would have forgotten where the first ones are by the time that they are tested.
+const SIEVE_LINES: usize = 100;
+
 /// How a look-up stands.
 #[derive(Debug)]
 pub enum Probe {
@@ -58,7 +62,7 @@ pub(super) struct Sieve<'a> {
 
 impl<'a> Sieve<'a> {
     /// For each key that filters alone show to be absent, how many runs it is absent from. Nearly every key of a new
-    /// payment is such a key.
+    /// payment is such a key. It may stop early, but judges at least one key.
     pub fn sift<'q>(&mut self, queries: impl Iterator<Item = &'q Query>, layout: &'a Layout) -> &[Option<u64>] {
         self.probes.clear();
         self.verdicts.clear();
@@ -66,6 +70,9 @@ impl<'a> Sieve<'a> {
             // After a record in a memtable, only the few runs of newer epochs are asked.
             let runs = query.recalled.is_none().then(|| self.gather(&query.lookup, layout)).flatten();
             self.verdicts.push(runs);
+            if self.probes.len() >= SIEVE_LINES {
+                break;
+            }
         }
         // This loop is so short that many of its loads are in flight at once.
         std::hint::black_box(self.probes.iter().fold(0, |sum, (line, ..)| sum ^ line[0]));
