@@ -150,6 +150,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 - [A store that has run for three years](old-data.md), and [the stores before that](stores-measured-in-0.4.md)
 - [Catching up](catching-up.md), [audits from summaries](audit-summaries.md), and [restoring quickly](restoring-quickly.md)
 - [Cheaper stores](cheaper-stores.md), and [a real bank with a billion records](a-large-real-bank.md)
+- [What age costs a store](cost-of-age.md): reads, merges, bytes, and a zone's return
 - [Cheaper arithmetic](cheaper-arithmetic.md): the order of a product's steps, and telling squares without taking roots
 - [What a gateway and a sale cost](what-a-gateway-and-a-sale-cost.md): an extra packet in overload, each feature's time, and what did not help the merchant
 - [Fetching the allocator's next block ahead](fetching-free-blocks.md)

@@ -24,6 +24,8 @@ Only the last was built. The costs of the others are arithmetic.
 | An index of every serial | One more row for each, merged several times | 12 bytes | Every payment pays, and few epochs issue at once. |
 | **An index of epochs that no longer issue** | Nothing for a coin of an issuing epoch, and one more row in the flush for any other | 12 bytes of disk, and 2 of memory if there is room | A spent coin costs a second read. |
 
+[Later](cost-of-age.md) we kept it only for the epochs that need it.
+
 A row is 8 bytes of the key and the epoch. That is as wide as a tombstone, so it shares their coding, and the runs, merges and scrubs of
 everything else. An epoch is read once more when it retires. A serial of a retired epoch came to 128 to 158 bytes written, where it had been 97.
 
