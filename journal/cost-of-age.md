@@ -39,7 +39,8 @@ A payment is `--shape peak`: ten keys, and five polls of five coins by serial al
 | A billion and 500 million tombstones | 2,500, 3,333 | 10 each | 33, 26 | 401, 373 | 277, 235 | 102, 119 | 0, 1 | 0.11, 0.15 |
 | The same, without emptying the cache | 4,500 | 15 | 99 | 468 | 219 | 141 | 19 | 0.28 |
 
-The other roles took about 1,400 µs at 4,500, so age adds 9% to the bank, where it added about 45%. In the row with rests every merge of low priority rested. Only those of closed keysets do now, and that was not timed again.
+The other roles took about 1,400 µs at 4,500, so age adds 9% to the bank, where it added about 45%. In the row with rests, every merge of low priority slept after each sync for twice as long as it had worked.
+Those of closed keysets now share the [rests of other merges](waits-near-the-ceiling.md), 3 ms after each 1 ms of work, and **that form was not timed at this size.**
 With the logs in memory the aged bank was within 6 ms of the empty one, whose logs were on the disk. So the rest of the tail seems to be the log's syncs waiting for the stores' disk, which the example bank's sequencers do not share.
 
 ## The floor
@@ -67,7 +68,7 @@ At 4,500 payments a second that is some 45,000 blocks a second, repeats included
 | A job takes the look-ups of several reads, announces all their blocks, and then waits | Disk threads: 136 to 92 µs a payment, with tombstones, at 1,666 a second |
 | A store keeps a locator only for keysets that need one | 6.9 bytes of the example's 80. Building it for the billion took 107 s, or a second for each keyset. Its share of the bank's gain was not timed apart. |
 | Merges follow one source while they can, size a block with its last widths, and fill filters 64 keys at a time | `aged_store --coins 30000 --flushes 10 --weeks 120`: 15.9, 16.6, 16.4 s before, and 12.9, 14.0, 13.2 after. That includes a smaller locator, and tags that only the later build wrote. |
-| Merges of closed keysets rest for twice as long as they work | The second in which a keyset is archived: p99 of 159 ms without, and 76 with. One run each. |
+| Merges of closed keysets rest, unless more than six tables wait | The second in which a keyset is archived: p99 of 159 ms without, and 76 with. One run each. |
 | A serial's runs are listed in one array | Not timed apart. Over four fifths of a search is now spent loading the filters' lines. |
 | Filters' lines are tested a hundred at a time | Searching fell from 43, 44 and 47% of the stores' profile to 40 and 40%, at a hundred million records on a busy machine. It came after the table above. |
 | The filter of tombstones goes before those of closed outputs while it is the smaller, and a merge hands it over | Not timed apart: the one run without it ended before a keyset was archived. Until tombstones outgrow memory it saves each unspent serial its read. |

@@ -83,4 +83,29 @@ mod tests {
         assert!(!flush_rests(FULL, |engine| _ = engine.checkpoint(Vec::new())), "another checkpoint waits");
         assert!(!flush_rests(FULL / 2, |_| {}), "the owner asked for this one");
     }
+
+    #[test]
+    fn archiving_rests_unless_many_epochs_wait_for_it() {
+        let rests = |epochs: u32| {
+            let (disk, config) = (SimDisk::new(1), Config { open_threads: 1, ..Config::default() });
+            let mut engine = Engine::open(disk.mount(), config).unwrap();
+            let save = |engine: &mut Engine| {
+                engine.checkpoint(Vec::new());
+                while let Some(task) = engine.next_task() {
+                    engine.finish(task.run()).unwrap();
+                }
+            };
+            for key in 0..FULL {
+                let write = fixture::write(Kind::Coin, 1 + key as u32 % epochs, key, 8);
+                fixture::claim([write]).into_records().for_each(|record| engine.insert(record));
+            }
+            save(&mut engine);
+            engine.set_stages((1..=epochs).map(|epoch| (epoch, tallow_protocol::EpochState::Archived)));
+            save(&mut engine);
+            assert_eq!(engine.usage().tombstones, FULL);
+            disk.rests()
+        };
+        assert!(rests(1) > 0);
+        assert_eq!(rests(8), 0);
+    }
 }

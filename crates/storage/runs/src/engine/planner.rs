@@ -16,6 +16,9 @@ pub(super) const MERGES_MAX: usize = 2;
 /// payments, which will soon be waiting for it.
 pub(super) const URGENT_MERGES_MAX: usize = 1;
 
+/// Each new epoch closes three tables at most. With more than twice as many waiting, their merges no longer rest.
+const CLOSED_WAITING_MAX: usize = 6;
+
 /// What an engine knew at one instant.
 #[derive(Debug)]
 pub(super) struct Planner {
@@ -53,6 +56,7 @@ pub(super) struct Plan {
     pub to_drop: Vec<RunId>,
     /// The newest epoch that the locator should cover.
     pub locate_through: EpochNumber,
+    pub keeps_up_with_epochs: bool,
 }
 
 impl Planner {
@@ -79,7 +83,24 @@ impl Planner {
             }
         }
         let to_load = fit.to_load.into_iter().rev().map(|(_, id)| id).collect();
-        Plan { depth, merges, to_load, to_drop: fit.to_drop, locate_through }
+        Plan {
+            depth,
+            merges,
+            to_load,
+            to_drop: fit.to_drop,
+            locate_through,
+            keeps_up_with_epochs: self.keeps_up_with_epochs(),
+        }
+    }
+
+    /// Whether few closed tables are still to be merged into one run, or into tombstones.
+    fn keeps_up_with_epochs(&self) -> bool {
+        let stages = &self.flushed.stages;
+        let closed = self.layout.places().filter(|(place, _)| place.epoch_table().is_some() && !stages.is_open(*place));
+        let waiting = closed.filter(|(place, parts)| {
+            stages.destiny(*place) == Some(Place::Tombstones) || plan::depth(parts.iter()) > 1
+        });
+        waiting.count() <= CLOSED_WAITING_MAX
     }
 
     fn is_mergeable(&self, part: &Part) -> bool {

@@ -46,6 +46,7 @@ pub(super) struct Upkeep {
     /// From the last plan, neediest last.
     to_load: Vec<RunId>,
     locate_through: EpochNumber,
+    keeps_up_with_epochs: bool,
     planned: Vec<Work>,
     /// The run being scrubbed, and its last prefix that is done with.
     scrubbed: Option<(RunId, u64)>,
@@ -97,11 +98,14 @@ impl Engine {
         Some(Task { folder: self.folder.clone(), config: self.config, work, rests })
     }
 
-    /// Whether this work only follows from payments, so that nobody waits for it. An owner may wait for any other checkpoint.
+    /// Whether this work only follows from payments or from the passing of epochs, so that nobody waits for it. An owner may wait for any other checkpoint.
     fn is_routine(&self, work: &Work) -> bool {
         match work {
             Work::Flush { .. } => self.pending[0].memtable.bytes() >= self.config.memtable_bytes,
-            Work::Merge { merge, is_urgent, .. } => !is_urgent && self.flushed.stages.is_open(merge.place),
+            Work::Merge { merge, is_urgent, .. } => {
+                // Every replica retires and archives an epoch at the same moment.
+                !is_urgent && (self.flushed.stages.is_open(merge.place) || self.upkeep.keeps_up_with_epochs)
+            }
             _ => false,
         }
     }
@@ -309,8 +313,8 @@ impl Engine {
         }
     }
 
-    fn follow(&mut self, Plan { depth, merges, to_load, to_drop, locate_through }: Plan) {
-        self.upkeep.locate_through = locate_through;
+    fn follow(&mut self, Plan { depth, merges, to_load, to_drop, locate_through, keeps_up_with_epochs }: Plan) {
+        (self.upkeep.locate_through, self.upkeep.keeps_up_with_epochs) = (locate_through, keeps_up_with_epochs);
         (self.upkeep.is_planning, self.upkeep.depth, self.upkeep.to_load) = (false, depth, to_load);
         self.counters.plans += 1;
         self.upkeep.litter.filters.extend(to_drop.into_iter().filter_map(|id| self.epoch_tables.set_filter(id, None)));
