@@ -65,7 +65,7 @@ Two whole banks, from `fast` builds with AVX2, also ran at the same time on the 
 
 So a bank without IFMA should gain **about 5% for wallet-shaped payments, and 2 to 4% for status queries.** With IFMA it gains nothing that we can show.
 
-**Timing.** Under Valgrind the `taint` example reports the same kinds of branch as before, no address that depends on a secret, and the same bytes in freed memory. The `leakage` example was not run again.
+**Timing.** Under Valgrind the `taint` example reports the same kinds of branch as before, no address that depends on a secret, and the same bytes in freed memory. The `leakage` example gave |t| of at most 1.4 on the three vector back ends with 20,000 samples, and 547 for its control.
 
 Affine additions now pass over a long list twice, not five times, and keep half as much to wipe. That gained nothing that we could measure here, where a core has 1 MB of cache.
 
