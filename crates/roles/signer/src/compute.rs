@@ -14,7 +14,9 @@ use tallow_curve::{Fault, Point, Signed};
 use tallow_protocol::{Class, Pool};
 
 /// Batches gain little from growing past this, and every payment in one waits for all of it.
-const BATCH_WEIGHT_MAX: usize = 128 * SIGN_WEIGHT;
+const BATCH_WEIGHT_MAX: usize = 256 * SIGN_WEIGHT;
+/// Signing stops gaining from a larger batch sooner than verifying does.
+const SIGNING_WEIGHT_MAX: usize = 128 * SIGN_WEIGHT;
 /// Smaller for bulk work, so that an honest large spend does not wait long for its turns beside a flood.
 const BULK_WEIGHT_MAX: usize = 64 * SIGN_WEIGHT;
 /// Work is split among idle threads only down to batches of this size.
@@ -147,6 +149,7 @@ impl Compute {
     ) -> Duration {
         for (class, weight_max) in Class::ALL.into_iter().zip([BATCH_WEIGHT_MAX, BULK_WEIGHT_MAX]) {
             while let Some((line, weight)) = self.next_line(class, cx.now, &began_at) {
+                let weight_max = if line == Line::Sign { weight_max.min(SIGNING_WEIGHT_MAX) } else { weight_max };
                 let running = self.lines(class).running;
                 let idle = threads.saturating_sub(running);
                 // A full batch may queue behind a running job, so that its thread need not wait for our next turn.
