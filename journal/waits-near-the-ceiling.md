@@ -3,7 +3,8 @@
 ## The problem
 
 A bank on 8 cores held a p99 of 50 ms only up to about 70% of its ceiling, and to half of it with bursty traffic. A payment is 0.2 ms of arithmetic, so an ideal queue would hold over 95%.
-We expected to find the difference in how signers and the kernel schedule the cryptography. **Most of it was elsewhere.**
+We expected to find the difference in how signers and the kernel schedule the cryptography. **It is not there, and the gap is still open.**
+All changes together lowered p99 by about a tenth with uneven traffic, and by nothing that three runs can show with wallet-shaped payments or invoices. The target was 1.5 times the rate.
 
 Unless it says otherwise, a figure is from a 32-core AMD EPYC virtual machine without IFMA, which ran nothing else. The bank had 8 cores, real syncs and a file archive. Builds had the `fast` profile with thin link-time optimisation.
 
@@ -34,7 +35,7 @@ These are changes of p99 in percent, with their standard errors. The last column
 | *For each core that background threads used* | +85 ± 11 | +26 ± 6 | +100 ± 19 | | |
 | Signing jobs of 128 outputs, not 256 | −7 ± 6 | −5 ± 2 | 0 ± 5 | −0.1 | Kept |
 | Of 64 | −6 ± 6 | −6 ± 2 | −2 ± 5 | +0.7 | |
-| Verifying jobs half as long | −7 ± 5 | −1 ± 2 | +9 ± 4 | 0.0 | Kept, so that there is one limit |
+| Verifying jobs half as long | −7 ± 5 | −1 ± 2 | +9 ± 4 | 0.0 | Taken back: see below |
 | New work has a head start of 8 ms over signing | −6 ± 6 | −5 ± 2 | −12 ± 5 | +0.5 | Kept, at 12 ms |
 | Of 20 ms | −9 ± 6 | −5 ± 2 | −8 ± 6 | +0.1 | |
 | Cryptography at niceness 0, not 5 | −4 ± 5 | −5 ± 2 | −2 ± 4 | −0.9 | Kept |
@@ -67,6 +68,52 @@ Sampled every 100 ms on a busy machine, a flush now takes 25 to 35 ms of each sa
 
 A locked payment waited three times for a thread, and the main thread read its witnesses. A lock that its payee opens is open at any time, so it needs neither the view nor a record. The job that verifies a small swap's coins now tries its locks too,
 if its first coin is genuine and no lock costs more than usual. Any other result is dropped, and those locks are judged after the read as before. So a refund or a wrong witness is checked twice, and a retry or a double spend now has its locks checked once.
+
+## Whole runs
+
+One build switched the changes by its environment. The variants took turns at a fixed rate, each run on a new bank, and the wallet-shaped ceiling was 27,900. *All* is resting, locks in the coins' job, jobs of 128, the head start and niceness 0.
+
+| Traffic | Variant | p99, ms | Cryptography, µs a payment | Signers' own threads | Sequencers |
+|---|---|---|---|---|---|
+| Wallet, 22,300 a second, 6 s | None | 50, 39, 68 | 188, 177, 196 | 30, 32, 30 | 30, 33, 29 |
+| | All but resting | 66, 57, 180 | 202, 197, 226 | 31, 30, 27 | 27, 29, 23 |
+| | All | 53, 36, 62 | 197, 197, 199 | 30, 30, 31 | 28, 29, 28 |
+| | And longer gathering | 44, 72, 92 | 189, 202, 214 | 31, 31, 30 | 22, 21, 21 |
+| Uneven, 11,700, 5 s | None | 52, 54, 55 | 306, 331, 317 | 70, 66, 69 | 85, 79, 83 |
+| | All | 49, 53, 47 | 317, 341, 314 | 65, 59, 64 | 77, 69, 78 |
+| | And longer gathering | 48, 47, 43 | 326, 335, 307 | 60, 57, 63 | 52, 49, 55 |
+| Invoices, 16,200, 4 s | None | 33, 28, 29 | 221, 216, 220 | 58, 57, 53 | 53, 55, 52 |
+| | All but the locks | 35, 28, 28 | 220, 219, 222 | 56, 58, 57 | 53, 53, 53 |
+| | All | 26, 31, 32 | 225, 232, 234 | 50, 52, 52 | 56, 55, 55 |
+
+In one run each, the median wait was 2.2 ms with none and 2.3 with all at 100 one-coin payments a second, and 3.6 and 3.7 at 10,000. The first has ranged from 2.1 to 2.3 for one build.
+
+- **Resting** lowered p99 in each of three pairs. But the host's speed moved with it, as the cryptography column shows, so its size is unsure.
+- **Shorter jobs cost more than the fit had said.** Without resting they were worse than no change in all three rounds, and cryptography took 7 to 15% longer. The fit could not see that, since a full bank uses all of its cores whatever the setting.
+  We blame verifying, which is known to [gain from larger batches](lanes.md#the-profile), and gave it its old limit back. **That last state was not timed.**
+- **The locks** take 5 µs off the main thread, which is a tenth of it, and showed no shorter tail. They added 10 µs to the computing threads, about half of which is the work that moved. They stay for the main thread's sake.
+- **Longer gathering** saves 2% of the bank's time with wallet-shaped payments and 6% with uneven ones. It is [a patch](../experiments/waits/README.md) and not in the bank, since the simulator's `--load` seed 19 failed with it:
+  after an overload of starved signers p99 was 56 ms, just over twice the 28 before. With none of these changes that seed had 59 and 31, so the trial is close to its limit anyway. We did not trace why the later p99 is higher.
+
+## One signer on more cores
+
+These are wallet-shaped payments in binary batches of 32, in one overload of 4 s each. The rest of the bank had 8 other cores, and the generator shared the larger signer's.
+
+| The signer's cores | Thousands a second | Cryptography, µs a payment | Cores that it used | Main thread, µs | Its share of a core |
+|--:|--:|--:|--:|--:|--:|
+| 8 | 38.7 | 172 | 6.6 | 13.7 | 53% |
+| 24 | 59.1 | 232 | 13.7 | 15.5 | 92% |
+
+That is 1.5 times as many, where a [whole bank](rate-within-50-ms.md#more-cores) gains 2.2. The bare engine was not timed beside it. **The main thread is the limit, and we did not relieve it.** Its profile is flat: no function of ours is over 5%, and the largest
+first touch memory that another core wrote. To feed 24 cores it would have to take under 10 µs. A [second path](lanes.md) halved it for one coin. A second signer on the machine does as much with no new code.
+
+## What stands in the way
+
+The bank now holds about 50 ms at 80% of its wallet-shaped ceiling on a quiet host, as it did there before. A rate 1.5 times that of 0.6.0 would be above the ceiling, so no scheduling can reach it.
+At that 80% it uses 7.2 cores, against 7.8 at the ceiling, and the same arithmetic takes from 177 to 226 µs a payment from one run to the next. That swing is as large as all that is spare, and p99 follows it in the table above.
+
+So the floor of this work is about 1.2 times today's rate with steady traffic. With bursts of three times the rate for 20 ms, an ideal queue would hold 50 ms near 90% of the ceiling, and the bank holds about 60%.
+What is left to try is fewer wake-ups for each round of messages, since only the settings that saved some helped the bursts much.
 
 ## Wrong guesses
 
