@@ -167,3 +167,19 @@ The storm was back to its usual rate after 21 s, and signing machines were at mo
 ## With fewer detours and warm starts
 
 **The questions.** On the same machines, by turns, what do those two changes gain at the peak? Would a balancer that prefers idle gateways remove the tail of a slow host? Were the storm's stragglers lost packets, or the gateways' doing?
+
+**Both help, and the balancer helps again.** The new program is a release build of 1dd718e5, which also has the stores' and the engine's gains up to then. The machines were laid out as for the faults, with the third zone down. Each run was the peak for 15 s.
+The hosts stole 11% to 21% of the time, against 5% to 13% in the first runs, so only the rows of this table can be compared.
+
+| Three runs, by turns | Cleared, thousands a second | Median, ms | p99, ms | Stolen, % |
+|---|---|---|---|---|
+| ebb3ac4a | 49.5, 47.2, 46.8 | 137, 238, 291 | 635, 692, 1,704 | 13, 20, 20 |
+| 1dd718e5 | 48.8, 49.3, 49.5 | 122, 130, 111 | 467, 602, 336 | 18, 16, 21 |
+| The same, with `--least-busy` | 49.5, 49.5, 49.7 | 77, 129, 62 | 293, 408, 166 | 14, 20, 11 |
+
+The balancer's runs had less stolen time in two rounds of three, so some of its gain may be the hosts'. We have no table of phases and no bare pipeline for these runs: the first generator's files were too large to fetch, and we had released the machines before we saw that.
+
+**The storm took 53.7 s,** in one run of 1dd718e5 on these noisier hosts. Lost packets explain at least the stragglers. Gateways' hosts sent 2% to 4% of their segments again, and generators' hosts 5% to 13%. No listening queue overflowed, and no gateway closed a connection to make room.
+The generator with the most retransmissions had 28,724 of the 30,383 connections that timed out. But the bulk was slow too, at about 32 s, while one of the six large signing machines lost up to two thirds of its time. We have not run 0.6.0 on the same hosts, so a regression is not ruled out.
+
+These runs took 34 core-hours.
