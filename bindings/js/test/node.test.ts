@@ -159,6 +159,23 @@ void test("a backup that is put back is noticed, and pays nothing twice", async 
   assert.equal(await available(ida), left);
 });
 
+void test("a restored wallet takes no other order's invoice for this one's", async () => {
+  const [kim, lee] = [await funded("kim"), await funded("lee")];
+  const [dear, cheap, unpaid] = [await lee.invoice("C", 100), await lee.invoice("D", 5), await lee.invoice("E", 7)];
+  const [forDear, forCheap] = [expect(await kim.pay("c", dear), "sent"), expect(await kim.pay("d", cheap), "sent")];
+  const payee = await Wallet.restore(town.path("lee-restored"), town.options, await lee.words());
+  await fails(payee.receive("C", forCheap.token, cheap), "id_conflict");
+  assert.equal(expect(await payee.receive("C", forDear.token, dear), "received").amount, 100n);
+
+  const payer = await Wallet.restore(town.path("kim-restored"), town.options, await kim.words());
+  for (const wallet of [kim, payer]) {
+    for (const other of [cheap, unpaid]) await fails(wallet.settle("c", other), "id_conflict");
+  }
+  await fails(payer.settle("c"), "invalid_argument");
+  expect(await payer.settle("c", dear), "collected");
+  expect(await payer.settle("d", cheap), "back");
+});
+
 void test("a file that is deleted or damaged is a clear error, and the words restore the money", async () => {
   const jon = await funded("jon");
   const [words, { request }] = [await jon.words(), await town.order("jon", 21)];

@@ -5,7 +5,7 @@ use super::{AsyncWallet, order_id};
 use crate::{Backend, Outcome, Result, State, Status, WalletError};
 use tallow_cashu::request::PaymentRequest;
 use tallow_wallet::{Bill, Delivered, Driver, Ending, Error, Key, Link, OrderId, Save, Shop, Standing, Taker, Task};
-use tallow_wallet::{Transfer, check_memo, unchecked};
+use tallow_wallet::{Invoice, Transfer, check_memo, unchecked};
 
 type CoreResult<T> = std::result::Result<T, Error>;
 
@@ -62,11 +62,28 @@ impl<B: Backend> AsyncWallet<B> {
         let (id, bill) = (order_id(id)?, invoice.map(read_bill).transpose()?);
         self.call(async |driver| {
             let urls = driver.gateways().to_vec();
+            let invoice = match &bill {
+                None => None,
+                Some(Bill::Invoice(invoice)) => Some(invoice.clone()),
+                Some(Bill::Request(it)) => {
+                    Some(or_return!(give(driver, |shop| shop.invoice_for(it, Some(&id), &urls)).await?))
+                }
+            };
+            // The wallet's own id for a payment that a restore has found is that of its invoice.
+            if let Some(invoice) = invoice.as_ref().filter(|it| it.id().to_string() != id.as_str()) {
+                or_return!(give(driver, |shop| shop.check_pairing(&id, invoice)).await?);
+            }
             let settle = |shop: &mut Shop| {
-                let key = find_payment(shop, &id, bill.as_ref(), &urls)?;
+                let key = find_payment(shop, &id, invoice.as_ref())?;
                 shop.settle(key).map(|()| key)
             };
-            let key = or_return!(give(driver, settle).await?);
+            let key = match give(driver, settle).await? {
+                Err(outcome) if outcome.state == State::Untraced && invoice.is_none() => {
+                    let advice = "this payment was made before a restore, so give the invoice that it paid";
+                    return Err(WalletError::InvalidArgument(advice.into()));
+                }
+                found => or_return!(found),
+            };
             let standing = driver.finish(key).await?;
             let ending = match or_return!(unless_stuck(driver, key, standing)?) {
                 Standing::Ended(ending) => ending,
@@ -117,24 +134,17 @@ fn note_key(shop: &mut Shop, id: &OrderId, key: Key) -> CoreResult<Key> {
     }
 }
 
-fn find_payment(shop: &mut Shop, id: &OrderId, bill: Option<&Bill>, urls: &[String]) -> CoreResult<Key> {
-    let invoice = match bill {
-        Some(Bill::Invoice(invoice)) => invoice.clone(),
-        Some(Bill::Request(request)) => shop.invoice_for(request, Some(id), urls)?,
-        None => {
-            let named = shop.payment_named(id)?;
-            for key in [Some(named), noted_key(shop, id)?, id.as_str().parse().ok().map(Key::Out)].into_iter().flatten()
-            {
-                if shop.order(key)?.is_some() {
-                    return Ok(key);
-                }
-            }
-            return Ok(named);
+fn find_payment(shop: &mut Shop, id: &OrderId, invoice: Option<&Invoice>) -> CoreResult<Key> {
+    if let Some(invoice) = invoice {
+        return Ok(shop.payment_for(invoice)?.unwrap_or(Key::Out(invoice.id())));
+    }
+    let named = shop.payment_named(id)?;
+    for key in [Some(named), noted_key(shop, id)?, id.as_str().parse().ok().map(Key::Out)].into_iter().flatten() {
+        if shop.order(key)?.is_some() {
+            return Ok(key);
         }
-    };
-    let key = shop.payment_for(&invoice)?.unwrap_or(Key::Out(invoice.id()));
-    let is_anothers = shop.order(key)?.is_some_and(|order| order.callers_name().is_some_and(|name| name != id));
-    if is_anothers { Err(Error::Conflict) } else { Ok(key) }
+    }
+    Ok(named)
 }
 
 /// Gives the order for a payment. No storage can be sure that it is not a backup, whose original has taken the token back. So the

@@ -64,6 +64,8 @@ impl<B: Backend> AsyncWallet<B> {
         let invoice = invoice.map(find_invoice).transpose();
         let invoice = invoice.map_err(|error| WalletError::InvalidInvoice(error.to_string()))?;
         let receive = |shop: &mut Shop| match &invoice {
+            // A restored wallet has no record of whose invoice it is, but an invoice's id follows from its order's.
+            Some(invoice) if invoice.id() != shop.id_of(&id) => Err(Error::Conflict),
             Some(invoice) => shop.recall(invoice).and_then(|()| shop.receive(&token, For::Both(&id, invoice.id()))),
             None => shop.receive(&token, For::Order(&id)),
         };

@@ -90,7 +90,16 @@ impl Shop<'_> {
         )
     }
 
-    /// The same for the [invoice of a request](Self::invoice_for). In release 0.5.0 one id could pay several reusable
+    /// Fails if this id has paid something else, or another id has paid this invoice. A restored shop must ask the bank that.
+    pub fn check_pairing(&mut self, name: &OrderId, invoice: &Invoice) -> Result<(), Error> {
+        let is_conflict = match self.payment(Key::Out(invoice.id()))?.and_then(|payment| payment.order) {
+            Some(known) => known != *name,
+            None => has_other_terms(&self.are_used(self.bill_names(invoice.id(), invoice.amount, Some(name)))?),
+        };
+        if is_conflict { Err(Error::Conflict) } else { Ok(()) }
+    }
+
+    /// Like [`Self::pay_as`], for the [invoice of a request](Self::invoice_for). In release 0.5.0 one id could pay several reusable
     /// requests. A token made for this request and this id is no conflict, or its payer would take a new id and pay twice.
     pub fn pay_request(
         &mut self,
