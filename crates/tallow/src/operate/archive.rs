@@ -104,7 +104,7 @@ pub struct Trouble(Rc<RefCell<Option<String>>>);
 impl Trouble {
     fn note(&self, error: &Error) {
         let advice = match error {
-            Error::Damaged(_) => {
+            Error::Damaged(_) | Error::DamagedBase(_) => {
                 "put a sound copy back, or give up the spends that depend on it with --skip-damaged-objects"
             }
             _ => "trying again",
