@@ -3,6 +3,7 @@
 
 With `--model` it instead runs the example bank of docs/sizing.md with days of a few seconds. It counts the bytes on the
 link to the bucket, restores the bank over a slow link, and compares all that with what `tallow check --rate` foresees.
+Listings are counted apart: stores make most of them by the second, so short days inflate their share.
 
 Every run has a new bank with the defaults of `tallow dev`, and the settings take turns. Every answer is checked.
 The bucket is SeaweedFS on this machine, so `weed` must be on the PATH. A relay in front of it adds the round trip.
@@ -21,7 +22,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
@@ -30,7 +31,7 @@ from banks import dev_bank
 from one_gateway import failures, row, table
 
 SETTINGS = ["none", "unset@20", "1000000@20", "0@2", "0@20"]
-UP, DOWN, LIMIT = range(3)
+UP, DOWN, LISTED, LIMIT = range(4)
 # The load generator mints each coin before it spends it. That second output adds this share to the bytes of a payment.
 MINTING = 25 / 86
 
@@ -82,8 +83,8 @@ def s3_server(host: str = "127.0.0.1", first_port: int | None = None) -> Iterato
 class Link:
     """What the relay shares with its parent."""
 
-    # Bytes that have gone to the bucket and come from it, and the bytes a second that may come, unless that is 0.
-    shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 3))
+    # Bytes that have gone to the bucket, come as objects and come as listings; and any limit on the second, each second.
+    shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 4))
     free_at: float = 0
 
     async def carry(self, direction: int, count: int) -> None:
@@ -95,21 +96,31 @@ class Link:
 
 
 async def forward(
-    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay: float, link: Link, direction: int
+    reader: asyncio.StreamReader, writer: asyncio.StreamWriter, delay: float, note: Callable[[bytes], Awaitable[None]]
 ) -> None:
     loop = asyncio.get_running_loop()
     with contextlib.suppress(OSError):
         while data := await reader.read(1 << 20):
-            await link.carry(direction, len(data))
+            await note(data)
             loop.call_later(delay, writer.write, data)
     loop.call_later(delay, writer.close)
 
 
 async def relay(listener: socket.socket, port: int, round_trip: float, link: Link) -> None:
     async def connect(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        answer = DOWN
+
+        async def note_request(data: bytes) -> None:
+            nonlocal answer
+            answer = LISTED if data.startswith(b"GET ") and b"list-type=" in data else DOWN
+            await link.carry(UP, len(data) if answer == DOWN else 0)
+
         writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         replies, requests = await asyncio.open_connection("127.0.0.1", port)
-        await asyncio.gather(forward(reader, requests, round_trip, link, UP), forward(replies, writer, 0, link, DOWN))
+        await asyncio.gather(
+            forward(reader, requests, round_trip, note_request),
+            forward(replies, writer, 0, lambda data: link.carry(answer, len(data))),
+        )
 
     await (await asyncio.start_server(connect, sock=listener)).serve_forever()
 
@@ -219,7 +230,8 @@ def restore(options: argparse.Namespace, port: int) -> None:
 
 def foreseen(tallow: str, folder: Path, rate: float, years: float) -> list[float]:
     """Mbit/s up and down, and the seconds of a restore at 1 Gbit/s, so long after the first epoch was archived."""
-    said = run(tallow, folder, "check", f"--rate={round(rate * (1 + MINTING))}")
+    command = [tallow, "check", f"--rate={round(rate * (1 + MINTING))}", str(folder / "bank.toml")]
+    said = subprocess.run(command, check=True, capture_output=True, text=True).stdout
     patterns = [r"upload +(\S+) Mbit/s()()", r"download +(\S+) Mbit/s, and (\S+)()", r"take (\S+) s and (\S+) (\w+)"]
     found = [re.findall(pattern, said)[0] for pattern in patterns]
     # Minting adds no tombstones.
@@ -233,44 +245,72 @@ def model(options: argparse.Namespace, port: int) -> None:
     def days(count: int) -> str:
         return f"{count * options.day}s"
 
+    def payments() -> float:
+        """Each makes three records, with its minting."""
+        store = next(node for node in nodes if node["role"] == "store")
+        with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(store["metrics_url"]) as page:
+            return float(re.findall(r"^tallow_store_records_applied\S* (\S+)", page.read().decode(), re.M)[0]) / 3
+
+    def mean_rate() -> float:
+        """Over the last 121 days, for which records are kept."""
+        now, count = time.monotonic(), payments()
+        then, before = next((it for it in history if it[0] >= now - 121 * options.day), (born, 0))
+        return (count - before) / (now - then)
+
     def pay_until(day: int) -> float:
-        """Returns the mean rate. A run must end before its keyset stops issuing."""
-        since, cleared = time.monotonic(), 0.0
-        while time.monotonic() < born + day * options.day:
+        """Keeps up the mean rate in short runs, since a run fails once its keyset stops issuing. Returns that rate."""
+        since, before = time.monotonic(), payments()
+        while (age := time.monotonic() - born) < day * options.day:
+            history.append((time.monotonic(), payments()))
+            if (due := round(options.rates[0] * (age + 2) - payments())) < options.rates[0]:
+                time.sleep(0.2)
+                continue
             with contextlib.suppress(RuntimeError):
-                pay(tallow, folder, options.rates[0], 2 * options.day)
-                cleared += options.rates[0] * 2 * options.day
-        return cleared / (time.monotonic() - since)
+                pay(tallow, folder, min(due, 8 * options.rates[0]), 1)
+        return (payments() - before) / (time.monotonic() - since)
 
     def years(day: float) -> float:
         return float((day - 121) * options.day / (365.25 * 86400))
 
     tallow, link = options.tallow, Link()
+    history: list[tuple[float, float]] = []
     epochs = [f"--epoch={days(7)}", f"--spendable={days(84)}", f"--retry-window={days(30)}"]
     table("Figure", "Foreseen", "Measured", "Ratio")
     with far_away(port, 0, link) as far, tempfile.TemporaryDirectory() as name:
         folder = Path(name)
         with dev_bank([tallow, "dev", *epochs], folder, tls=False):
             add_archive(tallow, folder, far, f"base_every = '{days(7)}'", f"scrub_every = '{days(30)}'")
+            nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
             born = time.monotonic()
             pay_until(126)
             for first in range(126, options.days, 28):
-                before, since = link.shared[:2], time.monotonic()
-                rate = pay_until(first + 28)
-                seconds, expected = time.monotonic() - since, foreseen(tallow, folder, rate, years(first + 14))
+                before, since = link.shared[:], time.monotonic()
+                kept, rate = mean_rate(), pay_until(first + 28)
+                seconds, age = time.monotonic() - since, years(first + 14)
+                # What goes up follows these days' payments, and what comes down those of all days that are kept.
+                rates = [rate, (kept + mean_rate()) / 2]
+                expected = [foreseen(tallow, folder, rates[direction], age)[direction] for direction in (UP, DOWN)]
                 for direction, what in enumerate(["Upload", "Download"]):
                     mbits = (link.shared[direction] - before[direction]) * 8e-6 / seconds
-                    label = f"{what} from day {first}, at {rate:.0f} payments a second, Mbit/s"
+                    label = f"{what} from day {first}, at {rates[direction]:.0f} payments a second, Mbit/s"
                     row(label, f"{expected[direction]:.1f}", f"{mbits:.1f}", f"{mbits / expected[direction]:.2f}")
-            nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
-            whole = foreseen(tallow, folder, rate, years(first + 28))[2] * 1000 / options.mbits
+                row("Listings, Mbit/s", "", f"{(link.shared[LISTED] - before[LISTED]) * 8e-6 / seconds:.1f}", "")
+            whole = foreseen(tallow, folder, mean_rate(), years(first + 28))[2] * 1000 / options.mbits
         link.shared[LIMIT] = options.mbits * 1e6 / 8
         with emptied(nodes):
             began_at = time.monotonic()
-            run(tallow, folder, "recover", "--accept-loss=0")
+            run(tallow, folder, "recover", "--accept-loss=0", *["--newest-first"] * options.newest_first)
             seconds = time.monotonic() - began_at
+            label = f"Restore at {options.mbits} Mbit/s, until payments clear, s"
+            row(label, f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")
+            if options.newest_first:
+                status = [tallow, "status", f"--dir={folder}"]
+                while "older keysets" in subprocess.run(status, check=False, capture_output=True, text=True).stdout:
+                    time.sleep(1)
+                seconds = time.monotonic() - began_at
+                row("Until it is whole, s", f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")
+                time.sleep(20)
             run(tallow, folder, "audit")
-        row(f"Restore at {options.mbits} Mbit/s, s", f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")
 
 
 def main() -> None:
@@ -287,7 +327,8 @@ def main() -> None:
     parser.add_argument("--model", action="store_true", help="run the scale model, at the first rate")
     parser.add_argument("--day", type=int, default=2, help="with --model, the seconds that stand for a day")
     parser.add_argument("--days", type=int, default=182, help="with --model, how old the bank gets; over 126")
-    parser.add_argument("--mbits", type=int, default=40, help="with --model, the link's Mbit/s in the restore")
+    parser.add_argument("--mbits", type=int, default=10, help="with --model, the link's Mbit/s in the restore")
+    parser.add_argument("--newest-first", action="store_true", help="with --model, restore the newest keysets first")
     options = parser.parse_args()
     with contextlib.nullcontext(0) if options.folder and options.restore else s3_server() as port:
         (model if options.model else restore if options.restore else cost)(options, port)

@@ -135,7 +135,7 @@ from, which lives on as the [architecture](../docs/architecture.md).
 ## Towards 0.5.0
 
 - [Pooled recovery](pooling.md), [displaced records](displaced-records.md), and [the keysets of rival histories](keysets-of-rival-histories.md)
-- [The archive](archive.md), [limiting what is at risk](at-risk.md), [why every real bank has an archive](archive-required.md), and [leading where the archive works](leading-where-the-archive-works.md)
+- [The archive](archive.md), [bases that upload only what is new](incremental-bases.md), [restoring the newest keysets first](restoring-newest-first.md), [limiting what is at risk](at-risk.md), [why every real bank has an archive](archive-required.md), and [leading where the archive works](leading-where-the-archive-works.md)
 - [Payouts on file](payouts-on-file.md), [their tabs](tabs.md), [torn spends](torn-spends.md), [rejected payouts](rejected-payouts.md) and [change for melts](change-for-melts.md)
 - [One signed drift in the books](drift.md)
 - [Sales that expire](sales-that-expire.md), and [redeeming coins that have](redemption.md)

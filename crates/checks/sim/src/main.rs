@@ -33,6 +33,9 @@ struct Options {
     /// The same, and operators set `at_risk`, change it and lift it.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     at_risk: bool,
+    /// Loses the region of a bank with short epochs, and restores its newest keysets first.
+    #[arg(long, conflicts_with_all = ["market", "load", "disaster"])]
+    newest_first: bool,
     /// Gives the bank spare stores, and has stores die for so long that it gives their ranges to others.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     heal: bool,
@@ -135,6 +138,7 @@ fn search(options: &Options) -> io::Result<ExitCode> {
         let setup = if options.heal { setup.healing() } else { setup };
         let setup = if options.archive { setup.archived() } else { setup };
         let setup = if options.at_risk { setup.with_risk_limited() } else { setup };
+        let setup = if options.newest_first { setup.restored_newest_first() } else { setup };
         let setup = if options.spares { setup.with_spares() } else { setup };
         run_with(Setup { disaster: options.disaster.or(setup.disaster), ..setup }, Crowd::new)
     };

@@ -75,6 +75,8 @@ pub struct Setup {
     pub has_archive: bool,
     /// Whether operators set `at_risk`, and change it now and then. The bank must have an archive.
     pub limits_risk: bool,
+    /// Whether a restore leaves the older keysets for later.
+    pub newest_first: bool,
     /// The one fault of the run that is worse than Raft survives.
     pub disaster: Option<Disaster>,
 }
@@ -163,6 +165,7 @@ impl Setup {
             has_partial_faults: false,
             has_archive: false,
             limits_risk: false,
+            newest_first: false,
         }
     }
 
@@ -200,6 +203,12 @@ impl Setup {
     /// The same bank with an archive and `at_risk`, and no disaster.
     pub fn with_risk_limited(self) -> Self {
         Self { limits_risk: true, ..self.archived() }
+    }
+
+    /// The same bank with keysets that retire before it loses its region, and a restore that leaves those for later.
+    pub fn restored_newest_first(self) -> Self {
+        let schedule = Schedule { active: 1, ..self.schedule };
+        Self { schedule, newest_first: true, disaster: Some(Disaster::RegionLost), ..self.archived() }
     }
 
     /// The same bank with an archive, and no disaster.

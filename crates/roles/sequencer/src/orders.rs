@@ -133,6 +133,7 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
         | Command::TimeRegained
         | Command::ReopenDays(_)
         | Command::OpenDaybook => Err("only the voters' clocks move log time".into()),
+        Command::Restored => Err("only the stores can show that a restore is whole".into()),
         Command::RaiseLoss(_) => Err("a loss cannot be accepted without a hold on mints".into()),
         Command::RevokeKeepingFreezes(..) => Err("a revocation must end the freezes of its keysets".into()),
         Command::TreasuryKeysUnrecorded(_) | Command::FeedKeysUnrecorded(_) => {

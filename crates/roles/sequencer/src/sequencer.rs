@@ -359,6 +359,10 @@ impl Sequencer {
             && let Some(leader) = self.leader.as_mut().filter(|_| self.group.may_append())
             && !self.group.awaits_pooling()
         {
+            if leader.ledger().restoring.is_some() && self.healer.is_restored(leader.view()) {
+                tracing::info!("the restore is whole");
+                leader.command(Command::Restored, None, &mut self.group);
+            }
             for command in self.healer.next_step(leader.view()).into_iter().flatten() {
                 leader.command(command, None, &mut self.group);
             }

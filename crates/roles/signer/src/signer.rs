@@ -396,7 +396,9 @@ impl Signer {
         while !self.ready.is_empty() {
             let mut ready = std::mem::take(&mut self.ready);
             for (id, progress) in ready.drain(..) {
-                if let Some(running) = self.tasks.get_mut(&id) {
+                if matches!(progress, Progress::Unrestored) {
+                    self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
+                } else if let Some(running) = self.tasks.get_mut(&id) {
                     let need = running.task.advance(progress, &known(&self.follower, &self.tools, cx));
                     self.meet(id, need, cx);
                     self.follow_generation(cx);

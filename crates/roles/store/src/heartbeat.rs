@@ -52,6 +52,7 @@ impl Pulse {
             generation: replica.generation(),
             position: replica.position(),
             complete: replica.progress().complete,
+            restored: replica.restored(),
             disk_bytes: replica.engine.usage().disk(),
             free_bytes: if is_hung || replica.has_pooled() { 0 } else { self.free_bytes },
             hears: self.heard.keys().copied().collect(),

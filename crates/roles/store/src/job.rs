@@ -66,6 +66,7 @@ pub(crate) enum Work {
         cursor: Bytes,
         bytes_max: usize,
     },
+    Refill(Archive, Box<crate::copy::Reading>),
     Find {
         to: Peer,
         find: Find,
@@ -98,6 +99,7 @@ pub(crate) enum Outcome {
     Imported { id: u64, import: Box<Import>, result: Result<(), Error> },
     Pooled { id: u64, import: Box<Import>, result: Result<Vec<Record>, Error> },
     Downloaded { id: u64, result: Result<Option<(Page, Bytes)>, tallow_archive::Error> },
+    Refilled(Box<crate::copy::Reading>, crate::copy::Refilled),
     Answered { to: Peer, result: Result<Box<Message>, Damage> },
     Counted { position: Position, slots: Slots, result: Result<(Tally, Option<Cursor>), Damage> },
     Seen(Result<(), Error>),
@@ -129,7 +131,7 @@ impl tallow_protocol::Job for Job {
             Work::Cold(_) | Work::Seen(_) | Work::FreeSpace(_) => Pool::Disk,
             Work::Export { .. } | Work::Import { .. } => Pool::Idle,
             Work::Pool { .. } | Work::Sift { .. } => Pool::Transfer,
-            Work::Download { .. } => Pool::Remote,
+            Work::Download { .. } | Work::Refill(..) => Pool::Remote,
             _ => Pool::Background,
         }
     }
@@ -139,7 +141,7 @@ impl tallow_protocol::Job for Job {
             Work::Search(pieces) => Some(Duration::from_micros(pieces.iter().map(|piece| piece.lookups as u64).sum())),
             Work::Cold(batches) => Some(batches.cost()),
             Work::Archive(task) => task.cost(),
-            Work::Download { archive, .. } => archive.latency(),
+            Work::Download { archive, .. } | Work::Refill(archive, _) => archive.latency(),
             _ => None,
         }
     }
@@ -172,6 +174,10 @@ impl tallow_protocol::Job for Job {
             }
             Work::Download { id, archive, cursor, bytes_max } => {
                 Outcome::Downloaded { id, result: archive.read_page(&cursor, bytes_max, false) }
+            }
+            Work::Refill(archive, mut reading) => {
+                let result = reading.step(&archive);
+                Outcome::Refilled(reading, result)
             }
             Work::Find { to, find: Find { id, lookups }, snapshot } => {
                 let found: Result<Vec<_>, _> = lookups.iter().map(|lookup| snapshot.find(lookup)).collect();
@@ -206,7 +212,7 @@ fn decode(chunk: &[u8]) -> Result<Chunk, Error> {
     borsh::from_slice(chunk).map_err(|_| Error::BadChunk("it cannot be decoded"))
 }
 
-fn pool(import: &mut Import, chunks: &[Bytes], records: &[Record], is_last: bool) -> Result<(), Error> {
+pub(crate) fn pool(import: &mut Import, chunks: &[Bytes], records: &[Record], is_last: bool) -> Result<(), Error> {
     chunks.iter().try_for_each(|chunk| import.pool_chunk(&decode(chunk)?))?;
     if !records.is_empty() {
         import.pool_records(records)?;

@@ -58,6 +58,16 @@ pub(crate) struct Note {
     pub(crate) missed: Vec<(Positions, SlotSet)>,
     pub(crate) trail: Trail,
     pub(crate) summaries: Summaries,
+    pub(crate) refilled: Refilled,
+}
+
+/// How far the store has read what the ledger is [restoring](Ledger::restoring).
+#[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Refilled {
+    /// The slots of which it has all.
+    pub(crate) slots: SlotSet,
+    /// Those of which it has some, with the archive's cursor for the rest.
+    pub(crate) begun: Option<(Slots, bytes::Bytes)>,
 }
 
 /// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
@@ -113,6 +123,7 @@ impl Note {
             missed: v5::read(reader)?,
             trail: v5::read(reader)?,
             summaries: v5::read(reader)?,
+            refilled: Refilled::default(),
         })
     }
 
@@ -132,6 +143,7 @@ impl Note {
             missed: Vec::new(),
             trail: Trail::default(),
             summaries: Summaries::default(),
+            refilled: Refilled::default(),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The store as a machine: routes events to its parts, and orders their work within a turn.
 
-use crate::copy::{Backfiller, Fetcher, Peers, Rejoin, Server, Verdict};
+use crate::copy::{Backfiller, Fetcher, Peers, Refill, Rejoin, Server, Verdict};
 use crate::directory::Directory;
 use crate::exporter::Exporter;
 use crate::feed::Feed;
@@ -41,6 +41,7 @@ pub struct Store {
     rejoin: Option<Rejoin>,
     fetcher: Fetcher,
     backfiller: Backfiller,
+    refill: Refill,
     server: Server,
     exporter: Exporter,
     recounts: Recounts,
@@ -84,6 +85,7 @@ impl Store {
             rejoin: None,
             fetcher: Fetcher::default(),
             backfiller: Backfiller::default(),
+            refill: Refill::default(),
             server: Server::default(),
             recounts: Recounts::default(),
             pulse: Pulse::new(disk.clone()),
@@ -120,6 +122,7 @@ impl Store {
             alarm(&self.recounts.unexpected, "differed from their summary when last recounted"),
             self.seen.is_hung.then(|| "its disk does not answer, so it saves neither records nor marks".into()),
             self.exporter.alarm(self.replica.ledger()),
+            self.refill.alarm(&self.replica),
             self.strayed_at.map(|at| {
                 format!("it had reached position {at} of a history that the bank has left, and is being refilled")
             }),
@@ -311,6 +314,7 @@ impl Store {
             }
             Outcome::Pooled { id, import, result } => self.backfiller.finish(id, import, result, cx)?,
             Outcome::Downloaded { id, result } => self.backfiller.finish_download(id, result),
+            Outcome::Refilled(reading, result) => self.refill.finish(reading, result, replica, cx)?,
             Outcome::Answered { to, result: Ok(answer) } => cx.reply(to, *answer),
             Outcome::Answered { result: Err(damage), .. } => replica.engine.report_damage(damage),
             Outcome::Imported { id, import, result } => self.fetcher.finish(id, import, result, &mut self.peers, cx)?,
@@ -344,7 +348,10 @@ impl Store {
             Item::Command(command) => {
                 self.directory.learn(self.replica.view(), cx);
                 self.keep_copies_within(&self.replica.followed().clone(), cx);
-                if *command == Command::Audit {
+                if *command == Command::Restored {
+                    // A copy that was begun before may lack the older keysets.
+                    self.drop_copies(cx);
+                } else if *command == Command::Audit {
                     self.recounts.mark_audit(&mut self.replica, cx.now);
                 } else if period(&self.replica) != period_before {
                     self.recounts.mark_comparison(&mut self.replica);
@@ -364,6 +371,7 @@ impl Store {
     fn drop_copies(&mut self, cx: &mut Context) {
         self.keep_copies_within(&SlotSet::default(), cx);
         self.backfiller.stop(cx);
+        self.refill.stop(cx);
         self.server.forget_snapshot();
         self.directory.learn(self.replica.view(), cx);
     }
@@ -435,7 +443,9 @@ impl Store {
     fn release_moved(&mut self, cx: &mut Context) {
         // An heir in another generation may lack this store's records.
         let is_apart = self.directory.view().generation != self.replica.generation();
-        if self.replica.leaving().is_empty() || self.replica.has_pooled() || is_apart {
+        // During a restore, an heir may lack the older keysets that this store has read.
+        let is_restoring = self.replica.ledger().restoring.is_some();
+        if self.replica.leaving().is_empty() || self.replica.has_pooled() || is_apart || is_restoring {
             return;
         }
         let held = self.replica.leaving().intersection(&self.peers.held_by_heirs(&self.directory));
@@ -520,7 +530,7 @@ impl Machine for Store {
 
         self.release_moved(cx);
         let wanted = self.skip_if_stranded(cx).union(self.replica.gaps()).union(self.replica.leaving());
-        self.peers.poll(self.config.id, &wanted, &self.directory, cx);
+        self.peers.poll(self.config.id, &wanted.union(&self.replica.unrestored()), &self.directory, cx);
         if !self.replica.has_pooled() {
             self.fetcher.flush(&self.config, &mut self.replica, &mut self.peers, &self.directory, cx);
             let offered = self.peers.held_at(self.replica.generation(), 0);
@@ -528,6 +538,7 @@ impl Machine for Store {
         } else if let Some(fetch) = self.backfiller.flush(&self.config, &mut self.replica, cx) {
             self.serve(Peer::dialled(self.config.id), &fetch, cx);
         }
+        self.refill.flush(self.exporter.archive.as_ref(), (&self.config, &self.peers), &mut self.replica, cx);
         self.server.flush(cx.now);
         for (slots, finding) in self.recounts.flush(self.config.chunk_bytes, &mut self.replica, cx) {
             self.distrust(slots, finding, cx);
@@ -575,6 +586,7 @@ impl Machine for Store {
         self.feed.report(self.position(), metrics);
         self.reads.report(metrics);
         self.fetcher.report(metrics);
+        self.refill.report(metrics);
         self.server.report(metrics);
         self.exporter.report(metrics);
         self.recounts.report(metrics);

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel, RecordHoldings};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Generation, Lot, SlotSet, Slots, Summary};
+use tallow_protocol::{EpochState, Generation, Lot, Restoring, SlotSet, Slots, Summary};
 
 /// How many parcels it keeps that are being read or wait to be fetched. Each source has about one.
 const PARCELS_MAX: usize = 64;
@@ -30,6 +30,7 @@ pub struct ArchiveInputCopy {
     /// By the cursor at which each starts, oldest first, and with whether it passes over damage.
     parcels: VecDeque<(Bytes, Pending<(Parcel, bool)>)>,
     skips_damage: bool,
+    is_newest_first: bool,
     /// The slots for which it has passed over any. The listings do not show that.
     damaged: SlotSet,
     report: Box<dyn FnMut(&Error)>,
@@ -104,9 +105,26 @@ impl ArchiveInputCopy {
             closing,
             parcels,
             skips_damage,
+            is_newest_first: false,
             damaged,
             report,
         }))
+    }
+
+    /// Offers a recovery to leave the older keysets [for later](Restoring), if the archive is complete and has bases.
+    pub fn newest_first(self) -> Self {
+        Self { is_newest_first: true, ..self }
+    }
+
+    fn deferrable(&self) -> Option<Restoring> {
+        let Contents { catalogue, summary, through, .. } = &self.contents;
+        let bases = || catalogue.chained_bases().filter(|base| base.object <= *through);
+        let is_based = bases().map(|base| base.slots).collect::<SlotSet>().covers(Slots::ALL);
+        let newest = bases().next().filter(|_| self.is_newest_first && is_based)?;
+        let older = summary.ledger.view.epochs.iter().filter(|epoch| epoch.state > EpochState::Issuing);
+        let mut keysets = Vec::from_iter(older.map(|epoch| epoch.number));
+        keysets.sort_unstable();
+        (!keysets.is_empty()).then_some(Restoring { object: newest.object, anchor: newest.anchor?, keysets })
     }
 
     /// The most that the inputs of the commits which it lacks can be worth, if that is known.
@@ -189,6 +207,7 @@ impl InputCopy for ArchiveInputCopy {
         Holdings::Records(Box::new(RecordHoldings {
             touched: Slots::ALL.into(),
             fence: state.fence,
+            deferrable: self.deferrable(),
             damaged: self.damaged.clone(),
             ..held
         }))
@@ -219,7 +238,7 @@ impl InputCopy for ArchiveInputCopy {
         }
         // For an empty store a base is less to read than all of the log.
         let has = lot.after.filter(|mark| mark.position > 0);
-        let start = self.archive.cursor(&Reader::new(lot.slots, self.contents.through, has));
+        let start = self.archive.cursor(&Reader::new(lot.slots, self.contents.through, has).less(lot.less.clone()));
         let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
         let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
         self.parcels.remove(index);

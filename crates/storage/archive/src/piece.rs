@@ -56,7 +56,7 @@ pub struct Piece {
 /// A stretch of one table. A *prefix* is the first eight bytes of a key, and begins with the key's slot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Span {
-    /// The table, as the storage engine numbers it.
+    /// Twice the epoch, plus one for its outputs. The tombstones have the highest number.
     pub table: u64,
     /// The lowest prefix.
     pub first: u64,
@@ -68,6 +68,11 @@ impl Span {
     /// All of a table in these slots.
     pub fn of(table: u64, Slots { first, last }: Slots) -> Self {
         Self { table, first: u64::from(first) << 48, last: u64::from(last) << 48 | u64::MAX >> 16 }
+    }
+
+    /// The epoch of its table, unless that is the tombstones.
+    pub(crate) fn epoch(&self) -> Option<tallow_protocol::EpochNumber> {
+        (self.table >> 1).try_into().ok()
     }
 
     /// The slots that it touches.

@@ -10,11 +10,11 @@
 use crate::base::{BASES, Base};
 use crate::index::{Index, Manifest, page_name};
 use crate::log::{self, LOG, LogObject};
-use crate::{Archive, Error, Fetched, Flaw};
+use crate::{Archive, Error, Fetched, Flaw, Span};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tallow_protocol::message::peer::Payload;
-use tallow_protocol::{Entry, Fingerprint, Generation, Mark, Records, SlotSet, Slots};
+use tallow_protocol::{Entry, Fingerprint, Generation, Mark, Records, Restoring, SlotSet, Slots};
 
 /// A reader fetches as many as make about this many bytes, within this count. A quiet bank's objects are tiny, and many.
 const BATCH_BYTES: usize = 16 << 20;
@@ -66,6 +66,11 @@ impl Archive {
         borsh::to_vec(&(self.fingerprint(), reader)).expect("our own values can be encoded").into()
     }
 
+    /// The cursor from which to read what a restore has left for later.
+    pub fn rest_of_restore(&self, slots: Slots, later: &Restoring) -> Bytes {
+        self.cursor(&Reader { part: Part::Only(later.clone()), ..Reader::new(slots, later.object, None) })
+    }
+
     /// Whether a lot's cursor is one of this archive.
     pub fn has_cursor(&self, cursor: &[u8]) -> bool {
         borsh::from_slice::<(Fingerprint, Reader)>(cursor).is_ok_and(|(archive, _)| archive == self.fingerprint())
@@ -93,6 +98,7 @@ pub struct Reader {
     /// The slots that no base has supplied yet.
     wanted: SlotSet,
     has: Option<Mark>,
+    part: Part,
     /// The objects of the log after this number have been read.
     through: u64,
     /// A scrub reads no object up to this one.
@@ -114,6 +120,26 @@ pub struct Reader {
     origin: Option<Origin>,
     /// A page takes no further object once its records are this large.
     bytes_max: usize,
+}
+
+/// Which of the records a [`Reader`] is for.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+enum Part {
+    All,
+    /// All of the log, and of the bases all but this.
+    AllBut(Restoring),
+    Only(Restoring),
+}
+
+impl Part {
+    fn takes(&self, span: &Span) -> bool {
+        match self {
+            Self::All => true,
+            Self::AllBut(later) | Self::Only(later) => {
+                span.epoch().is_none_or(|epoch| later.defers(epoch)) == matches!(self, Self::Only(_))
+            }
+        }
+    }
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -139,6 +165,7 @@ impl Reader {
         Self {
             wanted: slots.into(),
             has,
+            part: Part::All,
             through,
             floor: 0,
             batch: 4,
@@ -151,6 +178,11 @@ impl Reader {
             origin: None,
             bytes_max: PAGE_BYTES,
         }
+    }
+
+    /// Has it leave some records for [later](Archive::rest_of_restore).
+    pub(crate) fn less(self, later: Option<Restoring>) -> Self {
+        Self { part: later.map_or(Part::All, Part::AllBut), ..self }
     }
 
     /// Reads some chunks of an earlier release's base, for which nothing makes up.
@@ -175,9 +207,16 @@ impl Reader {
 
     fn step(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
         if self.bases.is_none() {
-            let bases = archive.bases_in(BASES)?.into_iter().rev();
-            self.bases = Some(bases.filter(|it| it.object <= self.through).collect());
-            self.expect(self.through, archive.header(&log::name(self.through))?);
+            let header = archive.header(&log::name(self.through))?;
+            let newest = match &self.part {
+                Part::All => self.through,
+                // The rest is read from there back, so no newer base may stand in for the log after it.
+                Part::AllBut(later) => later.object.min(self.through),
+                Part::Only(later) if header.as_deref().and_then(log::anchor) == Some(later.anchor) => self.through,
+                Part::Only(_) => return Err(Error::Damaged(log::name(self.through))),
+            };
+            self.bases = Some(archive.bases_in(BASES)?.into_iter().rev().filter(|it| it.object <= newest).collect());
+            self.expect(self.through, header);
         }
         if self.current.is_none()
             && let Some(base) = self.next_base()
@@ -187,7 +226,7 @@ impl Reader {
         }
         let mut page = if let Some(reading) = self.current.take() {
             match self.read_pieces(archive, reading.clone()) {
-                Err(Error::Unreadable(..)) => {
+                Err(Error::Unreadable(..) | Error::DamagedBase(_)) => {
                     self.postponed.push(reading);
                     Page::default()
                 }
@@ -219,7 +258,7 @@ impl Reader {
         let mut index = 0;
         loop {
             match self.read_pieces(archive, self.postponed[index].clone()) {
-                Err(Error::Unreadable(..)) if index + 1 < self.postponed.len() => index += 1,
+                Err(Error::Unreadable(..) | Error::DamagedBase(_)) if index + 1 < self.postponed.len() => index += 1,
                 page => return page.inspect(|_| _ = self.postponed.remove(index)),
             }
         }
@@ -275,6 +314,10 @@ impl Reader {
             reading.is_sound &= chunk.is_some();
             page.chunks.extend(chunk);
         }
+        // Nobody can skip damage in the rest of a restore. So it is postponed too, and read again once it has been mended.
+        if !reading.is_sound && matches!(self.part, Part::Only(_)) {
+            return Err(Flaw::Base(base).into());
+        }
         if reading.read < count {
             self.current = Some(reading);
         } else if reading.is_sound {
@@ -291,7 +334,7 @@ impl Reader {
         at.is_sound &= page.is_some();
         let (listed, mut pieces, mut bytes) = (page.unwrap_or_default().pieces, Vec::new(), 0);
         while let Some(piece) = listed.get(at.pieces as usize).filter(|_| pieces.len() < SMALL_PIECES_MAX) {
-            if !self.wanted.intersection(&piece.span.slots().into()).is_empty() {
+            if self.part.takes(&piece.span) && !self.wanted.intersection(&piece.span.slots().into()).is_empty() {
                 bytes += piece.bytes as usize;
                 // A whole piece is a little over its nominal size.
                 if bytes > bytes_max + PAGE_BYTES / 2 && !pieces.is_empty() {
@@ -364,7 +407,8 @@ impl Reader {
                 && let Entry::Claims(claims) = log::decode(number, bytes)?
             {
                 for claim in &claims {
-                    let wanted = claim.writes.iter().filter(|write| self.wanted.contains(&write.key));
+                    let is_read = |epoch| matches!(&self.part, Part::Only(later) if !later.defers(epoch));
+                    let wanted = claim.writes.iter().filter(|it| self.wanted.contains(&it.key) && !is_read(it.epoch));
                     wanted.for_each(|write| records.push(write, claim));
                 }
             }

@@ -160,6 +160,7 @@ impl Bank {
             head,
             origins,
             with_feeds: true,
+            less: None,
         };
         let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
         while let Some(cursor) = next.as_deref() {

@@ -11,7 +11,6 @@ use std::time::Instant;
 use tallow_admin::{CheckBundles, Evidence, RecoverOptions};
 use tallow_archive::{ArchiveInputCopy, Error};
 use tallow_protocol::Slots;
-use tallow_protocol::message::recover::InputCopy;
 use tallow_setup::ArchiveAccess;
 
 /// How many damaged objects are named for people.
@@ -130,7 +129,7 @@ pub fn input_copy(
     options: &RecoverOptions,
     skips_damage: bool,
     trouble: &Trouble,
-) -> Result<Option<Box<dyn InputCopy>>> {
+) -> Result<Option<ArchiveInputCopy>> {
     let open = |access: ArchiveAccess| {
         let (archive, trouble) = (access.open()?, trouble.clone());
         let url = archive.url();
@@ -171,7 +170,7 @@ pub fn input_copy(
                      worth at most {bound}"
                 );
             }
-            Ok(Some(Box::new(input_copy)))
+            Ok(Some(input_copy))
         }
         Err(error) if is_past_proof => {
             bail!(

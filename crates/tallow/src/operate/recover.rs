@@ -64,6 +64,12 @@ pub struct Options {
     /// Go on although objects of the archive are missing or damaged, or the bank has abandoned it; see `tallow verify-archive`
     #[arg(long, requires = "accept_loss")]
     skip_damaged_objects: bool,
+    // Payments in the newest keysets clear after a small part of a restore's time. It is off since damage to the rest shows only
+    // once the bank runs again, and any further recovery from the stores then counts as a loss. Turn it on if a whole restore
+    // would take longer than wallets can wait. See journal/restoring-newest-first.md.
+    /// For a restore from the archive alone: clear payments in the newest keysets while the older ones are still being read
+    #[arg(long, conflicts_with_all = ["skip_damaged_objects", "store_backup"])]
+    newest_first: bool,
     /// Print JSON
     #[arg(long)]
     json: bool,
@@ -88,6 +94,7 @@ fn parse_amount(text: &str) -> Result<Amount> {
 
 pub fn run(options: Options) -> Result<ExitCode> {
     let (skips_damage, archive_is_current) = (options.skip_damaged_objects, options.archive_is_current);
+    let newest_first = options.newest_first;
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
     let folder = bank.open()?;
@@ -111,6 +118,9 @@ pub fn run(options: Options) -> Result<ExitCode> {
             _ => recover.do_without(name),
         }
     }
+    if skips_damage || !archives.is_empty() && accepted_loss.is_some() {
+        recover.end_restore();
+    }
     let trouble = Trouble::default();
     // Only the vault has the archive's key. The leader compares its log with the archive too, but not if the bucket is down.
     ensure!(
@@ -119,7 +129,9 @@ pub fn run(options: Options) -> Result<ExitCode> {
     );
     if archives.is_empty() && !is_named {
         match archive::input_copy(&operator, &options, skips_damage, &trouble)? {
-            Some(input_copy) => recover.add_input_copy(input_copy),
+            Some(archive) => {
+                recover.add_input_copy(Box::new(if newest_first { archive.newest_first() } else { archive }))
+            }
             // The sequencers may have been too late to say that there is one.
             None if accepted_loss.is_some() || disks_are_current => recover.expect_no_archive(),
             None => {}
@@ -142,13 +154,13 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if report.ending != Ending::Declined && !dry_run {
         super::mints::note_hold(&operator);
     }
-    if report.awaits_recount && !dry_run {
+    if report.awaits_recount && !dry_run && !report.is_restoring {
         // Payments clear by now, so nothing that goes wrong here may hide the report.
         report.deficit = operator.run(RaiseBooks::default()).unwrap_or_default();
         report.awaits_recount = report.deficit.is_none();
     }
     let check = match (report.ending, report.loss) {
-        (Ending::Recovered | Ending::Resumed, Exposure::Nothing) => {
+        (Ending::Recovered | Ending::Resumed, Exposure::Nothing) if !report.is_restoring => {
             operator.run(CheckSources::new(!report.refilling.is_empty())).unwrap_or(SourceCheck::Unfinished)
         }
         _ => SourceCheck::Sound,

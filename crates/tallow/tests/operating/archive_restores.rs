@@ -21,6 +21,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tallow::Process;
 use tallow_cashu::token::Coin;
+use tallow_protocol::{Epoch, EpochState};
 use tallow_setup::{BankFolder, Plan};
 use tallow_wallet::{Client, Outcome, Swap, random};
 use tempfile::TempDir;
@@ -173,6 +174,84 @@ fn a_region_that_is_lost_under_load_comes_back_from_bases_and_a_pruned_log() {
     bank.run(&["apply"]);
     until("the log to be pruned", || !place.objects("log")[0].ends_with("000/000/001"));
     a_region_is_lost_under_load(Rig::take_over(bank));
+}
+
+type Files = Vec<(std::path::PathBuf, Vec<u8>)>;
+
+/// A bank that has lost its region, and has been restored newest first while both copies of an older keyset's serials are away.
+/// Returns a payment with coins of that keyset, one with those of the newest, and the copies with their contents.
+fn restore_but_for_an_older_keyset(place: &Place) -> (Rig, [Paid; 2], Files) {
+    let bank = Bank::start(&["--epoch=4s", "--spendable=1h", "--retry-window=1h", "--no-restart"]);
+    bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nbase_every = '1s'\n", place.url()));
+    bank.run(&["apply"]);
+    let mut rig = Rig::take_over(bank);
+    let old = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    let last = place.objects("log").pop();
+    until("only bases to have the payment", || place.objects("log").into_iter().next() > last);
+    let archive =
+        tallow_setup::ArchiveAccess::read(&rig.dir().join("machines/a/a-store")).unwrap().unwrap().open().unwrap();
+    let epochs = || archive.summary(&archive.tip().unwrap()).unwrap().unwrap().ledger.view.epochs;
+    rig.edit_plan(|plan| plan.replace("\"4s\"", "\"1h\""));
+    rig.run(&["apply"]);
+    let is_short = |epoch: &Epoch| epoch.ends_at - epoch.starts_at < 60;
+    until("the short keysets to retire", || epochs().iter().all(|it| !is_short(it) || it.state > EpochState::Issuing));
+    let retired = epochs().into_iter().rfind(is_short).unwrap().number;
+    let new = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    lose_region(&mut rig);
+    let keysets = 2..=2 * u64::from(retired);
+    let pieces =
+        archive.catalogue().unwrap().bases.into_iter().flat_map(|it| archive.index(&it).unwrap().unwrap().pieces);
+    let serials = pieces.filter(|piece| keysets.contains(&piece.span.table) && piece.prefixes > 0);
+    let names = Vec::from_iter(serials.map(|piece| format!("{}/000000/000/{:03}", piece.id.writer, piece.id.number)));
+    let files = ["rows-1", "rows-2"].into_iter().flat_map(|kind| place.objects(kind));
+    let files = files.filter(|file| names.iter().any(|name| file.ends_with(name)));
+    let away = Vec::from_iter(files.map(|file| (file.clone(), fs::read(&file).unwrap())));
+    assert!(!away.is_empty());
+    away.iter().for_each(|(file, _)| fs::remove_file(file).unwrap());
+    let report: Value = rig.run(&["recover", "--accept-loss=1000", "--newest-first", "--json"]).parse().unwrap();
+    assert_eq!(report["is_restoring"], true, "{report}");
+    until("the alarm", || rig.status()["alarms"].to_string().contains("cannot read the rest of the restore"));
+    (rig, [old, new], away)
+}
+
+#[test]
+fn the_newest_keysets_clear_while_an_older_one_gets_a_503_also_across_restarts() {
+    let place = Place::new();
+    let (mut rig, [old, mut new], away) = restore_but_for_an_older_keyset(&place);
+    let before = ["bases", "log", "rows-1"].map(|kind| place.objects(kind));
+    let rival = |rig: &Rig| crate::bank::exchange(&rig.client().with_patience(Duration::from_secs(2)), &old.spent);
+    for _ in 0..2 {
+        assert!(matches!(rival(&rig), Outcome::Unknown(_)));
+        new.still_stands(&rig.gateways());
+        new = Paid::new(&rig.client(), new.coins);
+        fail(rig.dir(), &["audit"], "still restoring");
+        rig.end("store", Signal::KILL);
+        rig.start("store");
+        assert_eq!(restore(rig.dir())["ending"], "healthy");
+    }
+    assert_eq!(place.objects("bases"), before[0]);
+    assert!(before.iter().flatten().all(|file| file.exists() || file.to_string_lossy().contains('#')));
+
+    away.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
+    until("the restore to be whole", || !rig.status()["alarms"].to_string().contains("restor"));
+    old.still_stands(&rig.gateways());
+    rig.run(&["resume-mints"]);
+    crate::bank::confirm_time(rig.dir());
+    rig.await_health();
+    rig.run(&["audit"]);
+}
+
+#[test]
+fn a_restore_whose_rest_is_lost_for_good_is_ended_by_skipping_the_damage() {
+    let place = Place::new();
+    let (rig, [old, new], _) = restore_but_for_an_older_keyset(&place);
+    let report: Value =
+        rig.run(&["recover", "--accept-loss=1000", "--skip-damaged-objects", "--json"]).parse().unwrap();
+    assert_eq!((&report["ending"], &report["is_restoring"]), (&"recovered".into(), &false.into()), "{report}");
+    new.still_stands(&rig.gateways());
+    Paid::new(&rig.client(), old.coins).still_stands(&rig.gateways());
 }
 
 #[test]

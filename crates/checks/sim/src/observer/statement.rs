@@ -169,6 +169,7 @@ fn is_true(lookup: &Lookup, answer: &Answer, reply: &ReadReply, log: &Log, tree:
     };
     match (answer, lookup.scope) {
         (Answer::Unavailable, _) => true,
+        (Answer::Unrestored, _) => log.ledger_at(reply.mark.position).restoring.is_some(),
         (Answer::Absent, _) => is_absent,
         (Answer::Found(found), _) => written.any(|record| *record == **found && in_scope(record)),
         // A tombstone does not name its epoch, so all archived epochs share theirs.

@@ -11,7 +11,7 @@ use tallow_archive::{Archive, ArchiveInputCopy, Catalogue, Condition, SimBucket}
 use tallow_cashu::treasury::Answer;
 use tallow_protocol::message::operation::Outcome;
 use tallow_protocol::message::recover::{Holdings, InputCopy};
-use tallow_protocol::{Mark, Message, NodeId, Slots};
+use tallow_protocol::{EpochState, Mark, Message, NodeId, SlotSet, Slots};
 
 #[derive(Default)]
 pub(crate) struct Archived {
@@ -80,6 +80,9 @@ impl World {
             ArchiveInputCopy::open(bucket.archive(), |call| call(), true, |_| {}).expect("the bucket is sound");
         let Some(input_copy) = input_copy else { return };
         self.coverage.hit("recover: the archive is given");
+        // The judge knows which records an archive has only if the bank has lost none.
+        let is_newest_first = self.setup.newest_first && input_copy.summary().ledger.losses.is_empty();
+        let input_copy = if is_newest_first { input_copy.newest_first() } else { input_copy };
         // The judge demands of it what the wire showed of its history, if it calls itself complete and has lost nothing.
         let holdings = input_copy.holdings();
         let Holdings::Records(held) = &holdings else { unreachable!("an archive holds records") };
@@ -118,6 +121,15 @@ impl World {
         let zone = self.observer.leader().map(|leader| &self.nodes[&leader].member.zone);
         let machines = self.ids(|member| Some(&member.zone) == zone);
         self.archive.iter().for_each(|archived| archived.bucket.cut_off(machines.iter().map(|id| id.0)));
+    }
+
+    /// Whether a run that is to restore the newest keysets first has none to leave for later yet. It waits only while faults last.
+    pub(crate) fn awaits_older_keysets(&self) -> bool {
+        let Some(archived) = self.archive.as_ref().filter(|_| self.setup.newest_first) else { return false };
+        let catalogue = archived.snapshot().catalogue().expect("a copy has no faults");
+        let based: SlotSet = catalogue.chained_bases().map(|base| base.slots).collect();
+        let has_retired = self.log().view().epochs.iter().any(|epoch| epoch.state > EpochState::Issuing);
+        !(has_retired && based.covers(Slots::ALL)) && self.now() < self.setup.faults_for * 3 / 4
     }
 
     /// The last entry that the archive holds, if the bank has one.

@@ -104,6 +104,8 @@ impl World {
         config.engine.memory_bytes = self.random.pick(&[config.engine.memory_bytes, 1 << 20]);
         config.archive = self.archive.as_ref().map(|it| {
             let (base_seconds, scrub_seconds) = self.random.pick(&[(2, 2), (2, 8), (4, 4), (4, 12), (1000, 1000)]);
+            // Only an archive with bases can be restored in parts.
+            let base_seconds = if self.setup.newest_first { 1 } else { base_seconds };
             (it.bucket.reached_from(id.0).archive(), tallow_archive::Schedule { base_seconds, scrub_seconds })
         });
         config.piece_lookups = self.random.pick(&[2, 16, 256]);

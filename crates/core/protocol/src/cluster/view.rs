@@ -208,6 +208,8 @@ impl View {
             | Command::RaiseBooks(_)
             | Command::CorrectDeposits(_)
             | Command::ResumeMints(_) => return,
+            // The version rises, so that a store which has reached it is known to be past the restore.
+            Command::Restored => {}
             Command::Rewind(time) => self.time = self.time.min(*time),
             Command::Time(time) => {
                 self.time = self.time.max(*time);

@@ -161,6 +161,8 @@ pub enum Command {
     Removed,
     /// Opens the day of this time again, if clocks that were ahead have closed it. The view stays as it is.
     ReopenDays(Timestamp),
+    /// Ends a [restore](crate::Restoring): two replicas of each range have saved the records that it left for later.
+    Restored,
 }
 
 impl Command {

@@ -20,6 +20,8 @@ pub struct Heartbeat {
     pub position: Position,
     /// The slots of which it holds every record as of `position`, and would still after a power loss.
     pub complete: SlotSet,
+    /// While the bank is [restoring](crate::Restoring), those of them of which it has saved all that was left for later.
+    pub restored: SlotSet,
     /// The size of its files.
     pub disk_bytes: u64,
     /// What is free on its disk, or zero if the disk does not say.

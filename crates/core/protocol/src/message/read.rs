@@ -128,6 +128,8 @@ pub enum Answer {
     /// This store cannot say: it does not hold the whole range, is overloaded, or met a bad checksum. Or it
     /// need not say, because it found an input of the same spend.
     Unavailable,
+    /// No store can say yet, since the bank is [restoring](crate::Restoring) such records.
+    Unrestored,
 }
 
 #[cfg(test)]

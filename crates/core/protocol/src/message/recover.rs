@@ -302,6 +302,10 @@ pub struct RecordHoldings {
     pub has_books: bool,
     /// The slots of which it holds every record up to that entry.
     pub complete: SlotSet,
+    /// Those of which it holds all but what the bank is still [restoring](crate::Restoring). A log can go on from these.
+    pub unrestored: SlotSet,
+    /// What a restore from it may leave for later, if it is an archive and the operator has asked for that.
+    pub deferrable: Option<crate::Restoring>,
     /// The slots of which it cannot read some records. Nothing shows how many those are.
     pub damaged: SlotSet,
     /// The slots of which it may have any record, in use or not.
@@ -331,6 +335,11 @@ pub struct RecordHoldings {
 }
 
 impl RecordHoldings {
+    /// The slots for which it can answer if it goes on following its log.
+    pub fn serving(&self) -> SlotSet {
+        self.complete.union(&self.unrestored)
+    }
+
     /// Those of a copy that has every record of these slots, and nothing else.
     pub fn new(summary: Summary, complete: SlotSet) -> Self {
         Self {
@@ -339,6 +348,8 @@ impl RecordHoldings {
             has_books: true,
             touched: complete.clone(),
             complete,
+            unrestored: SlotSet::default(),
+            deferrable: None,
             damaged: SlotSet::default(),
             withdrawn: SlotSet::default(),
             has_foreign_withdrawn: false,

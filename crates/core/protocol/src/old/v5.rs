@@ -59,6 +59,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         time_regained_in: Default::default(),
         drift: Default::default(),
         adopted_after: None,
+        restoring: None,
     })
 }
 
@@ -169,6 +170,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         attribution: None,
         adoption: Default::default(),
         furthest_time: 0,
+        restoring: None,
     })
 }
 

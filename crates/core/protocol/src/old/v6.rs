@@ -39,6 +39,7 @@ pub fn ledger(reader: &mut impl Read) -> io::Result<Ledger> {
         time_regained_in: read(reader)?,
         drift: BTreeMap::new(),
         adopted_after: None,
+        restoring: None,
     })
 }
 
@@ -63,6 +64,7 @@ pub(super) fn recovery(reader: &mut impl Read) -> io::Result<Recovery> {
         attribution: read(reader)?,
         adoption: Default::default(),
         furthest_time: 0,
+        restoring: None,
     })
 }
 

@@ -29,6 +29,8 @@ pub struct Recovery {
     pub adoption: Adoption,
     /// The [furthest time](crate::Ledger::furthest_time) that another history reached, if this one has not. Otherwise zero.
     pub furthest_time: crate::Timestamp,
+    /// What the sources have yet to read from the archive.
+    pub restoring: Option<crate::Restoring>,
 }
 
 /// Describes the claims that a recovery from the stores keeps of the old logs' tails.
@@ -74,7 +76,18 @@ impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {
         let (sources, loss, amendment, mint_hold, attribution, adoption) = Default::default();
-        Self { term, voters, sources, loss, amendment, mint_hold, attribution, adoption, furthest_time: 0 }
+        Self {
+            term,
+            voters,
+            sources,
+            loss,
+            amendment,
+            mint_hold,
+            attribution,
+            adoption,
+            furthest_time: 0,
+            restoring: None,
+        }
     }
 }
 

@@ -5,5 +5,6 @@ pub(crate) mod entry;
 pub(crate) mod lineage;
 pub(crate) mod pooling;
 pub(crate) mod recount;
+pub(crate) mod restoring;
 pub(crate) mod safeguards;
 pub(crate) mod vouching;

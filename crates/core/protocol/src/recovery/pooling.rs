@@ -28,6 +28,8 @@ pub struct Lot {
     /// Whether the records of [numbered feeds](crate::NUMBERED) are taken too. Two histories give one number to
     /// different items, so a source takes them only if both it and the input copy are on the history that goes on.
     pub with_feeds: bool,
+    /// What is left for later, if the input copy is the archive.
+    pub less: Option<crate::Restoring>,
 }
 
 impl Lot {

@@ -184,6 +184,10 @@ impl Procedure for Audit {
     type Output = AuditReport;
 
     fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<AuditReport>, Error> {
+        if bank.leader().is_some_and(|(_, leader)| leader.ledger.restoring.is_some()) {
+            let why = "the stores are still restoring the older keysets, and count nothing until they have; see `tallow status`";
+            return Err(Error::Refused(why.into()));
+        }
         if let Some(report) = self.raising.take() {
             let (raise, books) =
                 (report.raise.as_ref().expect("it is raising"), bank.leader().map(|(_, it)| &it.ledger));

@@ -51,7 +51,7 @@ pub(super) fn is_clearing(log: &LogHoldings, inventory: &Inventory) -> bool {
         inventory.all_copies().filter_map(|copy| Some((copy.node, copy.store.filter(|it| it.pooled.is_none())?)));
     let stores = stores.filter(|(node, _)| log.ledger.view.member(*node).is_some());
     let stores = stores.filter(|(_, held)| follows(held.summary.history.head()));
-    let served = stores.fold(SlotSet::default(), |slots, (_, held)| slots.union(&held.complete));
+    let served = stores.fold(SlotSet::default(), |slots, (_, held)| slots.union(&held.serving()));
     log.ledger.unpooled.is_empty() && served.covers(Slots::ALL) && !is_lacking
 }
 

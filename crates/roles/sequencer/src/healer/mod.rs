@@ -21,7 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 use tallow_protocol::message::healing::{HEARD_FOR, Healing, Heartbeat, Outlook};
 use tallow_protocol::{
-    Attribution, Command, Edition, Member, Metrics, NodeId, Placement, Position, Range, Role, View, Zone,
+    Attribution, Command, Edition, Member, Metrics, NodeId, Placement, Position, Range, Restoring, Role, View, Zone,
 };
 
 /// How often it looks at the stores.
@@ -105,6 +105,16 @@ impl Healer {
         tracing::warn!(change, "changing the placement");
         let attribution = Attribution { operator: Attribution::BANK.into(), change };
         Some([Command::Attribute(attribution.into()), Command::Place(placement)])
+    }
+
+    /// Whether two replicas of every range have saved the records that a restore has [left for later](tallow_protocol::Restoring).
+    ///
+    /// The third then stops answering until it has copied them, so with only one, the loss of its zone would stop the bank.
+    pub fn is_restored(&self, view: &View) -> bool {
+        view.placement.ranges.iter().all(|range| {
+            let heard = range.replicas.iter().filter_map(|store| self.current(*store, view));
+            heard.filter(|heard| heard.heartbeat.restored.covers(range.slots)).count() >= Restoring::READERS
+        })
     }
 
     /// Makes replicas of the incoming stores that have copied their ranges and caught up.

@@ -50,6 +50,7 @@ impl Bank {
                     position: self.view.version,
                     disk_bytes: COPY_BYTES / (1 << 16) * u64::from(complete.count()),
                     complete,
+                    restored: Default::default(),
                     free_bytes: self.free_bytes.get(&store.id.0).copied().unwrap_or(u64::MAX),
                     hears: self.hidden.iter().copied().map(NodeId).collect(),
                 };

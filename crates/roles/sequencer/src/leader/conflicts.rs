@@ -27,6 +27,7 @@ impl Subject {
             | Command::ReopenDays(_)
             | Command::InheritFreezes
             | Command::TimeRegained
+            | Command::Restored
             | Command::Audit => None,
             Command::Overdrawn(_) | Command::Unpooled(_) | Command::Attribute(_) | Command::Removed => None,
             // It names the sum to reach, so a second copy changes nothing.

@@ -64,10 +64,14 @@ impl Rounds {
             answers.for_each(drop);
             return None;
         };
-        let (reading, mut is_settled) = (&mut round.reading, false);
+        let (reading, mut is_settled, mut is_unrestored) = (&mut round.reading, false, false);
         for (index, answer) in answers.map(|(index, answer)| (usize::from(index), answer)) {
             match answer {
                 Answer::Unavailable => continue,
+                Answer::Unrestored => {
+                    is_unrestored = true;
+                    continue;
+                }
                 _ if reading.answers[index] != Answer::Unavailable => continue,
                 Answer::Absent | Answer::Archived => reading.absent_at = reading.absent_at.min(before),
                 Answer::Found(_) | Answer::Tombstone => reading.found_by = reading.found_by.max(after),
@@ -79,11 +83,12 @@ impl Rounds {
             reading.answers[index] = answer;
             round.open -= 1;
         }
-        if round.open > 0 && !is_settled {
+        let is_answered = round.open == 0 || is_settled;
+        if !is_answered && !is_unrestored {
             return None;
         }
         let Round { query, reading, .. } = self.rounds.remove(&id).expect("it was just seen");
-        Some((query.task, Progress::Read(reading)))
+        Some((query.task, if is_answered { Progress::Read(reading) } else { Progress::Unrestored }))
     }
 }
 

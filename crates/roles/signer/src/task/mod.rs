@@ -84,6 +84,8 @@ pub(crate) enum Need {
 pub(crate) enum Progress {
     Decoded(Few<Option<Decoded>>),
     Read(Reading),
+    /// A look-up needs records that the bank is still restoring. The signer ends the task.
+    Unrestored,
     /// A position that covers every spend that was answered before the need arose. The view is at least as new.
     Refreshed(Position),
     Unrefreshed,

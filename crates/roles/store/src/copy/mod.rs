@@ -4,6 +4,7 @@ mod backfiller;
 mod download;
 mod fetcher;
 mod peers;
+mod refill;
 mod rejoin;
 mod server;
 mod stride;
@@ -11,6 +12,7 @@ mod stride;
 pub(crate) use backfiller::Backfiller;
 pub(crate) use fetcher::Fetcher;
 pub(crate) use peers::Peers;
+pub(crate) use refill::{Reading, Refill, Refilled};
 pub(crate) use rejoin::{Rejoin, Verdict};
 pub(crate) use server::Server;
 

@@ -194,7 +194,7 @@ impl Exporter {
     }
 
     fn start(&mut self, archive: Archive, config: &Config, replica: &Replica, cx: &mut Context) {
-        self.draft.take_if(|it| it.generation != replica.generation() || !replica.complete().covers(it.base.slots));
+        self.draft.take_if(|it| it.generation != replica.generation() || !replica.countable().covers(it.base.slots));
         self.look.take_if(|(.., generation)| *generation != replica.generation());
         self.draft.iter_mut().for_each(|draft| _ = draft.frozen.take_if(|(_, expires_at)| cx.now >= *expires_at));
         if cx.now < self.pause_until {
@@ -279,7 +279,7 @@ impl Exporter {
                 self.waits.insert(range.slots, Wait { since: cx.now, shown });
             }
             let since = self.waits[&range.slots].since;
-            (cx.now >= since + patience && replica.complete().covers(range.slots)).then_some((since, range.slots))
+            (cx.now >= since + patience && replica.countable().covers(range.slots)).then_some((since, range.slots))
         });
         let (_, slots) = ours.min()?;
         let (nonce, anchor) = (cx.random.u32(..), tip.anchor());

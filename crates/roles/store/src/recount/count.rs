@@ -47,8 +47,8 @@ pub(super) struct Count {
 impl Count {
     pub(super) fn new(replica: &mut Replica, expires_at: Option<Duration>) -> Self {
         let (frozen, me, usage) = (replica.freeze(), replica.id(), replica.engine.usage());
-        let ranges = replica.view().placement.ranges.iter();
-        let ranges = ranges.filter(|range| range.replicas.contains(&me) && frozen.complete.covers(range.slots));
+        let (ranges, countable) = (replica.view().placement.ranges.iter(), replica.countable());
+        let ranges = ranges.filter(|range| range.replicas.contains(&me) && countable.covers(range.slots));
         let part = |slots| Part {
             slots,
             expected: replica.summary(slots),

@@ -10,6 +10,7 @@ impl Replica {
     pub(crate) fn resume_at(&mut self, summary: Summary) {
         let (from, to) = (self.head(), summary.history.head());
         assert!(from.generation() == to.generation() && from.position < to.position && !self.has_pooled());
+        self.settle_restore(summary.ledger.restoring.as_ref());
         let missed = &mut self.note.missed;
         missed.push((Positions { first: from.position + 1, last: to.position }, self.intact.clone()));
         missed.iter_mut().for_each(|(entries, _)| entries.last = to.position);

@@ -2,6 +2,7 @@
 
 mod absence;
 mod pooling;
+mod restoring;
 mod trail;
 
 pub(crate) use trail::Trail;
@@ -18,7 +19,7 @@ use tallow_protocol::message::feed::{Item, Progress};
 use tallow_protocol::message::read::Read;
 use tallow_protocol::message::store_admin::RangeCount;
 use tallow_protocol::{
-    ChainHash, Generation, History, Ledger, Mark, NodeId, Position, Positions, SlotSet, Slots, Summary, View,
+    ChainHash, Command, Generation, History, Ledger, Mark, NodeId, Position, Positions, SlotSet, Slots, Summary, View,
 };
 use tallow_runs::{Engine, Import, Scratch, Search, Snapshot};
 
@@ -70,6 +71,8 @@ pub(crate) struct Replica {
     save_at: Option<Duration>,
     /// The entry at which the latest checkpoint was begun.
     saved_head: Mark,
+    /// The number of the first checkpoint that has all of the slots that it has refilled.
+    refilled_by: u64,
 }
 
 impl Replica {
@@ -108,6 +111,7 @@ impl Replica {
             undated_through: 0,
             saving: VecDeque::new(),
             save_at: None,
+            refilled_by: 0,
         };
         replica.engine.reach(replica.position());
         replica.undated_through = replica.engine.undated_through();
@@ -197,7 +201,11 @@ impl Replica {
     }
 
     pub(crate) fn search(&mut self, read: &Read, range: Range<usize>) -> Search {
-        self.engine.search(read, range, &self.answerable)
+        let mut search = self.engine.search(read, range, &self.answerable);
+        if self.note.ledger.restoring.is_some() {
+            search.withhold(|index| self.note.ledger.awaits_restore(read.lookups[index].scope));
+        }
+        search
     }
 
     /// What a recount of the range should show now, if it has had one.
@@ -236,6 +244,9 @@ impl Replica {
                 (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
             }
             Item::Command(command) => {
+                if *command == Command::Restored {
+                    self.settle_restore(None);
+                }
                 self.note.ledger.apply_command(position, command);
                 if command.is_remedy() {
                     (self.note.written, self.note.has_outgrown_seal) = (self.head(), true);
@@ -245,6 +256,9 @@ impl Replica {
                 }
             }
             Item::Recovery(recovery) => {
+                if recovery.sources.is_some() {
+                    self.settle_restore(recovery.restoring.as_ref());
+                }
                 self.note.ledger.apply_recovery(position, recovery);
                 // The recovery may have pooled records, which no entry wrote.
                 self.note.missed.clear();
@@ -277,6 +291,7 @@ impl Replica {
     /// may yet be lost and the slots become orphans.
     pub(crate) fn skip_to(&mut self, summary: Summary, keep: &SlotSet, orphans: &SlotSet) {
         assert!(summary.history.head() > self.head(), "a store never goes back within a generation");
+        self.settle_restore(summary.ledger.restoring.as_ref());
         let is_foreign = |mark| !summary.history.covers(mark) && self.generation() < summary.ledger.view.generation;
         let has_foreign = self.origins().any(is_foreign);
         self.note.has_foreign_withdrawn |= has_foreign;
@@ -366,6 +381,7 @@ impl Replica {
         self.discarding = self.engine.discarding();
         self.intact = self.note.held.without(&self.damaged).without(&self.discarding);
         self.complete = if self.has_pooled() { SlotSet::default() } else { self.intact.clone() };
+        self.note.refilled.keep_within(&self.complete);
         self.note.summaries.keep_within(&self.complete, &self.note.ledger.view);
         self.gaps = self.followed.without(&self.leaving).without(&self.intact);
         let owned = self.note.ledger.view.placement.owned_by(self.id());

@@ -13,7 +13,12 @@ impl Replica {
         // A recovery also reads the records that it withdrew when the log no longer reached it.
         let withdrawn =
             if self.note.has_foreign_withdrawn { SlotSet::default() } else { self.engine.damaged_withdrawn() };
+        let (complete, unrestored) = match self.note.ledger.restoring {
+            Some(_) => (SlotSet::default(), self.intact.clone()),
+            None => (self.intact.clone(), SlotSet::default()),
+        };
         RecordHoldings {
+            unrestored,
             written: self.note.written,
             has_books: self.has_books(),
             damaged: self.damaged.union(&withdrawn),
@@ -25,7 +30,7 @@ impl Replica {
             sealed: self.note.sealed,
             has_outgrown_seal: self.note.has_outgrown_seal,
             refused: self.view().registry.access.revoked.clone(),
-            ..RecordHoldings::new(summary, self.intact.clone())
+            ..RecordHoldings::new(summary, complete)
         }
     }
 

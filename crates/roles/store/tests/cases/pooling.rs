@@ -38,6 +38,7 @@ fn lot(rig: &mut Rig, input_copy: u32, after: Option<Position>) -> Lot {
         head,
         origins: vec![head],
         with_feeds: true,
+        less: None,
     }
 }
 

@@ -44,6 +44,7 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
             head,
             origins: vec![head],
             with_feeds: true,
+            less: None,
         },
     )
 }

@@ -426,6 +426,7 @@ impl Rig {
             };
             let owned = self.log.view_at(reply.mark.position).placement.owned_by(store).contains(&lookup.key);
             let right = match (answer, lookup.scope) {
+                (Answer::Unrestored, _) => false,
                 (Answer::Unavailable, _) => true,
                 (Answer::Absent, _) => owned && written(reply.mark.position).is_none(),
                 // The mark is all that the signer keeps as evidence of what it told a client.

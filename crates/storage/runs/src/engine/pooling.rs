@@ -64,6 +64,15 @@ impl Engine {
         self.begin_import(slots).beside(sound).pooling(left_out)
     }
 
+    /// Starts a pooling import beside which the owner may insert, for rows that no record here can contradict.
+    ///
+    /// # Panics
+    /// If damage is known in these slots, since pooling would give that up.
+    pub fn begin_refill(&mut self, slots: Slots) -> Import {
+        assert!(self.damage_in(slots).is_empty(), "only sound slots are refilled");
+        self.begin_import(slots).pooling(&[])
+    }
+
     /// Adds a complete pooling import. It shows at once, and is saved with the next checkpoint.
     ///
     /// Withdrawn records stay, and no epoch changes its stage.

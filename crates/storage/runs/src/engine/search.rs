@@ -84,6 +84,15 @@ impl Search {
         reader.account.effort.cached_reads - before
     }
 
+    /// Answers the look-ups with these indexes as [unrestored](Answer::Unrestored), whatever the engine has.
+    pub fn withhold(&mut self, is_withheld: impl Fn(usize) -> bool) {
+        self.queries.retain(|(origin, _)| !is_withheld(origin.index.into()));
+        let answers = self.findings.answers.iter_mut().zip(self.findings.start..);
+        answers.filter(|(_, index)| is_withheld(*index)).for_each(|(answer, _)| *answer = Answer::Unrestored);
+        // Some of the look-ups that were spared may have an answer now.
+        self.findings.spared = 0;
+    }
+
     /// Whether all that is left needs the disk.
     pub fn is_done(&self) -> bool {
         self.queries.is_empty()

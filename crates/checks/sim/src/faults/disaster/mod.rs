@@ -161,6 +161,9 @@ impl Nemesis {
             {
                 self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind)));
             }
+            (Act::Begin(kind @ Disaster::RegionLost), _) if world.awaits_older_keysets() => {
+                self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind)));
+            }
             (Act::Begin(kind), _) => match cast(world).filter(|cast| !world.nodes[&cast[0]].retired) {
                 Some(cast) => self.begin(kind, cast, world),
                 None => self.plan(now + Duration::from_millis(100), Later::Disaster(Act::Begin(kind))),

@@ -164,9 +164,9 @@ pub(super) fn reaches_every_slot(log: &LogHoldings, view: &View, listed: &[&Repl
         let Replica { node, held, .. } = replica;
         let named = Source::find((&log.sources, log.sources_of), *node, &held.head(), held.sealed, &log.report.history);
         match (named, replica.follows && replica.position >= log.after_min) {
-            (Some(source), _) => source.slots.intersection(&held.complete).union(&source.orphans),
+            (Some(source), _) => source.slots.intersection(&held.serving()).union(&source.orphans),
             (None, true) if log.after_min == 0 => held.complete.union(&replica.followed()),
-            (None, true) => held.complete.clone(),
+            (None, true) => held.serving(),
             // It will set its records aside, and read the log from its start.
             (None, false) if log.after_min == 0 && (replica.has_left || held.pooled.is_some()) => {
                 view.placement.owned_by(*node)

@@ -116,6 +116,8 @@ pub struct RecoveryReport {
     pub mints_held: bool,
     /// Whether the books have yet to be raised to records that were pooled, which the next audit does.
     pub awaits_recount: bool,
+    /// Whether the stores are still reading the older keysets from the archive.
+    pub is_restoring: bool,
     /// Whether `loss` is nothing only on the word of stores whose records have not passed a recount since.
     pub is_unchecked: bool,
     /// The value that has been honoured twice in all, or can be, if the command has raised the books.
@@ -224,6 +226,7 @@ impl RecoveryReport {
             doubtful_payouts: choice.parent.ledger.payouts.doubtful().len() + feed_gap.doubtful.len(),
             mints_held: choice.parent.ledger.mint_hold.is_some(),
             awaits_recount: false,
+            is_restoring: false,
             is_unchecked: false,
             deficit: None,
             accepted: None,
@@ -286,6 +289,7 @@ impl RecoveryReport {
             doubtful_payouts: 0,
             mints_held: status.ledger.mint_hold.is_some(),
             awaits_recount: false,
+            is_restoring: false,
             is_unchecked: false,
             deficit: None,
             accepted: None,

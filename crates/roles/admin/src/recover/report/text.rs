@@ -12,6 +12,8 @@ const SEND_AGAIN: &str = "Have your core system send again each recent cancellat
 
 const UNCHECKED: &str = "The stores report no loss, but the only copy of some records has not passed a recount. Keep \
     every backup until `tallow audit --recount` passes.";
+const RESTORING: &str = "The stores are still reading the older keysets from the archive. Their coins and all status queries get a \
+    503 until `tallow status` shows no such alarm. Leave the archive where it is until then.";
 const RECOUNT_DUE: &str =
     "The books do not count all records yet, so honest spends may wait. Run `tallow audit`, which raises them.";
 
@@ -167,6 +169,7 @@ impl RecoveryReport {
             (!self.missed.is_empty() && !is_done).then(|| format!("To do without them, give `--accept-loss` at least {}.", self.unrecorded.max(1))),
             (self.may_be_restored && self.ending == Ending::Declined).then(|| "If no disk was restored, add `--disks-are-current`.".into()),
             self.awaits_recount.then(|| RECOUNT_DUE.into()),
+            self.is_restoring.then(|| RESTORING.into()),
             self.deficit.filter(|it| *it > 0).map(|it| format!("Coins worth {} have been honoured twice, or can be. The books show that as `honoured_twice` or `deficit`.", show(it, &self.unit))),
             self.last_payout.filter(|_| is_done).map(|last| format!("Payouts go on after number {last}. Changes that were made from another folder may be lost too, so run any recent `freeze`, `rotate` or `apply` again.")),
         ];
@@ -188,6 +191,7 @@ impl fmt::Display for RecoveryReport {
                     .map(ToString::to_string)
                     .chain(held)
                     .chain(self.awaits_recount.then(|| RECOUNT_DUE.into()))
+                    .chain(self.is_restoring.then(|| RESTORING.into()))
                     .collect()
             }
             _ if self.is_power_cut() => {

@@ -60,7 +60,7 @@ impl Restore {
                 }
                 Answer::Absent => {}
                 Answer::Archived | Answer::Tombstone => return Err(Doubt::TooOld.into()),
-                Answer::Unavailable => return Err(Doubt::Unavailable.into()),
+                Answer::Unavailable | Answer::Unrestored => return Err(Doubt::Unavailable.into()),
             }
         }
         Ok(Need::SignAgain(to_sign.into()))

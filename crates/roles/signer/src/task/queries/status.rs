@@ -76,7 +76,7 @@ impl Status {
                     Answer::Tombstone => Ok(Some(Spent::default())),
                     // An archived epoch takes no more spends, so a serial without a tombstone is unspent unless redeemed.
                     Answer::Absent | Answer::Archived => Ok(None),
-                    Answer::Unavailable => Err(Doubt::Unavailable.into()),
+                    Answer::Unavailable | Answer::Unrestored => Err(Doubt::Unavailable.into()),
                 };
                 self.states.reserve_exact(request.ys.len());
                 for found in self.survey.answers.iter().zip(&request.ys) {

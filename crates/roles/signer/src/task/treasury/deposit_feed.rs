@@ -86,7 +86,7 @@ pub(in crate::task) fn page(after: u64, feed: &DepositNumbers, answers: &[Answer
             (Answer::Found(record), _) => page.deposits.push(deposits::read(number, record)?),
             (Answer::Absent, Some(gap)) if gap.last + 1 == number => gap.last = number,
             (Answer::Absent, _) => page.missing.push(Gap { first: number, last: number }),
-            (Answer::Tombstone | Answer::Archived | Answer::Unavailable, _) => return None,
+            (Answer::Tombstone | Answer::Archived | Answer::Unavailable | Answer::Unrestored, _) => return None,
         }
     }
     // Once the items in a gap have ended, the rest of it has none. A hole in its first page's worth is not taken for their end.

@@ -130,7 +130,7 @@ impl V2Feed {
                     self.keys.extend(keys(&item.request, &item.payment, known));
                 }
                 Answer::Absent => {}
-                Answer::Tombstone | Answer::Archived | Answer::Unavailable => return None,
+                Answer::Tombstone | Answer::Archived | Answer::Unavailable | Answer::Unrestored => return None,
             }
             self.read_to = number;
         }
