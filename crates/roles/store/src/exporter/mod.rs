@@ -41,9 +41,11 @@ pub(crate) struct Exporter {
     schedule: Schedule,
     /// What takes the place of the archive and the schedule once no job is under way.
     pub successor: Option<Option<(Archive, Schedule)>>,
-    /// When the job that is under way began. Only a heartbeat may run beside it.
+    /// When the job that is under way began. Only a heartbeat and a scrub may run beside it, so that no base, however slow,
+    /// holds up the scrubs.
     busy_since: Option<Duration>,
     is_beating: bool,
+    is_scrubbing: bool,
     /// After a failure, or while it waits for the archive's log, nothing is tried before this.
     pause_until: Duration,
     /// The last look, with its time and the store's generation then.
@@ -61,8 +63,8 @@ pub(crate) struct Exporter {
     /// When the next step of a scrub is due, and when all should have ended.
     scrub_at: Duration,
     scrubs_end_at: Duration,
-    /// Why the scrub makes no progress. It is apart from `error`, which the next good look clears.
-    scrub_error: Option<String>,
+    /// Why the scrub makes no progress, and whether only one object is to blame. It is apart from `error`, which the next good look clears.
+    scrub_error: Option<(String, bool)>,
     error: Option<String>,
     bytes_written: u64,
 }
@@ -107,8 +109,8 @@ impl Exporter {
         }
         let pruning = self.look.as_ref().and_then(|(look, ..)| look.pruned.as_ref().err());
         let error = self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"));
-        let error =
-            error.or_else(|| self.scrub_error.as_ref().map(|error| format!("it cannot check the archive: {error}")));
+        let error = error
+            .or_else(|| self.scrub_error.as_ref().map(|(error, _)| format!("it cannot check the archive: {error}")));
         error.or_else(|| pruning.map(|error| format!("it cannot prune the archive: {error}")))
     }
 
@@ -122,36 +124,39 @@ impl Exporter {
     }
 
     pub(crate) fn finish(&mut self, done: Done, replica: &mut Replica, now: Duration) {
-        if !matches!(done, Done::Heartbeat) {
-            self.busy_since = None;
+        match done {
+            Done::Heartbeat => {}
+            Done::Scrubbed(..) => self.is_scrubbing = false,
+            _ => self.busy_since = None,
         }
         let result = match done {
             Done::Heartbeat => return self.is_beating = false,
             Done::Looked(look, pruning) => {
-                pruning.into_iter().for_each(|pruning| self.pruning = pruning);
+                let has_pruned = pruning.map(|pruning| self.pruning = pruning).is_some();
                 look.map(|look| {
                     let has_log = look.catalogue.tip.number > 0;
                     self.seen = self.archive.as_ref().filter(|_| has_log).map(Archive::fingerprint);
-                    self.is_pruning = !matches!(look.pruned, Ok(false));
+                    self.is_pruning = if has_pruned { !matches!(look.pruned, Ok(false)) } else { self.is_pruning };
                     self.look = Some((look, now, replica.generation()));
                 })
             }
-            Done::Scrubbed(Err(error @ Error::Unreadable(..)), mut scrub) => {
+            Done::Scrubbed(Err(error), mut scrub) => {
                 self.scrub_error.is_none().then(|| tracing::warn!(%error, "cannot check the archive"));
-                (self.scrub_error, self.scrub_at) = (Some(error.to_string()), now + LOOK_AGAIN);
+                self.scrub_error = Some((error.to_string(), matches!(error, Error::Unreadable(..))));
+                self.scrub_at = now + LOOK_AGAIN;
                 // The other objects are read meanwhile.
                 scrub.postpone();
                 return self.scrubs.insert(0, *scrub);
             }
-            Done::Scrubbed(flaws, scrub) => {
+            Done::Scrubbed(Ok(flaws), scrub) => {
                 self.scrubs.extend((scrub.steps_left() > 0).then_some(*scrub));
-                self.scrub_error.take_if(|_| self.scrubs.is_empty());
+                self.scrub_error.take_if(|(_, is_of_one_object)| !*is_of_one_object || self.scrubs.is_empty());
                 // A scrub that is not planned yet has one step, and may turn out to have as many as the present one.
                 let steps = self.scrubs.len() * self.scrubs.iter().map(Scrub::steps_left).max().unwrap_or(0);
                 let pause = self.scrubs_end_at.saturating_sub(now).div_f64(steps.max(1) as f64);
                 self.scrub_at = now + pause.min(SCRUB_PAUSE_MAX);
                 let report = |flaw| tracing::error!(error = %Error::from(flaw), "the archive is damaged");
-                flaws.map(|flaws| flaws.into_iter().for_each(report))
+                return flaws.into_iter().for_each(report);
             }
             Done::Read(Ok(()), writer) => return self.give_back(writer),
             Done::Read(Err(damage), _) => {
@@ -183,7 +188,9 @@ impl Exporter {
 
     /// Starts the next job, if one is due. The store has a turn several times a second.
     pub(crate) fn flush(&mut self, config: &Config, replica: &Replica, cx: &mut Context) {
-        if let Some(archive) = self.successor.take_if(|_| self.busy_since.is_none() && !self.is_beating) {
+        if let Some(archive) =
+            self.successor.take_if(|_| self.busy_since.is_none() && !self.is_beating && !self.is_scrubbing)
+        {
             *self = Self::new(archive);
         }
         let Some(archive) = self.archive.clone() else { return };
@@ -191,6 +198,13 @@ impl Exporter {
             self.start(archive.clone(), config, replica, cx);
         }
         self.beat(&archive, config, cx);
+        if !self.is_scrubbing && self.successor.is_none() {
+            self.begin_scrubs(config, replica, cx.now);
+            if let Some(scrub) = self.scrubs.pop_if(|_| cx.now >= self.scrub_at) {
+                self.is_scrubbing = true;
+                cx.spawn(Work::Archive(Box::new(Task::Scrub(archive, scrub.into()))).into());
+            }
+        }
     }
 
     fn start(&mut self, archive: Archive, config: &Config, replica: &Replica, cx: &mut Context) {
@@ -204,19 +218,22 @@ impl Exporter {
         if self.draft.is_none() {
             self.draft = self.begin(&due, config, replica, cx);
         }
-        self.begin_scrubs(config, replica, cx.now);
-        let task = self.advance(&archive, replica, cx.now).or_else(|| {
+        // A scrub begins from a look, so a long draft leaves room for one in each turn.
+        let age_max = Duration::from_secs(self.schedule.turn()).clamp(LOOK_AGAIN, LOOK_EVERY);
+        let is_stale = self.draft.is_some()
+            && self.error.is_none()
+            && self.look.as_ref().is_some_and(|(_, at, _)| cx.now >= *at + age_max);
+        let task = (!is_stale).then(|| self.advance(&archive, replica, cx.now)).flatten().or_else(|| {
             let is_calm = due.is_empty() && self.draft.is_none() && self.error.is_none() && !self.is_pruning;
             let calm_period = LOOK_EVERY.min(Duration::from_secs(self.schedule.base_seconds));
             let period = if is_calm { calm_period } else { LOOK_AGAIN };
             self.look.as_ref().is_none_or(|(_, at, _)| cx.now >= *at + period).then(|| {
-                let prunes = self.is_pruning || tends(Slots::ALL, 0, config, replica);
+                let prunes = !is_stale && (self.is_pruning || tends(Slots::ALL, 0, config, replica));
                 let pruning = prunes.then(|| (replica.generation(), std::mem::take(&mut self.pruning)));
                 let is_named = replica.ledger().archive.is_some_and(|named| archive.is_named(named));
                 Task::Look { archive: archive.clone(), store: config.id, is_named, pruning }
             })
         });
-        let task = task.or_else(|| Some(Task::Scrub(archive, self.scrubs.pop_if(|_| cx.now >= self.scrub_at)?.into())));
         self.busy_since = task.is_some().then_some(cx.now);
         task.into_iter().for_each(|task| cx.spawn(Work::Archive(Box::new(task)).into()));
     }
