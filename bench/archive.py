@@ -83,7 +83,7 @@ def s3_server(host: str = "127.0.0.1", first_port: int | None = None) -> Iterato
 class Link:
     """What the relay shares with its parent."""
 
-    # Bytes that have gone to the bucket, come as objects and come as listings; and any limit on the second, each second.
+    # Bytes that have gone up, come as objects and come as listings; and any limit on the objects, for each second.
     shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 4))
     free_at: float = 0
 
