@@ -3,9 +3,10 @@
 //! That is not always the last object. A new chain begins as far back as the leader's log does, so until it has caught up the
 //! chain before it reaches further. And an object without a chain only fences.
 
-use crate::base::Catalogue;
+use crate::base::{BASES, Base, Catalogue, DRAFTS};
 use crate::log::{self, Tip, TipState};
 use crate::{Archive, Error};
+use tallow_protocol::Timestamp;
 
 /// The archive as a restore sees it.
 #[derive(Clone)]
@@ -13,7 +14,7 @@ pub(crate) struct End {
     /// Its tip is the sound object that reaches furthest, with what the last one says of fences and of the bank's leaving.
     /// It has no notes of flaws, since a restore reads the objects themselves, and they may have been mended.
     pub catalogue: Catalogue,
-    /// A later object that is missing or damaged, and so may have reached further.
+    /// A later object that is missing or damaged, and so may have reached further. It may be past the last.
     pub lost: Option<u64>,
     /// The highest number that is taken.
     pub last: u64,
@@ -21,6 +22,8 @@ pub(crate) struct End {
 
 impl Archive {
     pub(crate) fn end(&self) -> Result<End, Error> {
+        // These are listed first, so that none is ahead of a log that is still growing.
+        let (bases, scrubbed) = ([self.bases_in(BASES)?, self.bases_in(DRAFTS)?].concat(), self.scrubbed_through()?);
         let listed = Catalogue { flaws: Vec::new(), ..self.catalogue()? };
         let Tip { number: last, state: latest, .. } = &listed.tip;
         let rank = |end: &End| (end.catalogue.tip.state.mark, end.lost.is_none(), end.catalogue.complete().count());
@@ -37,6 +40,19 @@ impl Archive {
             let end = End { catalogue: self.with_genesis(Catalogue { tip, ..listed.clone() })?, lost, last: *last };
             best = best.filter(|best| rank(best) >= rank(&end)).or(Some(end));
         }
-        Ok(best.unwrap_or(End { lost, last: *last, catalogue: listed }))
+        let is_cut_short = self.has_gone_further(&listed.tip, bases, &scrubbed)?;
+        let end = best.unwrap_or(End { lost, last: *last, catalogue: listed });
+        Ok(End { lost: end.lost.or(is_cut_short.then_some(end.last + 1)), ..end })
+    }
+
+    /// Whether the names of bases or of scrubs show that the log had objects after this one.
+    ///
+    /// A leader that has made up for a bucket's loss may have taken fewer objects for the same entries. Its log time shows that.
+    fn has_gone_further(&self, tip: &Tip, mut bases: Vec<Base>, scrubs: &[(u64, Timestamp)]) -> Result<bool, Error> {
+        // The last number may be that of an object which has closed the archive since.
+        bases.retain(|base| base.object >= tip.number && base.time >= tip.state.time);
+        let is_later = |(object, time): &(u64, Timestamp)| *object > tip.number && *time >= tip.state.time;
+        let is_ahead = bases.iter().any(|base| base.object > tip.number) || scrubs.iter().any(is_later);
+        Ok(is_ahead || bases.len() > self.anchored(bases)?.len())
     }
 }

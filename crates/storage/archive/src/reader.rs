@@ -247,7 +247,9 @@ impl Reader {
             || self.next_base().is_some()
             || !self.postponed.is_empty();
         if let Some((flaw, limit)) = self.obstacle.take_if(|_| !may_be_made_up_for && !self.wanted.is_empty()) {
-            page.damage.push(self.unsound.filter(|_| flaw == Flaw::Gap).map_or(flaw, Flaw::Base));
+            // It has come this far only because that base was not sound, and the log before a base may well have been pruned.
+            let unsound = self.unsound.filter(|base| !self.wanted.intersection(&base.slots.into()).is_empty());
+            page.damage.push(unsound.map_or(flaw, Flaw::Base));
             (self.through, self.expected) = (archive.last_number(LOG, limit)?.unwrap_or(0), None);
         }
         Ok(Some(page))

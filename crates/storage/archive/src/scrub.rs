@@ -342,6 +342,11 @@ impl Archive {
         Ok(BTreeSet::from_iter(names.iter().filter_map(|name| Mark::parse(name))).into_iter().rev().collect())
     }
 
+    /// The objects of the log at which scrubs have begun, each with its log time.
+    pub(crate) fn scrubbed_through(&self) -> Result<Vec<(u64, Timestamp)>, Error> {
+        Ok(self.scrub_marks()?.iter().map(|mark| (mark.object, mark.time)).collect())
+    }
+
     /// The names of the marks that later ones have replaced.
     pub(crate) fn outdated_scrub_marks(&self) -> Result<Vec<String>, Error> {
         let marks = self.scrub_marks()?;

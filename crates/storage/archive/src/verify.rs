@@ -66,6 +66,7 @@ impl Archive {
         let End { catalogue, lost, last } = self.end()?;
         let mut found = Verification { summary: self.summary(&catalogue.tip)?, catalogue, ..Verification::default() };
         let unbroken_after = self.verify_log(last, &mut found, &mut progress)?.max(lost.unwrap_or(0));
+        found.damage.extend(lost.filter(|number| *number > last).map(log::name));
         let chain = found.catalogue.tip.state.chain;
         if found.catalogue.has_genesis && chain.is_some_and(|chain| unbroken_after < chain.first) {
             found.restorable = Slots::ALL.into();

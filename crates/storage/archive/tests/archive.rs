@@ -612,6 +612,45 @@ fn damage_that_a_scrub_finds_leaves_the_archive_incomplete_until_a_new_base() {
     assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
 }
 
+/// apse-1
+#[test]
+fn a_log_is_not_whole_if_a_base_a_draft_or_a_scrub_shows_that_it_went_further() {
+    for witness in ["base", "draft", "scrub"] {
+        for missing in [1, 4] {
+            let mut bank = Bank::new();
+            bank.run(10);
+            match witness {
+                "base" => _ = bank.base(Slots::ALL),
+                "draft" => bank.archive.write_heartbeat(&bank.draft(Slots::ALL, |_| true).base, 1).unwrap(),
+                _ => _ = bank.scrub(),
+            }
+            let log = bank.bucket.names().into_iter().filter(|name| name.contains("/log/"));
+            log.rev().take(missing).for_each(|name| bank.bucket.remove(&name).unwrap());
+            let found = bank.archive.verify(|_| true, drop).unwrap();
+            assert_eq!(found.damage, [format!("log/000000/000/{:03}", 13 - missing)], "{witness}");
+            assert_eq!((bank.is_restorable(), bank.restore(false)), (false, None));
+            assert_eq!(bank.restore(true).map(|keys| keys.len()), Some(10 - missing));
+            bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+            assert!(bank.restore(false).is_none() || (witness, missing) == ("scrub", 1));
+        }
+    }
+}
+
+/// apse-2
+#[test]
+fn a_restore_blames_the_base_that_lacks_a_piece_and_not_the_log_that_was_pruned() {
+    let mut bank = Bank::new();
+    for _ in 0..3 {
+        bank.run(6);
+        bank.finish(&bank.draft(Slots::ALL, |_| true)).unwrap();
+    }
+    bank.prune();
+    bank.copies("").iter().for_each(|name| bank.bucket.remove(name).unwrap());
+    let mut reader = Reader::new(Slots::ALL, bank.tip.number, None);
+    let mut damage = std::iter::from_fn(|| reader.read(&bank.archive).unwrap()).flat_map(|page| page.damage);
+    assert!(matches!(damage.next(), Some(Flaw::Base(_))));
+}
+
 /// field-5
 #[test]
 fn a_bucket_that_lists_nothing_fails_the_probe() {
