@@ -130,5 +130,54 @@ The reader did not read `bench/rig`, the deleted `bench/failover.py`, the change
 | `a_retry_that_is_answered_spends_the_coins_that_a_loss_had_freed` compares the books without the new `unrecorded`, which must fall. | As strict. It would pass if that figure fell only in part. |
 | `a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived` is refused a second redemption under another order, and computes its fee. | As strict. The same order must now get the same token. |
 | `apply_leaves_a_healed_zone_alone_until_its_store_is_back` expects a margin of 4 stores, not 5. | The old figure was the bug graft-2. |
-| The observer [follows a commit in an earlier term](bugs/sim-195-a-recovery-commits-past-at-risk.md). | Not read. |
-| The simulated operator [lifts a freeze that a loss left](bugs/sim-1045-a-replaced-tail-came-back.md#seed-726-of-the-same-run). | Not read. |
+| The observer [follows a commit in an earlier term](bugs/sim-195-a-recovery-commits-past-at-risk.md). | Right with three voters, and the checks of a commit now run sooner. It asks for one follower's acknowledgement, which is less than a majority of four or five. A wrong commit there shows only if it is later undone. |
+| The simulated operator [lifts a freeze that a loss left](bugs/sim-1045-a-replaced-tail-came-back.md#seed-726-of-the-same-run). | Looser than needed, for liveness only. After any loss it lifts any freeze, without checking that the recovery had reported it. Runs with two histories always did so. |
+
+## The third round: five voters, incremental bases and cheaper arithmetic
+
+Another model, which wrote none of them, read the changes to existing tests, judges and mutants from ebb3ac4a to 007a1222. It ran no test and changed none. No chaos scenario or load trial changed.
+
+**No changed test was found to hide a bug of the bank.**
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `check_zones` allows two, two and one. The excuse for a lost vote covers only lists of two or four. | As strict. Five voters get no excuse. |
+| `four_voters` takes the four outside the lost zone. A quarter of the seeds with spares get a bad link. | Stricter: each must know the exact list, and the link is a new fault. Those seeds never shorten `demote_after`, so fewer reach four voters. |
+| The sequencers' tests of spares, and the test of `choose` | Stricter. The old cases remain, after a minute's wait or with no awaited voter. |
+| `a_sequencer_without_a_vote_…` expects a refusal. dusk-3's test lost its mark. | Stricter. The first had asserted a bug. |
+| The mutant `EveryReport` | The same fault with three voters. It was not run. |
+| The archive's tests damage both copies of a piece. | As strict. One copy has its own tests, and the property test now shares pieces. |
+| `a_store_removes_no_pieces_…` ignores the marks of scrubs. | As strict for removals. |
+| The observer counts the records that a restore defers as kept. | Stricter: no store may call them absent. |
+| The engine's `bounds.rs` divides limbs by the radix. | Stricter. The scaling is exact, the bounds are the same, and it checks two more operations. |
+| The signers' rig answers polls of stores. The tests of S3, seals and keysets' rotation follow new signatures or sizes. | As strict. |
+
+### Looser
+
+| Change | What now passes |
+|---|---|
+| The observer passes over an empty store that begins to pool. | More than its rule needs. Any status at position zero is excused, even from a store that had records just before. The slots then count as a mishap, which also excuses peers. It should ask for the store's previous position. |
+| The observer accepts `Unrestored` throughout a restore. | That answer for the newest keysets too. Only a test on real processes demands that they clear. |
+| `has_spares_left` needs the lost zone's sequencers to be away. | The old demand was wrong once a new sequencer ran there. But such a run now loses no further machine. |
+| Tests on real processes wait for five voters. | None has four any more, so `recover` and a power cut with four are left to unit tests and the simulator. The model no longer takes three voters straight to four, which can still happen after a long silence. |
+| `damage_is_found_within_a_day_…` sets a period of a day. | The default is 30 days, as the manual says. A new test judges that period. |
+| The locator's tests set `unlocated_depth: 0`. | By default a status query may ask 48 runs at 256 epochs, where it was held to 12. A new test holds that bound, and 1.1 reads. |
+| It takes two refusals to make a suspect. | One more wasted spend for each connection. The rule changed, and the tests of floods did not. |
+| `bench/starve.py` judges recovery by the second in which a payment fell due. | A burst's backlog that fails later. It is stricter in counting only received answers and in watching for 9 s, and its steady load has four times the room. Compare no old figure with a new one. |
+| `bench/heal.py` stops its clock when the copy ends, and `bench/spares.py` when one more voter may go. | A slow end of the move, or of the change of voters. |
+
+The new test of [apse-1](bugs/apse-1-a-log-without-its-end-passed-for-whole.md) excuses one case. If one object is missing and only a scrub names it, the object that closes the archive takes its number, and hides the loss.
+
+### New code that was read for a wrong answer or a loss
+
+| Code | Finding |
+|---|---|
+| The allocator's prefetch | Sound. It reads one word of a block that it owns, and a prefetch cannot fault. |
+| `engine/src/symbol.rs` | The bounds hold. A port of its rounds to Python agreed with Euler's criterion on 20,000 numbers, half with chosen quotients, and left 8 undecided. The worst ratio was off by 0.001 against 1/16, and the largest factor was 2^22.3 against 2^24. |
+| Checking locks before the read | It cannot change a retry's answer. Its result is used only once the spend is known to be no retry, and only to skip locks that are open at any time. A retry costs those checks too. |
+| Pruning shared pieces | The rule holds for any order of writers and pruners that was tried on paper. |
+
+**Pruning has one narrow hazard, found by reading and not reproduced.** A plan now outlives its step, and is dropped only for a flaw or an incomplete archive. Suppose that the bucket is put back by more than `base_every` during a plan,
+and the store looks before the leader has begun a new chain. The plan then removes every base and all of the log of that older archive. The stores still have the records, and write new bases. A plan should be dropped when less may be removed than it says.
