@@ -69,6 +69,23 @@ its next one with zeros, which takes half of a disk of 1 MB/s. Stores' disks lik
 
 **Gateways** are [load-1](bugs/load-1-a-starved-gateway-collapses.md), and nothing new was tried. **Signers** did better at ten times than at three, and in another run worse, at 100 and 75%. We put that down to other work on the starved core's hyperthread, and did not show it.
 
+## The last run
+
+It was of aa4c359c, on a machine of the same kind, with this entry's changes and others to the signer and the curve. So no change's own gain shows. Two zones cleared 7,312 and 6,956 payments a second.
+
+| Case | Target | Each run |
+|---|---|---|
+| Five zone faults at 80%: the longest wait | 500 ms, and no 503 | 287, 295 and 272 ms, and none |
+| A zone down and 10% noise, at 75%: p99 | 98 ms | **116, 141** and **100**. Machines were frozen for up to 14% of the time. |
+| The same with no noise | 50 ms | **56, 51** and 42. The busiest front was 95 to 98% busy. |
+| p99 from 5 to 10 s after a collapse | 50 ms, or twice the 25 to 27 before it | 35, 28 and 29 |
+| Starved signers, for a minute at 3 and at 10 times | 90%, and 5 s to recover | 99 and 100% of 1,733 a second; 1 s each |
+| Starved links, the same | The same | 98 and **43%** of 1,969 a second; 1 s and **over 8** |
+
+Starved gateways and stores did not finish their minutes in the time that we had, and the other parts were not run. Starved signers' best was nearly three times that of the first run, which we did not explain.
+
+**A minute showed what 14 s had not.** At ten times their limit the links cleared all that they could for about 12 s, and then less and less, until nothing cleared for 8.5 s. That is [load-3](bugs/load-3-connections-outgrow-the-room.md), and it is not traced.
+
 ## A request waited 55 s
 
 The bound of 30 s was on the work in a queue. New requests pass a backlog, so what was admitted could wait until the 55 s that are meant for outages. A request that no signer has seen now gets its 503 after 30 s, and time in an outage does not count.

@@ -46,4 +46,7 @@ while the link is calm would prevent that, and would slow a cold gateway.
 
 **Test.** `a_full_link_clears_nine_tenths_of_its_rate` clears 738 of 2,000 without the fix. On its link of 100 payments a second, a payment that came 2 s after the overload was still shed, so the test says nothing of recovery.
 
+**A lasting overload collapses it.** In one run of `bench/starve.py --part link --seconds 60` at aa4c359c, on a quiet machine, three times the limit cleared 98% for a minute. At ten times the rate fell after about 12 s, from 1,900 a second to nothing, with a pause of 8.5 s.
+It cleared 43% in all, and had not recovered 8 s later. This is not traced, and no earlier build was run for a minute. A guess: the fall began as clients began to time out, and a gateway lifts its limit for a link whose pongs stay late.
+
 **No sure test:** `bench/starve.py --part link` showed it in two runs of five.
