@@ -61,9 +61,11 @@ a first call is flat. We take most of it to be Chromium compiling each function 
   Such a verdict now needs a list from the same call.
 - **An app gives an id and an invoice that belong together.** A tester gave a restored wallet another order's invoice. `settle` took that other payment back, and `receive`
   credited an order of 100 with 5. `settle` now asks the bank whether the two are paired, and `receive` derives the invoice's id from the order's.
+- **A folder's lock keeps other processes out.** A forked Python child inherits it, and its writes destroyed the database. A wallet now works only in the process that opened it.
+- **An app can keep a deposit's id.** A browser evicts that with the wallet. The example now numbers its deposits by amount.
 - **Making words is quick.** The search for marked words took 0.5 to 2.2 s on the page's main thread. It now yields after each 32,768 candidates.
 
 ## What is left
 
 The commands share the driver, the folder, the delivery of payment requests and the wording. They still turn an order's standing into a report by themselves, and ask for a new
-wallet's bank by their own code. A host tries one gateway at a time, and does not hedge. The simulator's market does not use the first pass, which has only its own tests. The words are stored unencrypted. No phone, and no browser but Chromium, has run any of this.
+wallet's bank by their own code. A host tries one gateway at a time, and does not hedge. The simulator's market does not use the first pass. With a trial change by which every other life of a wallet did, its first 200 seeds passed. The words are stored unencrypted. No phone, and no browser but Chromium, has run any of this.

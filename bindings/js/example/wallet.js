@@ -70,7 +70,8 @@ async function deposit(own, id, amount) {
   const outcome = await own.deposit(id, amount);
   if (outcome.status !== "done") say(outcome.reason);
   else if (outcome.state === "received") say(`${show(amount)} has arrived.`);
-  else say(`Transfer ${show(amount)} to the bank, citing this. Then refresh.`, outcome.request);
+  else say(`Transfer ${show(amount)} to the bank, citing this. Pay it only once, and then refresh.`, outcome.request);
+  return outcome;
 }
 
 /** @param {Wallet} own @param {string} id @param {string} invoice */
@@ -127,14 +128,20 @@ onSubmit("create", async () => {
 onSubmit("restore", async (words) => {
   localStorage.setItem("bank", element("bank").value);
   wallet = await Wallet.restore("example", options(), words);
-  say("You can pay now. The wallet goes on looking for older coins.");
+  say("You can pay now, while the wallet looks for older coins. If a top-up was on its way, enter its amount again.");
   renewQuietly();
 });
 
 onSubmit("deposit", async (text) => {
   const [, whole = "", cents = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
   if (!wallet || !whole || cents.length > decimals) throw new Error("That is not an amount.");
-  await deposit(wallet, crypto.randomUUID(), BigInt(whole + cents.padEnd(decimals, "0")));
+  const amount = BigInt(whole + cents.padEnd(decimals, "0"));
+  // Only its id and amount find a deposit again, so the id must outlast this browser's storage. A restored wallet that tops up
+  // the same amount comes upon its earlier deposits in turn, and mints any that is paid.
+  for (let number = 1; ; number++) {
+    const { state } = await deposit(wallet, `top-up ${amount.toString()} #${number}`, amount);
+    if (state !== "received" && state !== "refused") break;
+  }
 });
 
 onSubmit("paste", async (text) => {

@@ -192,7 +192,7 @@ void test("storage that is denied is a clear error", async () => {
   assert.equal(await page.evaluate(create, town.options), "storage_denied");
 });
 
-void test("the example page tops up, pays a checkout and settles a lost payment", async () => {
+void test("the example page tops up despite an eviction, pays a checkout and settles a lost payment", async () => {
   const page = await (await site.phone()).newPage();
   page.on("dialog", (dialog) => void dialog.accept());
   const click = (name: string) => page.getByRole("button", { name }).click();
@@ -205,7 +205,17 @@ void test("the example page tops up, pays a checkout and settles a lost payment"
   await click("Top up");
   await sees("citing this");
   await town.transfer(await page.locator("#text").innerText());
-  await click("Refresh");
+  await click("Show my words");
+  await sees("Whoever has these words");
+  const words = await page.locator("#text").innerText();
+  const devtools = await page.context().newCDPSession(page);
+  await devtools.send("Storage.clearDataForOrigin", { origin: site.url, storageTypes: "all" });
+  await page.reload();
+  await page.getByLabel("The bank").fill(town.url);
+  await page.getByLabel("Words").fill(words);
+  await click("Restore");
+  await page.getByLabel("Amount").fill("100");
+  await click("Top up");
   await balance("100 sat");
 
   await page.getByLabel("Request").fill((await town.order("page-1", 21)).request);

@@ -1,5 +1,6 @@
 """The installed wheel, against a real bank. `bindings/check` runs this, and checks its types with the wheel at hand."""
 
+import multiprocessing
 import shutil
 import subprocess
 from collections.abc import Iterator
@@ -77,6 +78,24 @@ def test_threads_take_turns(bank: Bank, tmp_path: Path) -> None:
     with ThreadPoolExecutor(4) as pool:
         tokens = set(pool.map(lambda order: ann.send(order, 10).token, "abab"))
     assert (len(tokens), ann.balance().available) == (2, 80)
+
+
+def test_a_forked_child_leaves_the_wallet_alone(bank: Bank, tmp_path: Path) -> None:
+    ann = funded(bank, tmp_path)
+
+    def pay() -> None:
+        with pytest.raises(tallow.WalletError.Busy):
+            ann.send("tip", 5)
+        ann.close()
+
+    before = (tmp_path / "wallet.redb").read_bytes()
+    child = multiprocessing.get_context("fork").Process(target=pay)
+    child.start()
+    child.join()
+    assert (child.exitcode, (tmp_path / "wallet.redb").read_bytes() == before) == (0, True)
+    assert ann.send("tip", 7).status == tallow.Status.DONE
+    ann.close()
+    assert tallow.Wallet.open(str(tmp_path), options(bank)).balance().available == 93
 
 
 def test_the_command_opens_the_folder_and_the_words_restore_it(bank: Bank, tmp_path: Path) -> None:
