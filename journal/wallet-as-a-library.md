@@ -63,6 +63,8 @@ a first call is flat. We take most of it to be Chromium compiling each function 
   credited an order of 100 with 5. `settle` now asks the bank whether the two are paired, and `receive` derives the invoice's id from the order's.
 - **A folder's lock keeps other processes out.** A forked Python child inherits it, and its writes destroyed the database. A wallet now works only in the process that opened it.
 - **An app can keep a deposit's id.** A browser evicts that with the wallet. The example now numbers its deposits by amount.
+- **SQLite guards its file.** An app that copied the file ended its own POSIX lock, and a flipped bit reached the core. The lock is now on a second file, and each row has a checksum.
+- **A melted token means that the money was paid out.** A restored wallet said so of a rejected payout. Its `settle` now asks for the `withdraw` to be repeated.
 - **Making words is quick.** The search for marked words took 0.5 to 2.2 s on the page's main thread. It now yields after each 32,768 candidates.
 
 ## What is left

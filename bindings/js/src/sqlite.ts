@@ -1,6 +1,7 @@
-// A wallet in one SQLite file. Processes take turns by SQLite's own lock, which ends with its process.
+// A wallet in one SQLite file. Processes take turns by SQLite's lock on the empty file PATH.lock, which ends with its process.
+// A lock on the wallet's own file would end whenever the app copied that, since closing any descriptor ends a POSIX lock.
 
-import { existsSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { existsSync, realpathSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { resolve } from "node:path";
 import { DatabaseSync } from "node:sqlite";
 import { wrong } from "./checks.js";
@@ -26,6 +27,7 @@ export class SqliteStorage implements WalletStorage {
   readonly #path: string;
   /** It is open, and locked, only during a turn. */
   #database: DatabaseSync | undefined;
+  #turn: DatabaseSync | undefined;
 
   constructor(path: string) {
     this.#path = resolve(path);
@@ -56,12 +58,14 @@ export class SqliteStorage implements WalletStorage {
 
   #lock(): void {
     try {
-      // It holds the seed. Only a new file is opened here, since closing any descriptor ends this process's locks on a file.
+      // It holds the seed.
       writeFileSync(this.#path, "", { flag: "wx", mode: 0o600 });
     } catch (error) {
       if (!existsSync(this.#path)) throw error;
     }
     if (statSync(this.#path).isDirectory()) wrong(`${this.#path} is a folder, and in Node a wallet is one file`);
+    this.#turn = new DatabaseSync(`${realpathSync(this.#path)}.lock`);
+    this.#turn.exec("PRAGMA journal_mode = OFF; BEGIN EXCLUSIVE");
     this.#database = new DatabaseSync(this.#path);
     this.#database.exec(`
       PRAGMA synchronous = EXTRA;
@@ -74,7 +78,8 @@ export class SqliteStorage implements WalletStorage {
   /** This also rolls back a write that has failed, after which the wallet ends its turn. */
   #unlock(): void {
     this.#database?.close();
-    this.#database = undefined;
+    this.#turn?.close();
+    this.#database = this.#turn = undefined;
   }
 
   #query<T>(ifMissing: T, query: (database: DatabaseSync) => T): Promise<T> {

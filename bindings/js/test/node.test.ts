@@ -142,6 +142,31 @@ void test("processes take turns with one file", async () => {
   assert.deepEqual((await hal.history()).map((it) => it.kind), ["sent", "sent", "sent", "paid"]);
 });
 
+void test("a backup that is taken during a call lets no other process in", async () => {
+  await (await funded("max")).close();
+  const intruder: string[] = [];
+  const carry: typeof fetch = async (url, request) => {
+    if (intruder.length === 0) {
+      copyFileSync(town.path("max"), town.path("max.backup"));
+      intruder.push(await elsewhere("max", "patience: 0", "").then(() => "opened", String));
+    }
+    return fetch(url, request);
+  };
+  const max = await Wallet.open(town.path("max"), { ...town.options, fetch: carry });
+  expect(await max.send("1", 5), "sent");
+  assert.match(intruder.join(), /another tab or process is using the wallet/);
+});
+
+void test("a restored wallet does not call a rejected payout withdrawn", async () => {
+  const ned = await funded("ned");
+  expect(await ned.withdraw("rent", 40, "NL01"), "withdrawn");
+  // The first test has made payout 1.
+  await town.run("treasury", "--dir", "bank", "reject", "2");
+  const restored = await Wallet.restore(town.path("ned-restored"), town.options, await ned.words());
+  await fails(restored.settle("rent"), "invalid_argument");
+  assert.equal(expect(await restored.withdraw("rent", 40, "NL01"), "back").amount, 40n);
+});
+
 void test("a backup that is put back is noticed, and pays nothing twice", async () => {
   const ida = await funded("ida");
   expect(await ida.send("tip", 5), "sent");
@@ -183,6 +208,8 @@ void test("a file that is deleted or damaged is a clear error, and the words res
   const left = await available(jon);
   writeFileSync(town.path("damaged"), readFileSync(town.path("jon")).subarray(0, 6000));
   await fails(Wallet.open(town.path("damaged"), town.options), "storage_damaged");
+  writeFileSync(town.path("flipped"), readFileSync(town.path("jon"), "latin1").replaceAll('"unit":"sat"', '"unit":"rat"'), "latin1");
+  await fails(Wallet.open(town.path("flipped"), town.options), "storage_damaged");
   rmSync(town.path("jon"));
   await fails(jon.send("1", 5), "storage_lost");
 

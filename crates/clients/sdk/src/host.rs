@@ -16,6 +16,7 @@ use web_time::Instant;
 
 /// The key of the row that changes with every write.
 pub const REVISION: &str = "revision";
+const CHECKSUM_LETTERS: usize = 8;
 
 /// What an app supplies: a map from text to text that holds one wallet, HTTP, and a timer.
 ///
@@ -70,7 +71,9 @@ impl<H: Host> Hosted<H> {
 impl<H: Host> Shared<H> {
     async fn save(&self, wallet: &mut Wallet) -> Result<()> {
         let as_text = |(key, value): Row| {
-            (const_hex::encode(key), value.map(|json| String::from_utf8(json).expect("JSON is UTF-8")))
+            let (key, json) = (const_hex::encode(key), value.map(|it| String::from_utf8(it).expect("JSON is UTF-8")));
+            let value = json.map(|json| checksum(&key, &json) + &json);
+            (key, value)
         };
         let mut changes = Vec::from_iter(wallet.take_unsaved().into_iter().map(as_text));
         if changes.is_empty() {
@@ -116,8 +119,16 @@ impl<H: Host> Backend for Hosted<H> {
     async fn load(&mut self) -> Result<Option<Wallet>> {
         let (revision, rows): (Vec<_>, Vec<_>) = self.0.host.rows().await?.into_iter().partition(|it| it.0 == REVISION);
         self.0.revision.replace(revision.first().map(|(_, value)| value.clone()));
-        let damaged = || WalletError::StorageDamaged("the storage holds rows that are not a whole wallet's".into());
-        let as_bytes = |(key, value): (String, String)| Some((const_hex::decode(key).ok()?, Some(value.into_bytes())));
+        let damaged = || {
+            WalletError::StorageDamaged(
+                "the wallet's rows are damaged; restore it from its words, under another name".into(),
+            )
+        };
+        let as_bytes = |(key, value): (String, String)| {
+            let (_, json) =
+                value.split_at_checked(CHECKSUM_LETTERS).filter(|(sum, json)| *sum == checksum(&key, json))?;
+            Some((const_hex::decode(key).ok()?, Some(json.into())))
+        };
         match (revision.is_empty(), rows.is_empty()) {
             (true, true) => Ok(None),
             (false, false) => {
@@ -138,6 +149,11 @@ impl<H: Host> Backend for Hosted<H> {
         wallet.turn(|turn| begin(&mut turn.add_shop(MAIN, settings)?))?;
         self.0.save(&mut wallet).await.map(|()| wallet)
     }
+}
+
+/// What a stored value begins with. Neither SQLite nor IndexedDB promises to notice a changed bit.
+fn checksum(key: &str, json: &str) -> String {
+    format!("{:0CHECKSUM_LETTERS$x}", crc32fast::hash([key, json].concat().as_bytes()))
 }
 
 /// Browsers take no user or password in a URL.

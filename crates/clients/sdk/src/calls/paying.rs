@@ -92,6 +92,11 @@ impl<B: Backend> AsyncWallet<B> {
             };
             let outcome = ended(driver, key, &ending)?;
             Ok(match outcome.state {
+                // A lost copy melted it. Only its terms lead to its payout, which may have been rejected since.
+                State::Withdrawn if matches!(ending, Ending::Taken { .. }) => {
+                    let advice = "this withdrawal was made before a restore, so repeat `withdraw` to learn its outcome";
+                    return Err(WalletError::InvalidArgument(advice.into()));
+                }
                 State::Back | State::Taken | State::NotPaid => {
                     Outcome { status: Status::Done, reason: None, ..outcome }
                 }

@@ -91,7 +91,12 @@ pub fn ended(driver: &mut Driver<impl Link + Save>, key: Key, ending: &Ending) -
         Ending::Unproven | Ending::MadeByCopy => (Status::Unknown, State::Untraced, None),
     };
     let proof = proof.filter(|proof| !proof.coins.is_empty());
-    let text = describe::ending(ending, proof.as_ref().map(|proof| proof.finding()), &unit);
+    let text = match ending {
+        Ending::Back { .. } if is_withdrawal => {
+            "back: it was rejected or called off, and its money is in the wallet".into()
+        }
+        _ => describe::ending(ending, proof.as_ref().map(|proof| proof.finding()), &unit),
+    };
     let reason = text.split_once(": ").filter(|_| status != Status::Done).map(|(_, reason)| reason.into());
     Ok(Outcome { status, reason, evidence: proof.map(|proof| proof.file_text()), ..Outcome::done(state, amount) })
 }
