@@ -7,7 +7,7 @@ use crate::report::require;
 use crate::{Coverage, Violation};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::{Generation, NodeId, SlotSet, View};
+use tallow_protocol::{Generation, NodeId, Position, SlotSet, View};
 
 /// How old a peer's word can be when a store acts on it: the longest delay of a message, and the time that an answer counts.
 const WORD_AGE_MAX: Duration = Duration::from_secs(5);
@@ -26,11 +26,15 @@ struct Holding {
     said_at: Duration,
     /// Whether it has ever been told that the log no longer reaches it. It then goes by a copy in any zone.
     was_stranded: bool,
+    /// Whether it has named any position but zero since its disk was last replaced. Until then it has no record to delete,
+    /// though it calls its slots complete until it pools for a recovery.
+    has_applied: bool,
 }
 
 impl Copies {
     /// The store's disk has been replaced or damaged.
     pub fn harm(&mut self, store: NodeId, now: Duration) {
+        self.stores.entry(store).and_modify(|it| it.has_applied = false);
         self.mishaps.extend(self.stores.get_mut(&store).map(|it| (now, std::mem::take(&mut it.complete))));
     }
 
@@ -42,19 +46,21 @@ impl Copies {
     pub fn hear(
         &mut self,
         (store, is_rotten): (NodeId, bool),
-        (generation, complete): (Generation, &SlotSet),
+        (generation, position, complete): (Generation, Position, &SlotSet),
         view: &View,
         now: Duration,
         coverage: &mut Coverage,
     ) -> Result<(), Violation> {
         let holding = self.stores.entry(store).or_default();
+        holding.has_applied |= position > 0;
+        let has_applied = holding.has_applied;
         let gone = std::mem::replace(&mut holding.complete, complete.clone()).without(complete);
         let is_current = [std::mem::replace(&mut holding.generation, generation), generation] == [view.generation; 2];
         let (said_at, was_stranded) = (std::mem::replace(&mut holding.said_at, now), holding.was_stranded);
         if gone.is_empty() {
             return Ok(());
         }
-        let deleted = if is_current && !is_rotten {
+        let deleted = if is_current && has_applied && !is_rotten {
             gone.without(&view.placement.followed_by(store))
         } else {
             SlotSet::default()
