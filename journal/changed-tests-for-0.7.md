@@ -168,7 +168,7 @@ Another model, which wrote none of them, read the changes to existing tests, jud
 | `bench/starve.py` judges recovery by the second in which a payment fell due. | A burst's backlog that fails later. It is stricter in counting only received answers and in watching for 9 s, and its steady load has four times the room. Compare no old figure with a new one. |
 | `bench/heal.py` stops its clock when the copy ends, and `bench/spares.py` when one more voter may go. | A slow end of the move, or of the change of voters. |
 
-The new test of [apse-1](bugs/apse-1-a-log-without-its-end-passed-for-whole.md) excuses one case. If one object is missing and only a scrub names it, the object that closes the archive takes its number, and hides the loss.
+The new test of [crypt-2](bugs/crypt-2-a-log-without-its-end-passed-for-whole.md) excuses one case. If one object is missing and only a scrub names it, the object that closes the archive takes its number, and hides the loss.
 
 ### New code that was read for a wrong answer or a loss
 

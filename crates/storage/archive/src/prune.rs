@@ -76,8 +76,9 @@ impl Archive {
             pruning.plan = None;
             return Ok(false);
         };
-        let has_flaw = |base: &Base| catalogue.flaws.contains(&Flaw::Base(*base));
-        pruning.plan.take_if(|plan| plan.needed.0.iter().any(has_flaw));
+        // A plan holds only while what it keeps is there, which is not so once the bucket has gone back.
+        let is_kept = |base: &Base| catalogue.unflawed_bases().any(|it| it == base);
+        pruning.plan.take_if(|plan| plan.needed.1 > needed.1 || !plan.needed.0.iter().all(is_kept));
         if pruning.plan.is_none()
             && (pruning.finished.as_ref() == Some(&needed) || self.is_pruned(catalogue, &needed)?)
         {

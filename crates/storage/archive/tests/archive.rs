@@ -612,7 +612,7 @@ fn damage_that_a_scrub_finds_leaves_the_archive_incomplete_until_a_new_base() {
     assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
 }
 
-/// apse-1
+/// crypt-2
 #[test]
 fn a_log_is_not_whole_if_a_base_a_draft_or_a_scrub_shows_that_it_went_further() {
     for witness in ["base", "draft", "scrub"] {
@@ -636,7 +636,7 @@ fn a_log_is_not_whole_if_a_base_a_draft_or_a_scrub_shows_that_it_went_further() 
     }
 }
 
-/// apse-2
+/// crypt-3
 #[test]
 fn a_restore_blames_the_base_that_lacks_a_piece_and_not_the_log_that_was_pruned() {
     let mut bank = Bank::new();
@@ -649,6 +649,20 @@ fn a_restore_blames_the_base_that_lacks_a_piece_and_not_the_log_that_was_pruned(
     let mut reader = Reader::new(Slots::ALL, bank.tip.number, None);
     let mut damage = std::iter::from_fn(|| reader.read(&bank.archive).unwrap()).flat_map(|page| page.damage);
     assert!(matches!(damage.next(), Some(Flaw::Base(_))));
+}
+
+#[test]
+fn a_pruning_that_is_under_way_removes_nothing_that_a_bucket_needs_after_it_has_been_put_back() {
+    let (mut bank, mut pruning) = (Bank::new(), Pruning::default());
+    (0..2).for_each(|_| _ = (bank.run(10), bank.base(Slots::ALL)));
+    let (names, keys) = (bank.bucket.names(), bank.keys.clone());
+    let backup = bank.bucket.read(&names).unwrap();
+    [2100, 5].into_iter().for_each(|objects| _ = (bank.run(objects), bank.base(Slots::ALL)));
+    assert!(bank.archive.prune(&bank.archive.catalogue().unwrap(), &mut pruning).unwrap());
+    bank.bucket.names().iter().for_each(|name| bank.bucket.remove(name).unwrap());
+    names.iter().zip(backup).for_each(|(name, bytes)| _ = bank.bucket.create(name, bytes.unwrap()).unwrap());
+    while bank.archive.prune(&bank.archive.catalogue().unwrap(), &mut pruning).unwrap() {}
+    assert_eq!(bank.restore(false), Some(keys));
 }
 
 /// field-5

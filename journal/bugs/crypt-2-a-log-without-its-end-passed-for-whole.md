@@ -1,4 +1,4 @@
-# apse-1: a log that lacked its end passed for whole, though bases showed that it went further
+# crypt-2: a log that lacked its end passed for whole, though bases showed that it went further
 
 **Found by** a tester (a model), who deleted the log's last 497 objects and left the bases that were begun after two of them.
 

@@ -1,4 +1,4 @@
-# apse-2: a restore blamed a lost piece on an object of the log that was rightly pruned
+# crypt-3: a restore blamed a lost piece on an object of the log that was rightly pruned
 
 **Found by** a tester (a model), who deleted both copies of the pieces that a range's two bases shared.
 
