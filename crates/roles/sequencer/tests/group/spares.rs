@@ -269,3 +269,17 @@ fn a_spare_is_replaced_or_unlisted_without_a_change_of_voters() {
     members.iter_mut().filter(|it| it.id == NodeId(NEW)).for_each(|it| (it.id, it.zone) = (NodeId(30), "moon".into()));
     assert!(matches!(rig.propose(Command::Members(members)), Outcome::Refused(reason) if reason.contains("no zone")));
 }
+
+#[test]
+#[ignore = "known bug: mender-1"]
+#[should_panic(expected = "three machines are needed where two would do")]
+fn five_voters_go_back_to_three_when_a_second_is_lost() {
+    let (mut rig, lost) = without_a_zone(12);
+    let leader = rig.leader();
+    let five = voters(&mut rig);
+    assert_eq!(five.len(), 5);
+    rig.cut_power(five.into_iter().find(|&id| id != lost && id != leader).unwrap());
+    rig.run(ms(5000));
+    rig.commit(1..2);
+    assert!(voters(&mut rig).len() == 3, "three machines are needed where two would do");
+}
