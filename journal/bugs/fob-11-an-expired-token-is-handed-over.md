@@ -13,4 +13,7 @@
 
 **Cost.** Such a repeat waits for the bank. If that is silent, it gives 4 or the token.
 
-**Tests.** `a_repeat_hands_over_no_token_that_has_expired` and `a_refund_whose_coins_have_expired_is_never_ready`.
+**A token with no deadline.** The second test failed once at a load average of 500, with a refund that was `ready`. A token gets no deadline while the wallet is unsure of the bank's time, and the fix looked only at the deadline.
+We infer that cause from the code. Such a token is now overdue once its coins expire.
+
+**Tests.** `a_token_that_has_no_deadline_yet_is_overdue_once_its_coins_expire`, `a_repeat_hands_over_no_token_that_has_expired` and `a_refund_whose_coins_have_expired_is_never_ready`.

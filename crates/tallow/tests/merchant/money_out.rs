@@ -261,7 +261,7 @@ fn a_very_old_backup_does_not_call_a_returned_refund_collected() {
 #[test]
 fn a_shop_that_was_off_until_its_coins_were_archived_has_them_redeemed() {
     let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=40s", "--retry-window=1s"]);
-    till.sell("1", 100, &market.issue(100));
+    earn(&market, &till);
     market.kill();
     let client = tallow_wallet::Client::new(&[market.url().into()], None).unwrap();
     let last = client.active_keyset().into_result().unwrap().info.id;

@@ -189,8 +189,7 @@ impl<L: Link + Save> Driver<L> {
     pub async fn finish_and_confirm(&mut self, key: Key) -> Result<Standing, Error> {
         let mut standing = self.finish(key).await?;
         // This machine's clock is only a cause to ask. The bank's decides whether the token is taken back.
-        let is_overdue =
-            |shop: &mut Shop| Ok(shop.payment(key)?.and_then(|it| it.deadline).is_some_and(|last| last < unix_now()));
+        let is_overdue = |shop: &mut Shop| Ok(shop.payment(key)?.is_some_and(|it| shop.is_overdue(&it, unix_now())));
         if matches!(standing, Standing::Handed(_)) && self.shop(is_overdue)? {
             self.catch_up().await?;
             standing = self.finish(key).await?;

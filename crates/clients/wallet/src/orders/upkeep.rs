@@ -269,6 +269,16 @@ impl Shop<'_> {
         Ok(true)
     }
 
+    /// Whether a token is past its deadline at that time. One that was made while the bank's time was unsure has no
+    /// deadline yet, and is overdue once its coins expire.
+    pub fn is_overdue(&self, payment: &Payment, time: u64) -> bool {
+        payment.deadline.map_or_else(|| self.expiry_of(payment) <= time, |last| last < time)
+    }
+
+    fn expiry_of(&self, payment: &Payment) -> u64 {
+        payment.token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX)
+    }
+
     /// When the last tenth of a token's life begins, or the last half of a withdrawal's. That life is taken to be that of
     /// coins made now, which an old time would overstate, and an old list of keysets understate.
     pub(super) fn deadline_for(&self, payment: &Payment) -> Result<u64, Error> {
@@ -279,7 +289,7 @@ impl Shop<'_> {
     }
 
     fn deadline_as_of(&self, time: u64, payment: &Payment) -> Result<u64, Error> {
-        let expiry = payment.token.iter().map(|coin| self.keysets()[coin.id].expiry()).min().unwrap_or(u64::MAX);
+        let expiry = self.expiry_of(payment);
         let life = self.keysets().active()?.expiry().saturating_sub(time);
         // No payee has a withdrawal's token, so its owner need not run the wallet more often than for its other coins.
         let margin = life.div_ceil(if payment.is_withdrawal() { 2 } else { 10 });

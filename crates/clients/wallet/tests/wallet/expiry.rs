@@ -1,6 +1,7 @@
 //! Tokens that nobody collects, and coins that expire.
 
 use super::*;
+use tallow_wallet::orders::Task;
 
 fn at(time: u64, bank: &mut Bank, user: &mut User) {
     bank.now = time;
@@ -26,6 +27,18 @@ fn an_uncollected_token_comes_back_in_the_last_tenth_of_its_life_by_the_banks_cl
         payer.restart(&mut bank);
         assert_eq!(payer.wallet.lapsed(), [(Key::Out(invoice.id()), 21)]);
     }
+}
+
+/// fob-12
+#[test]
+fn a_token_that_has_no_deadline_yet_is_overdue_once_its_coins_expire() {
+    let (mut bank, mut payer, mut payee) = world(0);
+    let invoice = payee.wallet.invoice(21, None, None).unwrap();
+    payer.pay(&mut bank, &invoice).unwrap();
+    let Task::Pay(mut payment) = payer.wallet.task(invoice.id()) else { panic!("no payment") };
+    assert_eq!(payer.wallet.read(|shop| [901, 902].map(|time| shop.is_overdue(&payment, time))), [false, true]);
+    payment.deadline = None;
+    assert_eq!(payer.wallet.read(|shop| [902, 1001].map(|time| shop.is_overdue(&payment, time))), [false, true]);
 }
 
 #[test]
