@@ -135,7 +135,7 @@ The reader did not read `bench/rig`, the deleted `bench/failover.py`, the change
 
 ## The third round: five voters, incremental bases and cheaper arithmetic
 
-Another model, which wrote none of them, read the changes to existing tests, judges and mutants from ebb3ac4a to 007a1222. It ran no test and changed none. No chaos scenario or load trial changed.
+Another model, which wrote none of them, read the changes to existing tests, judges and mutants from ebb3ac4a to 980fda71. It ran no test and changed none. No chaos scenario or load trial changed.
 
 **No changed test was found to hide a bug of the bank.**
 
@@ -150,6 +150,8 @@ Another model, which wrote none of them, read the changes to existing tests, jud
 | The mutant `EveryReport` | The same fault with three voters. It was not run. |
 | The archive's tests damage both copies of a piece. | As strict. One copy has its own tests, and the property test now shares pieces. |
 | `a_store_removes_no_pieces_…` ignores the marks of scrubs. | As strict for removals. |
+| The observer passes over an empty store that begins to pool. | It first excused any status at position zero, even from a store that had records just before. Its author narrowed it to a store that has named no other position on this disk, which has nothing to delete. |
+| kc-11's test may try five times to issue its coins. The example page's test loses its storage. | The first changes only the set-up. The second is stricter, but no longer collects its top-up with Refresh. |
 | The observer counts the records that a restore defers as kept. | Stricter: no store may call them absent. |
 | The engine's `bounds.rs` divides limbs by the radix. | Stricter. The scaling is exact, the bounds are the same, and it checks two more operations. |
 | The signers' rig answers polls of stores. The tests of S3, seals and keysets' rotation follow new signatures or sizes. | As strict. |
@@ -158,7 +160,6 @@ Another model, which wrote none of them, read the changes to existing tests, jud
 
 | Change | What now passes |
 |---|---|
-| The observer passes over an empty store that begins to pool. | More than its rule needs. Any status at position zero is excused, even from a store that had records just before. The slots then count as a mishap, which also excuses peers. It should ask for the store's previous position. |
 | The observer accepts `Unrestored` throughout a restore. | That answer for the newest keysets too. Only a test on real processes demands that they clear. |
 | `has_spares_left` needs the lost zone's sequencers to be away. | The old demand was wrong once a new sequencer ran there. But such a run now loses no further machine. |
 | Tests on real processes wait for five voters. | None has four any more, so `recover` and a power cut with four are left to unit tests and the simulator. The model no longer takes three voters straight to four, which can still happen after a long silence. |
@@ -179,5 +180,5 @@ The new test of [crypt-2](bugs/crypt-2-a-log-without-its-end-passed-for-whole.md
 | Checking locks before the read | It cannot change a retry's answer. Its result is used only once the spend is known to be no retry, and only to skip locks that are open at any time. A retry costs those checks too. |
 | Pruning shared pieces | The rule holds for any order of writers and pruners that was tried on paper. |
 
-**Pruning has one narrow hazard, found by reading and not reproduced.** A plan now outlives its step, and is dropped only for a flaw or an incomplete archive. Suppose that the bucket is put back by more than `base_every` during a plan,
-and the store looks before the leader has begun a new chain. The plan then removes every base and all of the log of that older archive. The stores still have the records, and write new bases. A plan should be dropped when less may be removed than it says.
+**Pruning had one narrow hazard.** A plan outlived its step, and was dropped only for a flaw or an incomplete archive. If the bucket was put back by more than `base_every` meanwhile, the plan could remove every base and all of the log of that older archive.
+A plan is now dropped once a base that it keeps is gone, or less of the log may be removed. The reader read that fix and its test, `a_pruning_that_is_under_way_removes_nothing_…`.
