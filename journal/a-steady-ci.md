@@ -50,3 +50,15 @@ Each was seen once on an overloaded machine, and passed later.
 - `any_command_on_a_backup_finds_the_coins_of_a_retired_keyset`, and the 0.2.0 case of `logs_that_were_rolled_back_before_the_upgrade_honour_no_coin_twice`.
 - The first `status` of `a_bank_gains_an_archive_under_load_and_gives_it_up_only_when_told_to`, and a restored shop with coins of 20 s that showed nothing available.
 - `tallow-sim 1039 --disaster rival-generation` at 4d34c102 was Stuck, after three runs of `recover` that took 15 s each. That does not depend on load, and seeds have moved since.
+
+## Five failures at a load average of 500
+
+A run of c2842685 shared its 32 cores with several builds. Five tests failed, all within the same few minutes.
+
+| Test | What happened | Cause |
+|---|---|---|
+| `a_refund_whose_coins_have_expired_is_never_ready` | The refund was `ready`. | [A bug, now fixed](bugs/fob-11-an-expired-token-is-handed-over.md). |
+| `a_shop_that_was_off_until_its_coins_were_archived_has_them_redeemed` | Its first coins were refused. | The test issued them in a keyset of 10 s that had closed. It now asks for the active one. |
+| `a_restore_from_an_archive_that_is_called_current_loses_nothing_and_holds_no_mints` | `recover` declined, since two stores had not answered. | Not traced. They were probably still starting. |
+| `a_region_that_is_lost_under_load_comes_back_from_bases_and_a_pruned_log` | Over a second of payments was lost, or under 20 were kept. | Not traced. Either follows if the bank is starved. |
+| `an_order_whose_keyset_is_archived_is_not_issued_again_and_says_why` | `issue` exited with 4, for no answer, where 3 was due. | Not traced. |

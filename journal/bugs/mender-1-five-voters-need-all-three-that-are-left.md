@@ -4,6 +4,7 @@
 
 **How it showed.** Each zone had two sequencers. One zone was killed, and the leader went to [five voters](../spare-sequencers.md#five-voters). Then one of the former spares died, and 5 s later the other was paused.
 Payments stopped until one was back. The original voters of the two live zones were never touched, so a bank without spares would have carried on.
+That happened in four tries of four, also after the first minute, with four voters. `status` still counted a sequencer as one to spare when its death would stop the bank.
 
 **Cause.** Three of five voters are a bare majority, and the leader moves no vote until the silent ones have been away for a minute. So for that minute the bank depends on three given machines, where a bank without spares depends on two.
 The fix of [relay-2](relay-2-a-leaders-bad-link-costs-a-zone-its-vote.md) brought the five voters. Four had the same wait.

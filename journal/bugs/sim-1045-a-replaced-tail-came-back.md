@@ -14,4 +14,4 @@ The next recovery kept a claim of term 3, though signers knew that term 4 had co
 ## Seed 726 of the same run
 
 It was Stuck on a frozen keyset. A recovery with a loss had kept a freeze from another log, and had said so. The simulated operator looked for such changes only once two histories had committed.
-It now also lifts a freeze that is left after a loss. Nobody else has read that change.
+It now also lifts a freeze that is left after a loss. A second model has [read that change](../changed-tests-for-0.7.md).

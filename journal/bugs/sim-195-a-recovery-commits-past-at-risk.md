@@ -7,7 +7,7 @@
 A new leader had its own first entry acknowledged. Under `at_risk` it then committed only as far as an entry of the term before, since the archive was down. The observer knew only commits of a leader's own term,
 so it took the records that stores then held for uncommitted.
 
-It now follows such a commit if an entry of the leader's term beyond it has been acknowledged, which is Raft's condition. **Nobody else has read that change.**
+It now follows such a commit if an entry of the leader's term beyond it has been acknowledged, which is Raft's condition. A second model has [read that change](../changed-tests-for-0.7.md).
 
 ## The commit across a recovery
 
