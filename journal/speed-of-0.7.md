@@ -1,6 +1,149 @@
 # The speed of 0.7.0
 
-We timed commit `91898059`, called 0.7.0 here, against release 0.6.0, which is `f9ea6dea`. Later commits were not timed.
+We timed release builds of two commits against release 0.6.0, which is `f9ea6dea`: first [`91898059`](#the-earlier-commit), and then `361843d4`, after the work on
+[arithmetic](cheaper-arithmetic.md) and on [waits](waits-near-the-ceiling.md). Each is called 0.7.0 in its own section. Later commits were not timed.
+
+## The later commit
+
+**We wanted at least 1.5 times the rates of 0.6.0, with 2 as the goal, and every rate misses that.** Status queries come nearest. Wallet-shaped payments show no gain.
+
+| Median (range) of three, thousands a second | 0.6.0 | 0.7.0 | Ratio of the medians |
+|---|--:|--:|--:|
+| Within 50 ms: one-coin | 70.7 (67.4–74.3) | 81.9 (78.0–81.9) | 1.16 |
+| Wallet-shaped | 15.9 (15.9–17.5) | 17.4 (17.4–17.4) | The ranges overlap |
+| Invoices | 15.1 (13.7–15.1) | 17.5 (17.5–17.5) | 1.16 |
+| Uneven | 10.5 (10.5–11.6) | 13.9 (13.9–13.9) | 1.32 |
+| Ceiling: wallet-shaped | 27.8 (25.6–29.0) | 30.1 (24.8–32.7) | The ranges overlap |
+| Status of five coins | 121.5 (119.4–123.0) | 175.4 (173.3–194.3) | 1.44 |
+
+A quiet bank, at 100 one-coin payments a second, has a median wait of 2.0 (2.0–2.2) ms, against 2.1 (1.8–2.5) in 0.6.0. The ceilings of the other shapes were timed only at the earlier commit.
+
+### How far to trust these
+
+- **A search's three results are not three independent runs.** A result is the passing rate at a crossing of the limit, so a pass between two failures counts twice. That happened in all four searches of 0.7.0, and for the invoices of 0.6.0.
+- **The releases take turns only until one has its results.** That was always 0.7.0, and 0.6.0 then made three to six more tries alone, so a change in the host's speed fell on it only. With invoices the host seems to have slowed:
+  0.6.0 passed at 16,000 in its first try, and later failed at 14,400. The highest rates that passed in any try are 1.10 times apart for one-coin payments, 1.09 for invoices, 1.20 for uneven traffic and 0.99 for wallet-shaped payments.
+  A better search would keep both sides running until both are done.
+- **Rows cannot be compared with each other.** Invoices held a higher rate than wallet-shaped payments, though they cost more CPU. The two searches were minutes apart, and we did not trace the difference.
+- **The status ratio rose from 1.3 mostly because 0.6.0 was slower this time**, at 121,500 against 131,000. The two commits of 0.7.0 gave 171,100 and 175,400, at different times and with overlapping ranges.
+
+### Commands
+
+The machine and the definition of a ceiling were [as before](#method), again without IFMA, and 0.7.0 made the load for both. The generator's busiest thread used at most 67% of a core.
+The machine's processors waited 6.3 s in all for the host's during the search for invoices, and at most 2.6 s in any other part. One short run of each release at 100 payments a second came first, to check the setup.
+
+```sh
+git worktree add --detach ../start f9ea6dea
+git worktree add --detach ../candidate 361843d4
+for side in start candidate; do (cd ../$side && cargo build --release -p tallow); done
+cd ../candidate
+run() {
+  python3 bench/capacity.py "old=../start/target/release/tallow --archive=file://{dir}" \
+    "new=target/release/tallow --archive=file://{dir}" --seconds 6 --scratch . --traffic "$@"
+}
+run "--shape wallet" --within 50 --rounds 3 --first-rate 20000
+run "--shape one-coin" --within 50 --rounds 3 --first-rate 65000
+run "--shape invoice" --within 50 --rounds 3 --first-rate 16000
+run "--shape uneven" --within 50 --rounds 3 --first-rate 11000
+for round in 1 2 3; do
+  run "--shape wallet --polls 100" --rounds 1 --first-rate 220000
+  run "--shape wallet" --rounds 1 --first-rate 36000
+  run "--shape one-coin" --rounds 1 --rate 100 --seconds 4
+done
+for round in 1 2 3; do
+  cargo bench -p tallow --bench sales --target-dir target/sales -- 1000:5000:10 1:2000:10
+done
+```
+
+### Every try of the searches
+
+Rates are thousands a second, and those that passed are bold. Waits are the median and p99 in ms, and CPU is in µs for each payment. A try ends early once one second's median wait is over 50 ms.
+
+| Traffic | Try | Rate of 0.6.0 | Waits | CPU | Rate of 0.7.0 | Waits | CPU |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Wallet-shaped | 1 | 20.0 | 27.9, 63.2 | 379.1 | 20.0 | 33.0, 65.5 | 356.6 |
+| | 2 | 17.4 | 24.8, 65.5 | 397.9 | **17.4** | 22.1, 46.6 | 389.6 |
+| | 3 | **15.1** | 19.3, 42.8 | 449.2 | 18.3 | 23.6, 54.3 | 372.2 |
+| | 4 | **15.9** | 18.0, 44.5 | 412.8 | **17.4** | 21.6, 45.3 | 386.5 |
+| | 5 | 16.7 | 25.0, 58.6 | 412.2 | 18.3 | 22.3, 52.0 | 371.0 |
+| | 6 | **15.9** | 17.3, 40.2 | 415.3 | | | |
+| | 7 | **16.7** | 15.2, 33.8 | 390.8 | | | |
+| | 8 | **17.5** | 15.9, 35.6 | 377.4 | | | |
+| | 9 | 18.4 | 21.6, 53.2 | 379.3 | | | |
+| One-coin | 1 | **65.0** | 15.8, 32.1 | 103.5 | **65.0** | 14.8, 28.8 | 104.3 |
+| | 2 | **74.8** | 20.7, 46.6 | 95.4 | **74.8** | 18.0, 41.7 | 95.2 |
+| | 3 | 86.0 | Ended early | 87.1 | 86.0 | Ended early | 87.5 |
+| | 4 | 81.9 | 27.5, 76.3 | 88.7 | **81.9** | 22.9, 45.8 | 89.9 |
+| | 5 | 78.0 | 24.8, 57.9 | 92.6 | 86.0 | 23.7, 61.7 | 84.5 |
+| | 6 | 74.3 | 25.1, 59.1 | 94.1 | 81.9 | 35.3, 79.9 | 88.4 |
+| | 7 | 70.7 | 23.8, 58.6 | 99.2 | **78.0** | 23.2, 49.2 | 91.2 |
+| | 8 | **67.4** | 14.4, 47.9 | 99.1 | | | |
+| | 9 | **70.7** | 20.0, 45.6 | 98.9 | | | |
+| | 10 | **74.3** | 20.1, 41.7 | 95.8 | | | |
+| | 11 | 78.0 | 22.5, 50.7 | 91.8 | | | |
+| | 12 | 74.3 | 22.0, 59.4 | 95.5 | | | |
+| | 13 | **70.7** | 18.7, 38.7 | 101.0 | | | |
+| Invoices | 1 | **16.0** | 17.5, 37.6 | 439.7 | **16.0** | 15.7, 29.2 | 435.3 |
+| | 2 | 18.4 | Ended early | 409.5 | 18.4 | 18.8, 65.3 | 386.6 |
+| | 3 | 17.5 | 26.6, 66.6 | 416.8 | **17.5** | 24.3, 44.5 | 415.9 |
+| | 4 | 16.7 | 28.2, 61.7 | 435.8 | 18.4 | 25.6, 52.0 | 400.2 |
+| | 5 | 15.9 | 23.6, 64.0 | 457.2 | **17.5** | 17.9, 38.4 | 398.8 |
+| | 6 | **15.1** | 20.1, 45.6 | 459.0 | | | |
+| | 7 | 15.9 | 34.0, 82.4 | 468.5 | | | |
+| | 8 | 15.1 | 24.7, 63.5 | 468.3 | | | |
+| | 9 | 14.4 | 23.6, 61.4 | 493.7 | | | |
+| | 10 | **13.7** | 19.3, 41.7 | 509.0 | | | |
+| Uneven | 1 | 11.0 | 22.7, 50.9 | 632.6 | **11.0** | 17.5, 38.9 | 582.9 |
+| | 2 | **9.6** | 17.5, 45.8 | 698.2 | **12.6** | 22.4, 47.6 | 533.1 |
+| | 3 | **10.0** | 17.4, 42.2 | 664.3 | 14.5 | 25.6, 55.3 | 476.2 |
+| | 4 | **10.5** | 18.0, 42.8 | 639.0 | **13.9** | 23.3, 49.7 | 490.2 |
+| | 5 | 11.1 | 20.6, 50.7 | 620.2 | 14.5 | 23.4, 51.5 | 467.6 |
+| | 6 | **10.5** | 17.8, 41.5 | 635.4 | **13.9** | 22.4, 45.6 | 487.0 |
+| | 7 | **11.1** | 20.1, 47.9 | 615.3 | | | |
+| | 8 | **11.6** | 20.5, 49.2 | 587.4 | | | |
+| | 9 | 12.2 | 23.4, 57.1 | 576.5 | | | |
+
+### Every ceiling and quiet run
+
+CPU is in µs for each payment or status query, in all and by role. The median is always that of payments.
+
+| Traffic | Release | Round | Thousands a second | Median, ms | p99, ms | CPU | Curve | Signer | Gateway | Store | Sequencer |
+|---|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Status of five coins | 0.6.0 | 1 | 119.4 | 2,261.0 | 4,653.1 | 51.3 | 6.2 | 9.2 | 25.1 | 3.7 | 7.0 |
+| | | 2 | 123.0 | 2,506.8 | 5,308.4 | 48.5 | 5.8 | 8.3 | 24.5 | 3.5 | 6.4 |
+| | | 3 | 121.5 | 2,195.5 | 4,816.9 | 49.9 | 5.9 | 8.9 | 24.5 | 3.6 | 7.0 |
+| | 0.7.0 | 1 | 194.3 | 405.5 | 1,155.1 | 40.1 | 3.4 | 5.8 | 25.7 | 2.7 | 2.6 |
+| | | 2 | 173.3 | 675.8 | 1,728.5 | 44.9 | 3.9 | 6.7 | 28.3 | 3.0 | 3.0 |
+| | | 3 | 175.4 | 712.7 | 1,794.0 | 42.6 | 3.6 | 6.3 | 27.0 | 2.8 | 2.8 |
+| Wallet-shaped | 0.6.0 | 1 | 29.0 | 778.2 | 1,466.4 | 272.3 | 185.3 | 17.3 | 31.4 | 21.6 | 16.7 |
+| | | 2 | 27.8 | 954.4 | 2,048.0 | 282.8 | 190.7 | 18.6 | 32.6 | 23.1 | 17.9 |
+| | | 3 | 25.6 | 1,368.1 | 2,506.8 | 301.7 | 198.4 | 20.5 | 36.6 | 26.5 | 19.7 |
+| | 0.7.0 | 1 | 32.7 | 329.7 | 667.6 | 240.4 | 161.5 | 16.8 | 29.5 | 19.3 | 13.4 |
+| | | 2 | 24.8 | 1,384.4 | 2,801.7 | 314.9 | 210.5 | 21.7 | 39.5 | 24.8 | 18.4 |
+| | | 3 | 30.1 | 630.8 | 1,163.3 | 257.2 | 170.4 | 18.8 | 32.8 | 20.5 | 14.6 |
+| Quiet | 0.6.0 | 1 | 0.1 | 1.8 | 2.9 | 3,401.9 | 13.0 | 739.7 | 308.6 | 668.2 | 1,672.5 |
+| | | 2 | 0.1 | 2.5 | 3.6 | 4,651.8 | 31.6 | 1,017.1 | 437.1 | 916.8 | 2,249.2 |
+| | | 3 | 0.1 | 2.1 | 3.5 | 3,970.1 | 18.6 | 868.2 | 359.7 | 734.3 | 1,989.4 |
+| | 0.7.0 | 1 | 0.1 | 2.0 | 3.1 | 3,846.7 | 18.9 | 876.1 | 390.1 | 726.8 | 1,834.9 |
+| | | 2 | 0.1 | 2.2 | 3.6 | 3,946.4 | 14.4 | 932.9 | 406.9 | 748.9 | 1,843.2 |
+| | | 3 | 0.1 | 2.0 | 3.1 | 3,692.5 | 18.8 | 828.0 | 367.5 | 708.1 | 1,770.0 |
+
+### Sales
+
+The merchant's server of 0.7.0 had four cores and AVX2 arithmetic, and each run offered sales for 10 s. It was not compared with 0.6.0. **The target of 5,000 a second is missed**: a sale takes over 900 µs of CPU, and four cores allow 800.
+
+| Shops, and sales offered a second | Round | Cleared a second | CPU, µs a sale | A sale's median, p99, ms | Its payment's median, p99, ms |
+|---|--:|--:|--:|--:|--:|
+| 1,000 shops, 5,000 | 1 | 3,899 | 927 | 1,129, 2,792 | 103, 247 |
+| | 2 | 3,861 | 918 | 972, 2,923 | 103, 367 |
+| | 3 | 3,640 | 982 | 1,744, 3,710 | 105, 284 |
+| One shop, 2,000 | 1 | 1,954 | 1,062 | 89, 486 | 67, 281 |
+| | 2 | 1,990 | 1,035 | 56, 400 | 43, 259 |
+| | 3 | 1,987 | 1,017 | 53, 432 | 40, 245 |
+
+The server's peak memory was 613 to 647 MiB. After 70,001 sales, it made the next one 610 to 621 ms after `kill -9`.
+
+## The earlier commit
 
 **Status queries are 1.3 times as fast, and payments are no faster.** For every shape of payment the ranges overlap. The new medians are 0% to 9% lower, and wallet-shaped payments are the 9%.
 One commit's runs differ by up to a quarter, so three rounds can neither show nor rule out a cost of that size.
@@ -17,7 +160,7 @@ A status query costs about as much CPU as before. The gain comes mostly from usi
 
 A quiet bank, at 100 one-coin payments a second, has a median wait of 2.2 (2.2–2.3) ms, against 2.1 (2.1–2.3) in 0.6.0.
 
-## One gateway thread or two
+### One gateway thread or two
 
 On 8 cores, each gateway now has two threads by default, where it had one. We timed wallet-shaped payments both ways.
 
@@ -41,7 +184,7 @@ The gateways' share is also higher than in 0.6.0 for the other shapes:
 | Invoices | 18.9 (18.6–20.1) | 21.7 (20.6–21.7) |
 | Uneven | 15.5 (15.1–15.7) | 17.4 (17.3–17.5) |
 
-## Method
+### Method
 
 The machine was a 32-core AMD EPYC virtual machine (without AVX-512 IFMA) with 128 GiB, Linux 6.18, ext4 and Rust 1.95.0. It ran nothing else, but its host had other tenants.
 Each run had a new bank with a file archive on 8 cores, and the generator on the other 24, over loopback. The commits took turns, and 0.7.0 made the load for both.
@@ -74,7 +217,7 @@ for round in 1 2 3; do
 done
 ```
 
-## Every run
+### Every run
 
 CPU is in µs for each payment or status query, in all and by role. At a ceiling the bank is overloaded, so the waits measure the queue. The median is always that of payments.
 No run failed, and the generator's busiest thread used at most 59% of a core. The machine's processors waited 3.0 s in all for the host's in the first round of 0.6.0, and at most 1.4 s in any other.

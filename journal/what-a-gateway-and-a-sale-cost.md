@@ -86,4 +86,4 @@ The pace changed nothing, since an overloaded turn already takes longer. Fewer r
 ## What stands in the way
 
 A gateway is 60% kernel over HTTP/1.1, and the rest is flat. So twice the status queries needs fewer packets, which only HTTP/2 or larger queries give.
-A sale needs to cost 800 µs, and no part of it is over a fifth. The merchant has never been timed as a release build on a quiet machine: `cargo bench -p tallow --bench sales` does that, and `--server` names another build to compare.
+A sale needs to cost 800 µs, and no part of it is over a fifth. The merchant was [later timed](speed-of-0.7.md#sales) as a release build on a quiet machine: `cargo bench -p tallow --bench sales` does that, and `--server` names another build to compare.
