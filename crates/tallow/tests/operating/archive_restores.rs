@@ -220,7 +220,11 @@ fn restore_but_for_an_older_keyset(place: &Place) -> (Rig, [Paid; 2], Files) {
 fn the_newest_keysets_clear_while_an_older_one_gets_a_503_also_across_restarts() {
     let place = Place::new();
     let (mut rig, [old, mut new], away) = restore_but_for_an_older_keyset(&place);
-    let before = ["bases", "log", "rows-1"].map(|kind| place.objects(kind));
+    // A scrub may notice the missing copies at any time. It then leaves a note beside each base, which must not hinder the restore.
+    let is_base = |file: &std::path::PathBuf| file.extension().is_none();
+    let bases = || Vec::from_iter(place.objects("bases").into_iter().filter(is_base));
+    let before = [bases(), place.objects("log"), place.objects("rows-1")];
+    before[0].iter().for_each(|base| fs::write(base.with_extension("damaged"), []).unwrap());
     let rival = |rig: &Rig| crate::bank::exchange(&rig.client().with_patience(Duration::from_secs(2)), &old.spent);
     for _ in 0..2 {
         assert!(matches!(rival(&rig), Outcome::Unknown(_)));
@@ -231,7 +235,7 @@ fn the_newest_keysets_clear_while_an_older_one_gets_a_503_also_across_restarts()
         rig.start("store");
         assert_eq!(restore(rig.dir())["ending"], "healthy");
     }
-    assert_eq!(place.objects("bases"), before[0]);
+    assert_eq!(bases(), before[0]);
     assert!(before.iter().flatten().all(|file| file.exists() || file.to_string_lossy().contains('#')));
 
     away.iter().for_each(|(file, bytes)| fs::write(file, bytes).unwrap());
