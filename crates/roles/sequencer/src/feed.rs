@@ -289,7 +289,7 @@ impl Stream {
         self.is_blocked = false;
         self.is_quiet = self.number == 0 && !self.unacknowledged.is_empty() && cx.now > self.heard_at + QUIET_MAX;
         if self.number == BACKFILLING_STREAM {
-            // The recovery counts on all of the lot, whether or not it was committed.
+            // The recovery counts on all of the merge job, whether or not it was committed.
             (self.is_admitted, self.end) = (group.holds(&self.seen), self.seen.position);
             return;
         }

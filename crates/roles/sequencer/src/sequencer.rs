@@ -21,7 +21,7 @@ use tallow_disk::Disk;
 use tallow_protocol::message::claim::{Claims, ReadIndex};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
-use tallow_protocol::message::recover::{Backfill, Delivery, FetchLot, Inspect, Unpooled};
+use tallow_protocol::message::recover::{Backfill, Delivery, FetchMergeJob, Inspect, Unpooled};
 use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome};
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{
@@ -186,8 +186,8 @@ impl Sequencer {
                     self.announced = None;
                 }
             }
-            Message::FetchLot(FetchLot { id, lot, cursor }) => {
-                cx.reply(from, Delivery { id, parcel: self.group.log().read_former(&lot, &cursor) });
+            Message::FetchMergeJob(FetchMergeJob { id, merge_job, cursor }) => {
+                cx.reply(from, Delivery { id, parcel: self.group.log().read_former(&merge_job, &cursor) });
             }
             Message::Seal(seal) => self.group.seal(seal),
             Message::Inspect(inspect) => self.inspections.push((from, inspect)),

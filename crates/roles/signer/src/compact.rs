@@ -1,6 +1,6 @@
 //! Containers that keep the state of neighbouring tasks together in memory.
 //!
-//! A convoy's tasks take each step in the order in which they came, by when cryptography has pushed them out of the
+//! A batch's tasks take each step in the order in which they came, by when cryptography has pushed them out of the
 //! cache. The processor fetches ahead through one stretch of memory, but it waits for each scattered allocation.
 
 use smallvec::SmallVec;

@@ -7,7 +7,7 @@ use crate::keyring::KeyName;
 use crate::queue::{Batch, Item, Queue, SIGN_WEIGHT};
 use crate::task::Progress;
 use crate::work::{Check, Checked, Decoded, Raw, Tools};
-use crate::{Context, TaskId, convoy};
+use crate::{Context, TaskId, batching};
 use std::time::Duration;
 use tallow_cashu::{Digest, Signature};
 use tallow_curve::{Fault, Point, Signed};
@@ -156,15 +156,15 @@ impl Compute {
                 if idle == 0 && (weight < weight_max || running >= 2 * threads) {
                     break;
                 }
-                // Equal parts: one for each idle thread, or for a convoy as few as can be.
-                let parts = if convoy::size(self.payment_items) > 0 { weight.div_ceil(weight_max) } else { idle };
+                // Equal parts: one for each idle thread, or for a batch as few as can be.
+                let parts = if batching::size(self.payment_items) > 0 { weight.div_ceil(weight_max) } else { idle };
                 let limit = weight.div_ceil(parts.max(1)).next_multiple_of(BATCH_WEIGHT_SPLIT);
                 let limit = limit.clamp(BATCH_WEIGHT_SPLIT, weight_max);
                 let job = self.take((class, line), limit, tools, cx.now, |id| began_at(id).is_some());
                 cx.spawn(job.into());
             }
         }
-        let sets_off = self.lines(Class::Payment).decode.waiting_since().map(|since| since + convoy::WAIT);
+        let sets_off = self.lines(Class::Payment).decode.waiting_since().map(|since| since + batching::WAIT);
         sets_off.filter(|&at| at > cx.now).unwrap_or(Duration::MAX)
     }
 
@@ -227,12 +227,12 @@ impl Compute {
         now - self.ready(class, now).map(|(_, since, _)| since).min().unwrap_or(now)
     }
 
-    /// The lines of a class that wait for a thread and not for a convoy, each with when it began to and its weight.
+    /// The lines of a class that wait for a thread and not for a batch, each with when it began to and its weight.
     fn ready(&self, class: Class, now: Duration) -> impl Iterator<Item = (Line, Duration, usize)> {
         let lines = &self.classes[class as usize];
-        let size = if class == Class::Payment { convoy::size(self.payment_items) } else { 0 };
+        let size = if class == Class::Payment { batching::size(self.payment_items) } else { 0 };
         lines.waiting().filter_map(move |(line, since, weight)| {
-            let sets_off = if size > 0 && line == Line::Decode { since + convoy::WAIT } else { since };
+            let sets_off = if size > 0 && line == Line::Decode { since + batching::WAIT } else { since };
             (now >= sets_off || lines.decode.items() >= size).then_some((line, sets_off.min(now), weight))
         })
     }

@@ -7,9 +7,9 @@
 //! needs next. The rest gets that done in batches: `compute` runs the cryptography, and `link` talks to stores and
 //! sequencers and rides out their failures.
 
+mod batching;
 mod compact;
 mod compute;
-mod convoy;
 mod gateways;
 mod job;
 mod keyring;

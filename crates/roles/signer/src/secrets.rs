@@ -165,7 +165,7 @@ impl Secrets {
     }
 
     /// The key under which a melt records that the payout of the quote with this digest is on file.
-    pub(crate) fn tab_key(&self, quote: &Digest) -> Key {
+    pub(crate) fn index_entry_key(&self, quote: &Digest) -> Key {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &[&quote.0[..], b"tab"].concat()).as_bytes()))
     }
 

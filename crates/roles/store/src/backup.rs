@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, Lot, NodeId, Slots};
+use tallow_protocol::{Fingerprint, MergeJob, NodeId, Slots};
 use tallow_runs::{Chunk, Cursor, Engine, Error};
 
 /// It answers no look-up, so it needs no room for filters.
@@ -83,9 +83,9 @@ impl InputCopy for Backup {
         Some(self.holdings().fingerprint(self.replica.id(), &unreadable))
     }
 
-    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+    fn read(&mut self, merge_job: &MergeJob, cursor: &[u8]) -> Option<Parcel> {
         let cursor = if cursor.is_empty() { Cursor::START } else { borsh::from_slice(cursor).ok()? };
-        let chunk = (lot.slots.count() > 0).then(|| self.export(lot.slots, cursor))??;
+        let chunk = (merge_job.slots.count() > 0).then(|| self.export(merge_job.slots, cursor))??;
         Some(Parcel { next: chunk.next().map(|next| encode(&next)), chunks: vec![encode(&chunk)], ..Parcel::default() })
     }
 }

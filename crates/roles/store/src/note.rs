@@ -46,7 +46,7 @@ pub(crate) struct Note {
     pub(crate) held: SlotSet,
     /// Whether some of its withdrawn records are of a history that it has left.
     pub(crate) has_foreign_withdrawn: bool,
-    /// Present from before it takes a lot until it skips to a later generation.
+    /// Present from before it takes a merge job until it skips to a later generation.
     pub(crate) pooled: Option<Pooled>,
     /// No entry after this one wrote a record or was a remedy. A fork that parted later has all of the store's records.
     pub(crate) written: Mark,
@@ -72,11 +72,11 @@ pub(crate) struct Refilled {
 
 /// Notes of format versions 2 and 3. Each version up to 4 added fields at the end.
 type V2 = (NodeId, History, v4::Ledger, bool, SlotSet);
-type V3 = (V2, Vec<V3Remnant>, Vec<V3Lot>, Mark);
+type V3 = (V2, Vec<V3Remnant>, Vec<V3MergeJob>, Mark);
 /// Withdrawn slots, about how much they lack, and whether they are of another history.
 type V3Remnant = (SlotSet, u128, bool);
 /// Records that an unfinished recovery had the store take. They lie among the withdrawn ones.
-type V3Lot = (NodeId, Slots, Option<Mark>, Mark);
+type V3MergeJob = (NodeId, Slots, Option<Mark>, Mark);
 
 impl Note {
     /// An empty disk. At position zero there are no records, so it holds them all.
@@ -94,8 +94,8 @@ impl Note {
         Self::new(store, history, ledger.0, has_books, held)
     }
 
-    fn from_v3((head, remnants, lots, written): V3) -> Self {
-        let has_foreign_withdrawn = remnants.iter().any(|(.., is_foreign)| *is_foreign) || !lots.is_empty();
+    fn from_v3((head, remnants, merge_jobs, written): V3) -> Self {
+        let has_foreign_withdrawn = remnants.iter().any(|(.., is_foreign)| *is_foreign) || !merge_jobs.is_empty();
         Self { has_foreign_withdrawn, written, ..Self::from_v2(head) }
     }
 

@@ -251,13 +251,18 @@ impl Store {
         generation > self.replica.generation().max(self.replica.sealed()) && generation >= self.seen.current.fence
     }
 
-    fn backfill(&mut self, command: Peer, Backfill { generation, lots, bequest, parties }: Backfill, cx: &mut Context) {
+    fn backfill(
+        &mut self,
+        command: Peer,
+        Backfill { generation, merge_jobs, bequest, parties }: Backfill,
+        cx: &mut Context,
+    ) {
         self.directory.meet(parties, cx);
-        if !lots.is_empty() {
+        if !merge_jobs.is_empty() {
             self.leave_log(cx);
-            self.replica.expect_lots(&lots, bequest);
+            self.replica.expect_merge_jobs(&merge_jobs, bequest);
         }
-        self.backfiller.want(generation, lots, command, cx);
+        self.backfiller.want(generation, merge_jobs, command, cx);
     }
 
     /// Ends all that adds records without comparing keys, before it pools.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel, RecordHoldings};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{EpochState, Generation, Lot, Restoring, SlotSet, Slots, Summary};
+use tallow_protocol::{EpochState, Generation, MergeJob, Restoring, SlotSet, Slots, Summary};
 
 /// How many parcels it keeps that are being read or wait to be fetched. Each source has about one.
 const PARCELS_MAX: usize = 64;
@@ -231,20 +231,21 @@ impl InputCopy for ArchiveInputCopy {
         self.closed == generation
     }
 
-    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
+    fn read(&mut self, merge_job: &MergeJob, cursor: &[u8]) -> Option<Parcel> {
         if let Some(number) = self.contents.lost.filter(|_| !self.skips_damage) {
             (self.report)(&Error::Damaged(crate::log::name(number)));
             return None;
         }
         // For an empty store a base is less to read than all of the log.
-        let has = lot.after.filter(|mark| mark.position > 0);
-        let start = self.archive.cursor(&Reader::new(lot.slots, self.contents.through, has).less(lot.less.clone()));
+        let has = merge_job.after.filter(|mark| mark.position > 0);
+        let start =
+            self.archive.cursor(&Reader::new(merge_job.slots, self.contents.through, has).less(merge_job.less.clone()));
         let index = self.fetch(if cursor.is_empty() { &start } else { cursor })?;
         let parcel = self.parcels[index].1.get()?.as_ref().map_err(&mut self.report).ok().cloned();
         self.parcels.remove(index);
         let (parcel, has_skipped) = parcel?;
         if has_skipped {
-            self.damaged = self.damaged.union(&lot.slots.into());
+            self.damaged = self.damaged.union(&merge_job.slots.into());
         }
         // The next is read while the store imports this one. But after the first, a store usually reads on by itself.
         parcel.next.iter().filter(|_| !cursor.is_empty()).for_each(|next| _ = self.fetch(next));

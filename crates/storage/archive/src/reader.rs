@@ -61,7 +61,7 @@ impl Page {
 }
 
 impl Archive {
-    /// A reader as a lot's cursor, with which whoever has this archive can go on.
+    /// A reader as a merge job's cursor, with which whoever has this archive can go on.
     pub(crate) fn cursor(&self, reader: &Reader) -> Bytes {
         borsh::to_vec(&(self.fingerprint(), reader)).expect("our own values can be encoded").into()
     }
@@ -71,7 +71,7 @@ impl Archive {
         self.cursor(&Reader { part: Part::Only(later.clone()), ..Reader::new(slots, later.object, None) })
     }
 
-    /// Whether a lot's cursor is one of this archive.
+    /// Whether a merge job's cursor is one of this archive.
     pub fn has_cursor(&self, cursor: &[u8]) -> bool {
         borsh::from_slice::<(Fingerprint, Reader)>(cursor).is_ok_and(|(archive, _)| archive == self.fingerprint())
     }
@@ -92,7 +92,7 @@ impl Archive {
     }
 }
 
-/// How far a pass over the archive has got. It is small, and serves as a lot's cursor.
+/// How far a pass over the archive has got. It is small, and serves as a merge job's cursor.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Reader {
     /// The slots that no base has supplied yet.

@@ -12,7 +12,7 @@ use tallow_protocol::fixture::{self, claim, write};
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::recover::{InputCopy, Parcel};
 use tallow_protocol::{Entry, Generation, History, Key, Kind, Ledger, Mark, NodeId, Slots, Summary, Term};
-use tallow_protocol::{Lot, Route};
+use tallow_protocol::{MergeJob, Route};
 
 const HALVES: [Slots; 2] = [Slots { first: 0, last: 0x7fff }, Slots { first: 0x8000, last: 0xffff }];
 
@@ -151,7 +151,7 @@ impl Bank {
         let mut input_copy =
             ArchiveInputCopy::open(self.archive.clone(), |call| call(), skips_damage, |_| {}).ok()??;
         let (route, slots, head, origins) = (Route::Command, Slots::ALL, Mark::default(), Vec::new());
-        let lot = Lot {
+        let merge_job = MergeJob {
             input_copy: NodeId(0),
             route,
             slots,
@@ -164,7 +164,7 @@ impl Bank {
         };
         let (mut keys, mut next) = (BTreeSet::new(), Some(bytes::Bytes::new()));
         while let Some(cursor) = next.as_deref() {
-            let Parcel { chunks, records, next: following } = input_copy.read(&lot, cursor)?;
+            let Parcel { chunks, records, next: following } = input_copy.read(&merge_job, cursor)?;
             keys.extend(chunks.iter().flat_map(|chunk| borsh::from_slice::<Vec<Key>>(chunk).unwrap()));
             keys.extend(records.iter().map(|record| record.key));
             next = following;

@@ -34,10 +34,10 @@ impl Observer {
                 self.saved.offer([from, to], term, position);
             }
         }
-        // A lot for a recovery is read on into the log's tail, from a mark that the store names.
-        let is_lot =
+        // A merge job for a recovery is read on into the log's tail, from a mark that the store names.
+        let is_merge_job =
             |span: &Span| self.follows.get(&(to, span.attempt)).is_some_and(|it| it.stream == BACKFILLING_STREAM);
-        if matches!(message, Message::Span(span) if span.items.is_empty() || is_lot(span)) {
+        if matches!(message, Message::Span(span) if span.items.is_empty() || is_merge_job(span)) {
             return Ok(());
         }
         let Some(mark) = commit_in(message) else { return Ok(()) };

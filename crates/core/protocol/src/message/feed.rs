@@ -22,7 +22,7 @@ pub const ACKNOWLEDGE_BYTES: usize = WINDOW_BYTES / 8;
 
 /// How many streams one store may have open at one sequencer.
 pub const STREAMS_MAX: u8 = 16;
-/// The stream by which a store takes a [`Lot`](crate::Lot). It does not lead on from the store's own last entry, and may
+/// The stream by which a store takes a [`MergeJob`](crate::MergeJob). It does not lead on from the store's own last entry, and may
 /// begin after one whose hash nobody knows any more.
 pub const BACKFILLING_STREAM: u8 = STREAMS_MAX - 1;
 

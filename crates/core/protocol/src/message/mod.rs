@@ -131,7 +131,7 @@ messages! {
     50 Inspect(recover::Inspect): Admin => Sequencer | Store | Signer;
     51 Inspected(recover::Inspected): Sequencer | Store | Signer => Admin;
     52 Backfill(recover::Backfill): Admin => Sequencer | Store;
-    53 FetchLot(recover::FetchLot): Store => Admin | Sequencer;
+    53 FetchMergeJob(recover::FetchMergeJob): Store => Admin | Sequencer;
     54 Delivery(recover::Delivery): Admin | Sequencer => Store;
     55 Seal(recover::Seal): Admin => Sequencer | Store;
     56 Find(recover::Find): Admin => Store;

@@ -3,7 +3,9 @@
 use super::peer::{LogEntry, LogId, Report};
 use super::read::Lookup;
 use super::view::Seen;
-use crate::{Bequest, EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Lot, Mark, Member, NodeId};
+use crate::{
+    Bequest, EpochNumber, Generation, Incarnation, Incarnations, LastSeen, Ledger, Mark, Member, MergeJob, NodeId,
+};
 use crate::{Fingerprint, Pooled, Position, Record, Records, SlotSet, Source, Summary, Totals, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -41,16 +43,16 @@ pub struct Fence {
     pub incarnations: Incarnations,
 }
 
-/// Has a source take lots, for good. Their input copies get it too, so that they let the source in. It is safe to send again.
+/// Has a source take merge jobs, for good. Their input copies get it too, so that they let the source in. It is safe to send again.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Backfill {
     /// The generation that the recovery is to begin.
     pub generation: Generation,
     /// All that it has yet to take, in order.
-    pub lots: Vec<Lot>,
+    pub merge_jobs: Vec<MergeJob>,
     /// As in [`Pooled`].
     pub bequest: Bequest,
-    /// Every node that takes or gives a lot. An old disk may know nothing of the others.
+    /// Every node that takes or gives a merge job. An old disk may know nothing of the others.
     pub parties: Vec<Member>,
 }
 
@@ -68,18 +70,18 @@ pub struct Seal {
     pub orphans: SlotSet,
 }
 
-/// Asks the command that sent a [`Backfill`], or the sequencer that has a [`FormerLog`], for the next part of a lot.
+/// Asks the command that sent a [`Backfill`], or the sequencer that has a [`FormerLog`], for the next part of a merge job.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
-pub struct FetchLot {
+pub struct FetchMergeJob {
     /// Comes back in the answer.
     pub id: u64,
-    /// The lot.
-    pub lot: Box<Lot>,
+    /// The merge job.
+    pub merge_job: Box<MergeJob>,
     /// From the last [`Parcel`], or empty at the start.
     pub cursor: Bytes,
 }
 
-/// The answer to a [`FetchLot`].
+/// The answer to a [`FetchMergeJob`].
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Delivery {
     /// From the question.
@@ -88,7 +90,7 @@ pub struct Delivery {
     pub parcel: Option<Parcel>,
 }
 
-/// Part of a lot. It may hold records of other slots, and records that have come before.
+/// Part of a merge job. It may hold records of other slots, and records that have come before.
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {
     /// Chunks in the storage engine's encoding. Those that follow on from each other make the fewest files.
@@ -138,8 +140,8 @@ pub trait InputCopy {
         true
     }
 
-    /// The part of a lot that starts at a cursor of its own making, or `None` if it must be asked again.
-    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel>;
+    /// The part of a merge job that starts at a cursor of its own making, or `None` if it must be asked again.
+    fn read(&mut self, merge_job: &MergeJob, cursor: &[u8]) -> Option<Parcel>;
 }
 
 /// Asks a source what it has under some keys, whether or not it is complete.
@@ -316,11 +318,11 @@ pub struct RecordHoldings {
     pub has_foreign_withdrawn: bool,
     /// How far it has read the log again from its start, to make slots complete.
     pub reread: Position,
-    /// Present once it has set out to take a lot, until a generation begins.
+    /// Present once it has set out to take a merge job, until a generation begins.
     pub pooled: Option<Pooled>,
-    /// The lots that this process has taken, and for which generation.
-    pub taken: (Generation, Vec<Lot>),
-    /// How much this process has received of lots.
+    /// The merge jobs that this process has taken, and for which generation.
+    pub taken: (Generation, Vec<MergeJob>),
+    /// How much this process has received of merge jobs.
     pub taken_bytes: u64,
     /// About how many records it has, complete or not.
     pub records: u64,

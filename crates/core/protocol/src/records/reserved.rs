@@ -25,7 +25,7 @@ pub const VOUCHERS: EpochNumber = EpochNumber::MAX - 5;
 pub const DISPLACED: EpochNumber = EpochNumber::MAX - 6;
 
 /// Where each melt notes its quote, beside each copy of its payout. It is like [`PAYOUT_FEED`].
-pub const TABS: EpochNumber = EpochNumber::MAX - 7;
+pub const QUOTE_INDEX: EpochNumber = EpochNumber::MAX - 7;
 
 /// Where the names that last for ever are filed.
 pub const SALES: EpochNumber = EpochNumber::MAX - 2;
@@ -69,5 +69,5 @@ pub fn is_keyless(epoch: EpochNumber) -> bool {
 /// Whether the epoch's totals are amounts of money. The others only count records.
 #[inline]
 pub fn is_money(epoch: EpochNumber) -> bool {
-    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS | DISPLACED | TABS) && !is_sales(epoch)
+    !matches!(epoch, DEPOSIT_FEED | PAYOUT_FEED | CHANGE | VOUCHERS | DISPLACED | QUOTE_INDEX) && !is_sales(epoch)
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 /// What one input copy has of some slots. A source adds each record whose key it lacks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Lot {
+pub struct MergeJob {
     /// The input copy.
     pub input_copy: NodeId,
     /// How the source reads it.
@@ -32,7 +32,7 @@ pub struct Lot {
     pub less: Option<crate::Restoring>,
 }
 
-impl Lot {
+impl MergeJob {
     /// Whether taking this one takes the other too. An input copy that has since become more complete must be read again.
     pub fn includes(&self, other: &Self) -> bool {
         other.complete.without(&self.complete).is_empty()
@@ -40,26 +40,26 @@ impl Lot {
     }
 }
 
-/// How a source reads a [`Lot`].
+/// How a source reads a [`MergeJob`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Route {
     /// From a store that runs, which may be the source itself.
     Store,
     /// From a sequencer that runs.
     Log,
-    /// From the [former log](crate::message::recover::FormerLog) that ends at the lot's head, on a sequencer that runs.
+    /// From the [former log](crate::message::recover::FormerLog) that ends at the merge job's head, on a sequencer that runs.
     FormerLog,
     /// From the command, which reads a [`InputCopy`](crate::message::recover::InputCopy).
     Command,
 }
 
-/// What a store saves before it takes its first lot. Its records are then ahead of its position, so it serves nothing and
+/// What a store saves before it takes its first merge job. Its records are then ahead of its position, so it serves nothing and
 /// follows no log until a recovery has named it or read it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Pooled {
-    /// The slots of the lots.
+    /// The slots of the merge jobs.
     pub slots: SlotSet,
-    /// Their [origins](Lot::origins).
+    /// Their [origins](MergeJob::origins).
     pub origins: BTreeSet<Mark>,
     /// What their books said.
     pub bequest: Bequest,

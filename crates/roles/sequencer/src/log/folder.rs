@@ -11,7 +11,7 @@ use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::peer::{LogEntry, Report};
 use tallow_protocol::message::recover::{Holdings, InputCopy, LogHoldings, Parcel};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, Lot, NodeId, Position, Records};
+use tallow_protocol::{Fingerprint, MergeJob, NodeId, Position, Records};
 
 /// A sequencer's log, as that sequencer would find it at a start.
 pub struct Backup {
@@ -98,23 +98,23 @@ impl InputCopy for Backup {
     }
 
     /// It gives what can be read before a damaged file too, unless the source has got past that.
-    fn read(&mut self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
-        if let Some((sequence, after, through)) = self.replay.log.find_former(lot, cursor) {
+    fn read(&mut self, merge_job: &MergeJob, cursor: &[u8]) -> Option<Parcel> {
+        if let Some((sequence, after, through)) = self.replay.log.find_former(merge_job, cursor) {
             let mut loads = self.replay.log.former.iter().flat_map(|former| former.loads(&self.disk));
             let load = loads.find(|load| load.segment.sequence == sequence)?;
             self.loaded.take_if(|loaded| loaded.sequence != sequence);
-            return self.loaded.get_or_insert_with(|| load.run()).parcel(lot, after, through);
+            return self.loaded.get_or_insert_with(|| load.run()).parcel(merge_job, after, through);
         }
-        let had = lot.after.map(|it| it.position).filter(|it| *it > self.holdings.after_min);
+        let had = merge_job.after.map(|it| it.position).filter(|it| *it > self.holdings.after_min);
         let mut position = match cursor {
             [] => had.unwrap_or(self.replay.log.trimmed()),
             _ => borsh::from_slice(cursor).ok()?,
         };
-        let (end, mut records) = (lot.head.position.min(self.replay.log.last().position), Records::default());
+        let (end, mut records) = (merge_job.head.position.min(self.replay.log.last().position), Records::default());
         while position < end && records.bytes() < PARCEL_BYTES {
             position += 1;
             if let Some(entry) = self.entry(position) {
-                add_records(position, entry, lot.slots, &mut records)?;
+                add_records(position, entry, merge_job.slots, &mut records)?;
             }
         }
         Some(Parcel { chunks: Vec::new(), records, next: (position < end).then(|| crate::encode(&position).into()) })

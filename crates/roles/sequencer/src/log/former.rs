@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tallow_disk::Disk;
 use tallow_protocol::message::peer::{LogEntry, LogId, Payload};
 use tallow_protocol::message::recover::{FormerLog, Parcel};
-use tallow_protocol::{EncodedWrite, Generation, Key, Lot, Position, Records, Slots};
+use tallow_protocol::{EncodedWrite, Generation, Key, MergeJob, Position, Records, Slots};
 
 /// About how many bytes of records a parcel has.
 pub(super) const PARCEL_BYTES: usize = 1 << 20;
@@ -63,29 +63,30 @@ impl Log {
         spares.strays.extend(segments.map(|segment| segment.sequence));
     }
 
-    /// The segment in which the part of a former log's lot starts, and the positions after and through which to read it.
-    pub(super) fn find_former(&self, lot: &Lot, cursor: &[u8]) -> Option<(u64, Position, Position)> {
-        let after = if cursor.is_empty() { lot.after?.position } else { borsh::from_slice(cursor).ok()? };
-        let former = self.former.iter().find(|it| it.held.history.head() == lot.head && it.held.after_min <= after)?;
+    /// The segment in which the part of a former log's merge job starts, and the positions after and through which to read it.
+    pub(super) fn find_former(&self, merge_job: &MergeJob, cursor: &[u8]) -> Option<(u64, Position, Position)> {
+        let after = if cursor.is_empty() { merge_job.after?.position } else { borsh::from_slice(cursor).ok()? };
+        let former =
+            self.former.iter().find(|it| it.held.history.head() == merge_job.head && it.held.after_min <= after)?;
         former.spans().find(|(_, through)| after < *through).map(|(it, through)| (it.sequence, after, through))
     }
 
-    /// Part of a former log's lot. There is none while its segment is being loaded.
-    pub fn read_former(&self, lot: &Lot, cursor: &[u8]) -> Option<Parcel> {
-        let (sequence, after, through) = self.find_former(lot, cursor)?;
-        self.history.get(sequence)?.parcel(lot, after, through)
+    /// Part of a former log's merge job. There is none while its segment is being loaded.
+    pub fn read_former(&self, merge_job: &MergeJob, cursor: &[u8]) -> Option<Parcel> {
+        let (sequence, after, through) = self.find_former(merge_job, cursor)?;
+        self.history.get(sequence)?.parcel(merge_job, after, through)
     }
 }
 
 impl Loaded {
     /// There is none if an entry is missing.
-    pub(super) fn parcel(&self, lot: &Lot, mut position: Position, through: Position) -> Option<Parcel> {
+    pub(super) fn parcel(&self, merge_job: &MergeJob, mut position: Position, through: Position) -> Option<Parcel> {
         let mut records = Records::default();
         while position < through && records.bytes() < PARCEL_BYTES {
             position += 1;
-            add_records(position, self.entry(position)?, lot.slots, &mut records)?;
+            add_records(position, self.entry(position)?, merge_job.slots, &mut records)?;
         }
-        let next = (position < lot.head.position).then(|| crate::encode(&position).into());
+        let next = (position < merge_job.head.position).then(|| crate::encode(&position).into());
         Some(Parcel { records, next, ..Parcel::default() })
     }
 }

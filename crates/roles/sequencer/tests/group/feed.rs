@@ -176,7 +176,7 @@ fn a_fenced_sequencer_lets_in_the_stores_that_backfill() {
         rig.post(
             CLIENT,
             1,
-            Backfill { generation, lots: Vec::new(), parties: vec![new.clone()], bequest: Default::default() },
+            Backfill { generation, merge_jobs: Vec::new(), parties: vec![new.clone()], bequest: Default::default() },
         );
         rig.run(ms(100));
         rig.node(1).admits(20)

@@ -1,7 +1,7 @@
-//! Taking the [lots](Lot) that a recovery has ordered, before it makes this store a source.
+//! Taking the [merge jobs](MergeJob) that a recovery has ordered, before it makes this store a source.
 //!
 //! The recovery replaces every log, and the other stores refill from this one. So a record that is not here by then is lost.
-//! Lots are taken one at a time, since each must see all that the last one brought: the first record of a key stands.
+//! Merge jobs are taken one at a time, since each must see all that the last one brought: the first record of a key stands.
 
 use super::download::{Download, End};
 use super::encode;
@@ -14,8 +14,8 @@ use std::time::Duration;
 use tallow_archive::{Archive, Page};
 use tallow_protocol::message::copy::{Fetch, FetchReply};
 use tallow_protocol::message::feed::{BACKFILLING_STREAM, Item, Span, Unfollow};
-use tallow_protocol::message::recover::{Delivery, FetchLot, Parcel};
-use tallow_protocol::{Generation, Lot, NodeId, Peer, Positions, Record, Route, SlotSet};
+use tallow_protocol::message::recover::{Delivery, FetchMergeJob, Parcel};
+use tallow_protocol::{Generation, MergeJob, NodeId, Peer, Positions, Record, Route, SlotSet};
 use tallow_runs::{Error, Import};
 
 /// How long it goes on for a command that has fallen silent.
@@ -25,21 +25,21 @@ const RETRY: Duration = Duration::from_millis(20);
 
 #[derive(Default)]
 pub(crate) struct Backfiller {
-    /// The recovery that it works for, and the lots that it has taken for that one.
-    pub(crate) taken: (Generation, Vec<Lot>),
+    /// The recovery that it works for, and the merge jobs that it has taken for that one.
+    pub(crate) taken: (Generation, Vec<MergeJob>),
     /// The command that gave the last order, and when.
     command: Option<(Peer, Duration)>,
-    wanted: Vec<Lot>,
+    wanted: Vec<MergeJob>,
     haul: Option<Haul>,
-    /// A lot that is taken in part, and where the rest comes from once that is saved.
-    unfinished: Option<(Lot, Supply)>,
+    /// A merge job that is taken in part, and where the rest comes from once that is saved.
+    unfinished: Option<(MergeJob, Supply)>,
     /// How much it has received.
     pub(crate) bytes: u64,
 }
 
-/// A lot on its way in, or a part of one.
+/// A merge job on its way in, or a part of one.
 struct Haul {
-    lot: Lot,
+    merge_job: MergeJob,
     /// Names the part that is wanted next, or the job that writes.
     id: u64,
     /// It is away while a job writes.
@@ -50,7 +50,7 @@ struct Haul {
     ask_at: Duration,
 }
 
-/// Where the rest of a lot comes from.
+/// Where the rest of a merge job comes from.
 enum Supply {
     Store,
     Log {
@@ -68,24 +68,24 @@ enum Supply {
 }
 
 impl Backfiller {
-    /// Takes these lots from now on, and no others.
-    pub(crate) fn want(&mut self, generation: Generation, lots: Vec<Lot>, command: Peer, cx: &mut Context) {
+    /// Takes these merge jobs from now on, and no others.
+    pub(crate) fn want(&mut self, generation: Generation, merge_jobs: Vec<MergeJob>, command: Peer, cx: &mut Context) {
         if generation != self.taken.0 {
             self.stop(cx);
             self.taken = (generation, Vec::new());
         }
-        // An input copy finds its damage as it is read, and the lot must not start again each time.
+        // An input copy finds its damage as it is read, and the merge job must not start again each time.
         for begun in
-            self.haul.iter_mut().map(|haul| &mut haul.lot).chain(self.unfinished.iter_mut().map(|it| &mut it.0))
+            self.haul.iter_mut().map(|haul| &mut haul.merge_job).chain(self.unfinished.iter_mut().map(|it| &mut it.0))
         {
-            if let Some(lot) = lots.iter().find(|lot| begun.includes(lot)) {
-                begun.clone_from(lot);
+            if let Some(merge_job) = merge_jobs.iter().find(|merge_job| begun.includes(merge_job)) {
+                begun.clone_from(merge_job);
             }
         }
-        if self.haul.as_ref().is_some_and(|haul| !lots.contains(&haul.lot)) {
+        if self.haul.as_ref().is_some_and(|haul| !merge_jobs.contains(&haul.merge_job)) {
             self.stop(cx);
         }
-        (self.wanted, self.command) = (lots, Some((command, cx.now)));
+        (self.wanted, self.command) = (merge_jobs, Some((command, cx.now)));
     }
 
     /// Takes nothing more.
@@ -97,12 +97,12 @@ impl Backfiller {
         }
     }
 
-    /// Has every lot taken again whose slots are damaged. Taking it replaced all earlier damage, so this may have cost
+    /// Has every merge job taken again whose slots are damaged. Taking it replaced all earlier damage, so this may have cost
     /// records that it brought, or that it left out because they were here.
     pub(crate) fn forget_spoilt(&mut self, damaged: &SlotSet, cx: &mut Context) {
-        let is_spoilt = |lot: &Lot| !damaged.intersection(&lot.slots.into()).is_empty();
-        if self.taken.1.iter().chain(self.unfinished.iter().map(|(lot, _)| lot)).any(is_spoilt) {
-            self.taken.1.retain(|lot| !is_spoilt(lot));
+        let is_spoilt = |merge_job: &MergeJob| !damaged.intersection(&merge_job.slots.into()).is_empty();
+        if self.taken.1.iter().chain(self.unfinished.iter().map(|(merge_job, _)| merge_job)).any(is_spoilt) {
+            self.taken.1.retain(|merge_job| !is_spoilt(merge_job));
             self.stop(cx);
         }
     }
@@ -117,12 +117,12 @@ impl Backfiller {
     }
 
     pub(crate) fn handle_chunk(&mut self, FetchReply { id, chunk }: FetchReply, cx: &mut Context) {
-        let chunk = chunk.filter(|(head, _)| self.haul.as_ref().is_some_and(|haul| haul.lot.head == *head));
+        let chunk = chunk.filter(|(head, _)| self.haul.as_ref().is_some_and(|haul| haul.merge_job.head == *head));
         let parcel = chunk.map(|(_, chunk)| Parcel { chunks: vec![chunk], ..Parcel::default() });
         self.handle_delivery(Delivery { id, parcel }, None, cx);
     }
 
-    /// If a lot's first parcel shows that it is in the store's own `archive`, the store reads the rest from there.
+    /// If a merge job's first parcel shows that it is in the store's own `archive`, the store reads the rest from there.
     pub(crate) fn handle_delivery(
         &mut self,
         Delivery { id, parcel }: Delivery,
@@ -184,12 +184,12 @@ impl Backfiller {
             }
         });
         let Err(error @ Error::BadChunk(_)) = result else { return result };
-        tracing::error!(input_copy = %haul.lot.input_copy, %error, "starting a lot again");
+        tracing::error!(input_copy = %haul.merge_job.input_copy, %error, "starting a merge job again");
         self.stop(cx);
         Ok(())
     }
 
-    /// Goes on with the lots. Returns a question for this store's own server, if the lot is its own.
+    /// Goes on with the merge jobs. Returns a question for this store's own server, if the merge job is its own.
     pub(crate) fn flush(&mut self, config: &Config, replica: &mut Replica, cx: &mut Context) -> Option<Fetch> {
         let (command, ordered_at) = self.command?;
         if cx.now >= ordered_at + WANTED_FOR {
@@ -198,18 +198,18 @@ impl Backfiller {
         if let Some(haul) = self.haul.take_if(|haul| matches!(haul.supply, Supply::Closed) && haul.import.is_some()) {
             replica.pool(*haul.import.expect("it was just seen"));
             match haul.rest {
-                Some(rest) => self.unfinished = Some((haul.lot, rest)),
-                None => self.taken.1.push(haul.lot),
+                Some(rest) => self.unfinished = Some((haul.merge_job, rest)),
+                None => self.taken.1.push(haul.merge_job),
             }
         }
         self.forget_spoilt(replica.damaged(), cx);
         if self.haul.is_none() && replica.is_saved() && !replica.doubts_damage() {
-            let lot = self.wanted.iter().find(|lot| !self.taken.1.contains(lot));
-            let rest = self.unfinished.take().filter(|(begun, _)| Some(begun) == lot).map(|(_, rest)| rest);
-            self.haul = lot.map(|lot| Haul::new(lot.clone(), rest, replica, cx));
+            let merge_job = self.wanted.iter().find(|merge_job| !self.taken.1.contains(merge_job));
+            let rest = self.unfinished.take().filter(|(begun, _)| Some(begun) == merge_job).map(|(_, rest)| rest);
+            self.haul = merge_job.map(|merge_job| Haul::new(merge_job.clone(), rest, replica, cx));
         }
         let haul = self.haul.as_mut()?;
-        let (id, Lot { input_copy, slots, head, .. }) = (haul.id, haul.lot.clone());
+        let (id, MergeJob { input_copy, slots, head, .. }) = (haul.id, haul.merge_job.clone());
         let is_due = haul.import.is_some() && cx.now >= haul.ask_at;
         match &mut haul.supply {
             Supply::Store if is_due => {
@@ -224,7 +224,7 @@ impl Backfiller {
                     position_min,
                     cursor,
                     bytes_max: config.chunk_bytes as u32,
-                    remains: Some(haul.lot.complete.clone()),
+                    remains: Some(haul.merge_job.complete.clone()),
                 };
                 if input_copy == config.id {
                     return Some(fetch);
@@ -233,8 +233,8 @@ impl Backfiller {
             }
             Supply::Parcels { cursor } if is_due => {
                 haul.ask_at = cx.now + config.fetch_timeout;
-                let to = if haul.lot.route == Route::FormerLog { Peer::dialled(input_copy) } else { command };
-                cx.reply(to, FetchLot { id, lot: haul.lot.clone().into(), cursor: cursor.clone() });
+                let to = if haul.merge_job.route == Route::FormerLog { Peer::dialled(input_copy) } else { command };
+                cx.reply(to, FetchMergeJob { id, merge_job: haul.merge_job.clone().into(), cursor: cursor.clone() });
             }
             Supply::Log { tap, records, bytes } => {
                 let bytes_max = config.engine.memtable_bytes / 4;
@@ -285,18 +285,19 @@ impl Backfiller {
 }
 
 impl Haul {
-    fn new(lot: Lot, rest: Option<Supply>, replica: &mut Replica, cx: &mut Context) -> Self {
-        let supply = rest.unwrap_or_else(|| match lot.route {
+    fn new(merge_job: MergeJob, rest: Option<Supply>, replica: &mut Replica, cx: &mut Context) -> Self {
+        let supply = rest.unwrap_or_else(|| match merge_job.route {
             Route::Store => Supply::Store,
             Route::Command | Route::FormerLog => Supply::Parcels { cursor: Bytes::new() },
             Route::Log => {
-                let stretch = (lot.after.unwrap_or_default(), lot.head);
-                let tap = Box::new(Tap::new(lot.input_copy, BACKFILLING_STREAM, lot.slots.into(), stretch, cx));
+                let stretch = (merge_job.after.unwrap_or_default(), merge_job.head);
+                let tap =
+                    Box::new(Tap::new(merge_job.input_copy, BACKFILLING_STREAM, merge_job.slots.into(), stretch, cx));
                 Supply::Log { tap, records: Vec::new(), bytes: 0 }
             }
         });
-        let import = Some(Box::new(replica.begin_pooling(&lot)));
-        Self { id: cx.random.u64(..), import, lot, supply, rest: None, ask_at: cx.now }
+        let import = Some(Box::new(replica.begin_pooling(&merge_job)));
+        Self { id: cx.random.u64(..), import, merge_job, supply, rest: None, ask_at: cx.now }
     }
 
     /// Hands the import to a job.

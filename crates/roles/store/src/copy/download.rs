@@ -1,4 +1,4 @@
-//! Reading a lot from the archive itself, past the command that ordered it.
+//! Reading a merge job from the archive itself, past the command that ordered it.
 //!
 //! The records of a log come in no order. So they go through the memtables, as the live log's do, and are not compared with
 //! each other. That is sound only while no key can have two records, so a download ends where the [`Origin`] changes.

@@ -55,7 +55,7 @@ impl Server {
 
         let mut frozen = self.frozen.remove(&(written, takes_remains));
         frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !is_enough(&frozen.complete));
-        // A lot starts on all that this store has by now, which may have grown without its position.
+        // A merge job starts on all that this store has by now, which may have grown without its position.
         frozen.take_if(|_| takes_remains && cursor == Cursor::START);
         let freeze = || if takes_remains { replica.freeze_remains() } else { replica.freeze_only(written) };
         let frozen = frozen.unwrap_or_else(|| (freeze(), cx.now + SNAPSHOT_LIFE));

@@ -3,7 +3,7 @@
 use super::{Frozen, Replica};
 use std::time::Duration;
 use tallow_protocol::message::recover::{RecordHoldings, Seal};
-use tallow_protocol::{Bequest, Generation, Lot, Mark, NUMBERED, Record, SlotSet, Summary};
+use tallow_protocol::{Bequest, Generation, Mark, MergeJob, NUMBERED, Record, SlotSet, Summary};
 use tallow_runs::Import;
 
 impl Replica {
@@ -51,16 +51,16 @@ impl Replica {
         self.engine.has_damage() && self.damaged_since.is_none_or(|(_, is_believed)| !is_believed)
     }
 
-    /// Whether its records may be ahead of its position. It then serves nothing, and takes records only from lots.
+    /// Whether its records may be ahead of its position. It then serves nothing, and takes records only from merge jobs.
     pub(crate) fn has_pooled(&self) -> bool {
         self.note.pooled.is_some()
     }
 
-    /// Notes that it may take these lots. None may be imported until that is saved.
-    pub(crate) fn expect_lots(&mut self, lots: &[Lot], bequest: Bequest) {
+    /// Notes that it may take these merge jobs. None may be imported until that is saved.
+    pub(crate) fn expect_merge_jobs(&mut self, merge_jobs: &[MergeJob], bequest: Bequest) {
         let mut pooled = self.note.pooled.clone().unwrap_or_default();
-        pooled.slots = pooled.slots.union(&lots.iter().map(|lot| lot.slots).collect());
-        pooled.origins.extend(lots.iter().flat_map(|lot| &lot.origins));
+        pooled.slots = pooled.slots.union(&merge_jobs.iter().map(|merge_job| merge_job.slots).collect());
+        pooled.origins.extend(merge_jobs.iter().flat_map(|merge_job| &merge_job.origins));
         pooled.bequest = bequest;
         // The recovery that sealed it did not know of these records.
         if self.note.pooled.as_ref() != Some(&pooled) || self.note.sealed != Generation::default() {
@@ -71,11 +71,11 @@ impl Replica {
         }
     }
 
-    pub(crate) fn begin_pooling(&mut self, lot: &Lot) -> Import {
-        let is_expected = self.note.pooled.as_ref().is_some_and(|pooled| pooled.slots.covers(lot.slots));
+    pub(crate) fn begin_pooling(&mut self, merge_job: &MergeJob) -> Import {
+        let is_expected = self.note.pooled.as_ref().is_some_and(|pooled| pooled.slots.covers(merge_job.slots));
         assert!(is_expected && self.is_saved(), "a store saves that it pools before it does");
-        self.disown_damaged(&lot.slots.into());
-        self.engine.begin_pooling(lot.slots, &NUMBERED, if lot.with_feeds { &[] } else { &NUMBERED })
+        self.disown_damaged(&merge_job.slots.into());
+        self.engine.begin_pooling(merge_job.slots, &NUMBERED, if merge_job.with_feeds { &[] } else { &NUMBERED })
     }
 
     /// Must come before damage in these slots is deleted, since after that nothing would show that records are missing.
@@ -91,7 +91,7 @@ impl Replica {
         self.save_soon();
     }
 
-    /// Inserts records of a lot whose keys it lacks, for as long as there is room.
+    /// Inserts records of a merge job whose keys it lacks, for as long as there is room.
     pub(crate) fn insert_pooled(
         &mut self,
         records: &mut std::vec::IntoIter<Record>,
@@ -115,7 +115,7 @@ impl Replica {
     pub(crate) fn seal(&mut self, Seal { generation, head, freezes, orphans }: Seal) {
         if generation > self.note.sealed && head == self.head() {
             if freezes && !self.has_pooled() {
-                self.expect_lots(&[], Bequest::default());
+                self.expect_merge_jobs(&[], Bequest::default());
             }
             self.disown_damaged(&orphans);
             orphans.stretches().iter().for_each(|slots| self.engine.give_up_damage(*slots, &NUMBERED));

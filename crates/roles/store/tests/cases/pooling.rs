@@ -6,7 +6,7 @@ use crate::rig::Rig;
 use tallow_admin::{CheckSources, SourceCheck};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::message::recover::{Holdings, InputCopy};
-use tallow_protocol::{Command, Entry, History, Loss, Lot, Machine, NodeId, Position, Route, Slots, View};
+use tallow_protocol::{Command, Entry, History, Loss, Machine, MergeJob, NodeId, Position, Route, Slots, View};
 use tallow_store::Backup;
 
 /// The bank commits nothing more, as under a fence.
@@ -26,10 +26,10 @@ pub fn begin_generation(rig: &mut Rig) {
     rig.run(100);
 }
 
-fn lot(rig: &mut Rig, input_copy: u32, after: Option<Position>) -> Lot {
+fn merge_job(rig: &mut Rig, input_copy: u32, after: Option<Position>) -> MergeJob {
     let head = History::before_chain(rig.log.sequencer(1).stuck_at.expect("it is fenced")).head();
     let (route, after) = (after.map_or(Route::Store, |_| Route::Log), after.map(|at| History::before_chain(at).head()));
-    Lot {
+    MergeJob {
         input_copy: NodeId(input_copy),
         route,
         slots: Slots::ALL,
@@ -72,8 +72,8 @@ fn remove(rig: &Rig, store: u32, names: &[String]) {
 #[test]
 fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
     let (mut rig, spends, _) = damaged(|rig, store, old, new| remove(rig, store, if store == 10 { new } else { old }));
-    let lots = [lot(&mut rig, 11, None)];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 11, None)];
+    rig.backfill(10, &merge_jobs);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &spends));
     (11..=12).for_each(|store| _ = rig.run_until_whole(store));
@@ -81,18 +81,18 @@ fn a_source_that_lacks_a_run_gets_it_from_a_peer_that_lacks_another() {
 }
 
 #[test]
-fn an_input_copy_passes_over_damage_that_it_had_not_found_and_a_lot_that_is_called_off_holds_up_no_other() {
+fn an_input_copy_passes_over_damage_that_it_had_not_found_and_a_merge_job_that_is_called_off_holds_up_no_other() {
     let (mut rig, spends, trimmed) = damaged(|rig, store, old, new| match store {
         11 => old.iter().for_each(|name| rig.disk(11).flip(name, 800)),
         _ => remove(rig, store, new),
     });
     rig.cut_off.extend([1, 12].map(NodeId));
     rig.deafen(10, &[11]);
-    let lots = [lot(&mut rig, 1, Some(trimmed)), lot(&mut rig, 11, None)];
-    rig.ask_to_backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 1, Some(trimmed)), merge_job(&mut rig, 11, None)];
+    rig.ask_to_backfill(10, &merge_jobs);
     rig.run(100);
     rig.deafen(10, &[]);
-    rig.backfill(10, &lots[1..]);
+    rig.backfill(10, &merge_jobs[1..]);
     rig.crash(11);
     rig.cut_off.remove(&NodeId(1));
     begin_generation(&mut rig);
@@ -103,8 +103,8 @@ fn an_input_copy_passes_over_damage_that_it_had_not_found_and_a_lot_that_is_call
 #[test]
 fn a_source_gets_what_no_store_has_from_a_trimmed_log() {
     let (mut rig, spends, trimmed) = damaged(|rig, store, _, new| remove(rig, store, new));
-    let lots = [lot(&mut rig, 1, Some(trimmed))];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &merge_jobs);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &spends));
 }
@@ -117,13 +117,13 @@ fn a_source_or_an_input_copy_that_crashes_at_any_point_of_a_haul_costs_no_record
                 remove(rig, store, &[new, if store == 11 { &[] } else { old }].concat())
             });
             rig.cut_off.insert(NodeId(12));
-            let lots = [lot(&mut rig, 11, None), lot(&mut rig, 1, Some(trimmed))];
-            rig.ask_to_backfill(10, &lots);
+            let merge_jobs = [merge_job(&mut rig, 11, None), merge_job(&mut rig, 1, Some(trimmed))];
+            rig.ask_to_backfill(10, &merge_jobs);
             rig.run(*millis);
-            let is_unfinished = rig.inspect(10).taken.1.len() < lots.len();
+            let is_unfinished = rig.inspect(10).taken.1.len() < merge_jobs.len();
             rig.crash(victim);
             rig.start(victim);
-            rig.backfill(10, &lots);
+            rig.backfill(10, &merge_jobs);
             begin_generation(&mut rig);
             assert!(finds_all(&mut rig, 10, &spends), "store {victim} crashed after {millis} ms");
             is_unfinished
@@ -154,8 +154,8 @@ fn a_refilling_source_keeps_its_own_withdrawn_records_beside_those_of_a_log() {
     let (trimmed, late) = (rig.log.end(), rig.pay());
     fence(&mut rig);
     assert!(rig.inspect(10).withdrawn.covers(Slots::ALL));
-    let lots = [lot(&mut rig, 10, None), lot(&mut rig, 1, Some(trimmed))];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 10, None), merge_job(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &merge_jobs);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[own, late]));
 }
@@ -175,8 +175,8 @@ fn a_source_that_was_catching_up_keeps_its_old_records_beside_those_of_a_log() {
     (11..=12).for_each(|store| rig.crash(store));
     let (trimmed, late) = (rig.log.end(), rig.pay());
     fence(&mut rig);
-    let lots = [lot(&mut rig, 1, Some(trimmed))];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &merge_jobs);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &[own, late]));
 }
@@ -238,8 +238,8 @@ fn a_store_that_has_skipped_past_a_loss_gives_the_records_that_it_had() {
         rig.run_until("both skip", |rig| (10..=11).all(|store| rig.metric(store, "store_rebuilds") > 0.0));
         rig.crash(12);
         fence(&mut rig);
-        let lots = [lot(&mut rig, 11, None)];
-        rig.backfill(10, &lots);
+        let merge_jobs = [merge_job(&mut rig, 11, None)];
+        rig.backfill(10, &merge_jobs);
         begin_generation(&mut rig);
         finds_all(&mut rig, 10, &[spend])
     };
@@ -253,8 +253,8 @@ fn a_new_store_keeps_what_it_backfills_of_slots_that_only_the_recovery_gives_it(
     let (mut rig, spends, _) = damaged(|_, _, _, _| ());
     let new = rig.start_new(20, 0);
     rig.run(1000);
-    let lots = [lot(&mut rig, 11, None)];
-    rig.backfill(20, &lots);
+    let merge_jobs = [merge_job(&mut rig, 11, None)];
+    rig.backfill(20, &merge_jobs);
     (10..=12).chain([20]).for_each(|store| rig.crash(store));
     let View { mut members, mut placement, .. } = rig.log.ledger().view.clone();
     members.push(new);
@@ -281,8 +281,8 @@ fn a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it() {
     (11..=12).for_each(|store| rig.crash(store));
     fence(&mut rig);
     rig.start(10);
-    let lots = [lot(&mut rig, 1, Some(trimmed))];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 1, Some(trimmed))];
+    rig.backfill(10, &merge_jobs);
     rig.crash(10);
     rig.start(10);
     assert_eq!(rig.read(10, rig.new_read(0, vec![spend])).answers, [Answer::Unavailable]);
@@ -297,7 +297,7 @@ fn a_backup_shows_its_damage_and_gives_the_rest() {
     let (mut rig, ..) = damaged(|_, _, _, _| ());
     rig.stop(11);
     let (disk, bank) = (rig.disk(11).copy(), rig.log.ledger().view.charter.bank);
-    let all = lot(&mut rig, 11, None);
+    let all = merge_job(&mut rig, 11, None);
     let read = || {
         let mut backup = Backup::open(disk.mount(), bank).unwrap();
         let Holdings::Records(held) = backup.holdings() else { panic!("it is a store's") };
@@ -318,25 +318,25 @@ fn flip_runs(rig: &Rig, store: u32, runs: &[String]) {
 }
 
 /// Store 10 has pooled all its records from store 11, and then finds them damaged.
-fn pooled_and_spoilt(is_sealed: bool) -> (Rig, Vec<Lookup>, [Lot; 1]) {
+fn pooled_and_spoilt(is_sealed: bool) -> (Rig, Vec<Lookup>, [MergeJob; 1]) {
     let (mut rig, spends, _) = damaged(|rig, store, old, _| remove(rig, store, if store == 10 { old } else { &[] }));
-    let lots = [lot(&mut rig, 11, None)];
-    rig.backfill(10, &lots);
+    let merge_jobs = [merge_job(&mut rig, 11, None)];
+    rig.backfill(10, &merge_jobs);
     if is_sealed {
         rig.seal(10, Slots::ALL.into());
     }
     flip_runs(&rig, 10, &files(&rig, 10));
     rig.run_until("it finds the damage", |rig| rig.store(10).status().alarms.iter().any(|it| it.contains("checksum")));
-    (rig, spends, lots)
+    (rig, spends, merge_jobs)
 }
 
 /// tomb-1
 #[test]
-fn a_source_takes_a_lot_again_if_what_it_pooled_is_damaged() {
-    let (mut rig, spends, lots) = pooled_and_spoilt(false);
+fn a_source_takes_a_merge_job_again_if_what_it_pooled_is_damaged() {
+    let (mut rig, spends, merge_jobs) = pooled_and_spoilt(false);
     assert_eq!(rig.inspect(10).taken.1, []);
     rig.run(20_000);
-    rig.backfill(10, &lots);
+    rig.backfill(10, &merge_jobs);
     begin_generation(&mut rig);
     assert!(finds_all(&mut rig, 10, &spends));
 }
@@ -388,12 +388,12 @@ fn runs_that_could_not_be_read_at_the_start_count_again_once_they_can() {
 #[test]
 fn an_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
     let (mut rig, ..) = damaged(|rig, store, old, _| remove(rig, store, old));
-    let lots = [Lot { complete: Slots::ALL.into(), ..lot(&mut rig, 11, None) }];
-    rig.ask_to_backfill(10, &lots);
+    let merge_jobs = [MergeJob { complete: Slots::ALL.into(), ..merge_job(&mut rig, 11, None) }];
+    rig.ask_to_backfill(10, &merge_jobs);
     rig.run(5000);
     assert_eq!(rig.inspect(10).taken.1, []);
-    let lots = [Lot { complete: rig.inspect(11).complete, ..lot(&mut rig, 11, None) }];
-    rig.backfill(10, &lots);
+    let merge_jobs = [MergeJob { complete: rig.inspect(11).complete, ..merge_job(&mut rig, 11, None) }];
+    rig.backfill(10, &merge_jobs);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A source reads a lot of the archive by itself.
+//! A source reads a merge job of the archive by itself.
 
 use crate::rig::Rig;
 use std::ops::Range;
@@ -6,14 +6,14 @@ use tallow_archive::{Appended, ArchiveInputCopy, Base, Chain, Flaw, Piece, Piece
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{
-    Command, Entry, Generation, History, Kind, Ledger, Lot, NodeId, Route, Slots, Summary, Term, fixture,
+    Command, Entry, Generation, History, Kind, Ledger, MergeJob, NodeId, Route, Slots, Summary, Term, fixture,
 };
 
 /// The rig's own payments have lower keys.
 const FIRST_KEY: u64 = 1 << 32;
 
-/// An archive in which each generation has spent some notes, each for twice as much as the one before, and a lot of it.
-fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
+/// An archive in which each generation has spent some notes, each for twice as much as the one before, and a merge job of it.
+fn archive(generations: &[Range<u64>]) -> (SimBucket, MergeJob) {
     let (bucket, mut tip) = (SimBucket::new(), Tip::default());
     let mut summary = Summary { history: History::default(), ledger: Ledger::new(fixture::view(1)) };
     for (keys, number) in generations.iter().cloned().zip(0..) {
@@ -35,7 +35,7 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
     let (input_copy, route, head) = (NodeId(u32::MAX - 2), Route::Command, summary.history.head());
     (
         bucket,
-        Lot {
+        MergeJob {
             input_copy,
             route,
             slots: Slots::ALL,
@@ -49,21 +49,21 @@ fn archive(generations: &[Range<u64>]) -> (SimBucket, Lot) {
     )
 }
 
-/// Has store 10 begin to take the lot, with the archive in its bundle or without.
-fn restore(bucket: &SimBucket, lot: &Lot, has_archive: bool, skips_damage: bool) -> Rig {
+/// Has store 10 begin to take the merge job, with the archive in its bundle or without.
+fn restore(bucket: &SimBucket, merge_job: &MergeJob, has_archive: bool, skips_damage: bool) -> Rig {
     let mut rig = Rig::new(1, 1);
     (rig.paying, rig.archive) = (false, has_archive.then(|| bucket.archive()));
     rig.input_copy =
         ArchiveInputCopy::open(bucket.archive(), |call| call(), skips_damage, |_| {}).expect("it is sound");
     rig.stop(10);
     rig.start(10);
-    rig.ask_to_backfill(10, std::slice::from_ref(lot));
+    rig.ask_to_backfill(10, std::slice::from_ref(merge_job));
     rig
 }
 
-/// For how much the store has each of these notes spent, once it has the lot and a new generation has begun.
-fn amounts(rig: &mut Rig, lot: &Lot, keys: Range<u64>) -> Vec<u64> {
-    rig.await_backfilled(10, std::slice::from_ref(lot));
+/// For how much the store has each of these notes spent, once it has the merge job and a new generation has begun.
+fn amounts(rig: &mut Rig, merge_job: &MergeJob, keys: Range<u64>) -> Vec<u64> {
+    rig.await_backfilled(10, std::slice::from_ref(merge_job));
     crate::pooling::begin_generation(rig);
     let amount = |key| match rig.look_up(10, Lookup { key: fixture::key(FIRST_KEY + key), scope: Scope::AllSerials }) {
         Answer::Found(record) => record.denomination.amount(),
@@ -75,34 +75,34 @@ fn amounts(rig: &mut Rig, lot: &Lot, keys: Range<u64>) -> Vec<u64> {
 
 #[test]
 fn only_the_first_parcel_passes_through_the_command_and_the_later_historys_record_stands() {
-    let (bucket, lot) = archive(&[0..300, 200..500]);
+    let (bucket, merge_job) = archive(&[0..300, 200..500]);
     for has_archive in [true, false] {
-        let mut rig = restore(&bucket, &lot, has_archive, false);
-        assert_eq!(amounts(&mut rig, &lot, 0..500), [vec![1; 200], vec![2; 300]].concat());
+        let mut rig = restore(&bucket, &merge_job, has_archive, false);
+        assert_eq!(amounts(&mut rig, &merge_job, 0..500), [vec![1; 200], vec![2; 300]].concat());
         assert_eq!(rig.parcels == 1, has_archive);
     }
 }
 
 #[test]
 fn a_download_that_a_power_cut_ends_is_begun_again() {
-    let (bucket, lot) = archive(&[0..300, 200..500]);
-    let mut rig = restore(&bucket, &lot, true, false);
+    let (bucket, merge_job) = archive(&[0..300, 200..500]);
+    let mut rig = restore(&bucket, &merge_job, true, false);
     rig.run_until("it has saved some", |rig| rig.store(10).status().disk_bytes > 8000);
     rig.crash(10);
     rig.start(10);
     assert!(rig.inspect(10).records < 500);
-    rig.ask_to_backfill(10, std::slice::from_ref(&lot));
-    assert_eq!(amounts(&mut rig, &lot, 0..500), [vec![1; 200], vec![2; 300]].concat());
+    rig.ask_to_backfill(10, std::slice::from_ref(&merge_job));
+    assert_eq!(amounts(&mut rig, &merge_job, 0..500), [vec![1; 200], vec![2; 300]].concat());
 }
 
 #[test]
 fn only_the_command_may_skip_a_damaged_object() {
-    let (bucket, lot) = archive(&[0..100, 100..200]);
+    let (bucket, merge_job) = archive(&[0..100, 100..200]);
     bucket.damage(bucket.names().iter().find(|name| name.ends_with("/050")).unwrap(), 30);
-    let mut rig = restore(&bucket, &lot, true, false);
+    let mut rig = restore(&bucket, &merge_job, true, false);
     rig.run(5000);
     assert_eq!(rig.inspect(10).taken.1, []);
-    let amounts = amounts(&mut restore(&bucket, &lot, true, true), &lot, 0..200);
+    let amounts = amounts(&mut restore(&bucket, &merge_job, true, true), &merge_job, 0..200);
     assert_eq!(amounts.iter().filter(|amount| **amount == 0).count(), 1);
 }
 

@@ -8,11 +8,11 @@ use tallow_archive::{Archive, ArchiveInputCopy};
 use tallow_disk::SimDisk;
 use tallow_protocol::message::read::{Answer, Lookup, Read, ReadReply, Scope};
 use tallow_protocol::message::recover::{
-    Backfill, Delivery, FetchLot, Holdings, InputCopy, Inspect, Inspected, RecordHoldings, Seal,
+    Backfill, Delivery, FetchMergeJob, Holdings, InputCopy, Inspect, Inspected, RecordHoldings, Seal,
 };
 use tallow_protocol::{
-    Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Lot, Machine, Member, Message, Metrics,
-    NodeId, Peer, Pool, Position, Role, Table, View, fixture,
+    Claim, Command, Context, Entry, EpochState, Event, Halt, Job as _, Kind, Machine, Member, MergeJob, Message,
+    Metrics, NodeId, Peer, Pool, Position, Role, Table, View, fixture,
 };
 use tallow_store::{Config, Job, Store};
 
@@ -295,21 +295,25 @@ impl Rig {
         }
     }
 
-    /// Has a store take these lots for a recovery, and runs until it has saved them.
-    pub fn backfill(&mut self, store: u32, lots: &[Lot]) {
-        self.ask_to_backfill(store, lots);
-        self.await_backfilled(store, lots);
+    /// Has a store take these merge jobs for a recovery, and runs until it has saved them.
+    pub fn backfill(&mut self, store: u32, merge_jobs: &[MergeJob]) {
+        self.ask_to_backfill(store, merge_jobs);
+        self.await_backfilled(store, merge_jobs);
     }
 
-    pub fn ask_to_backfill(&mut self, store: u32, lots: &[Lot]) {
-        let order =
-            Backfill { generation: RECOVERY, lots: lots.into(), bequest: Default::default(), parties: Vec::new() };
+    pub fn ask_to_backfill(&mut self, store: u32, merge_jobs: &[MergeJob]) {
+        let order = Backfill {
+            generation: RECOVERY,
+            merge_jobs: merge_jobs.into(),
+            bequest: Default::default(),
+            parties: Vec::new(),
+        };
         self.send(OPERATOR, NodeId(store), order.into());
     }
 
-    pub fn await_backfilled(&mut self, store: u32, lots: &[Lot]) {
+    pub fn await_backfilled(&mut self, store: u32, merge_jobs: &[MergeJob]) {
         let end = self.now + 30_000;
-        while self.inspect(store).taken.1 != lots {
+        while self.inspect(store).taken.1 != merge_jobs {
             assert!(self.now < end, "it never has them all");
         }
         self.run(200);
@@ -361,8 +365,8 @@ impl Rig {
         for (_, from, to, message) in self.network.extract_if(.., |(at, ..)| *at <= now).collect::<Vec<_>>() {
             match (to, message) {
                 (SIGNER, Message::ReadReply(reply)) => self.check(from, reply),
-                (OPERATOR, Message::FetchLot(FetchLot { id, lot, cursor })) => {
-                    let parcel = self.input_copy.as_mut().and_then(|input_copy| input_copy.read(&lot, &cursor));
+                (OPERATOR, Message::FetchMergeJob(FetchMergeJob { id, merge_job, cursor })) => {
+                    let parcel = self.input_copy.as_mut().and_then(|input_copy| input_copy.read(&merge_job, &cursor));
                     self.parcels += usize::from(parcel.is_some());
                     self.send(OPERATOR, from, Delivery { id, parcel }.into());
                 }

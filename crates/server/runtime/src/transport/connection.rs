@@ -6,7 +6,7 @@
 
 use super::handshake::Session;
 use super::pieces::Signal;
-use super::strands::{self, Strands};
+use super::subflows::{self, Subflows};
 use super::{Arrival, Link, LinkError, Transport, dial, frame};
 use crate::Identity;
 use crate::pace::{Activity, Pace};
@@ -23,7 +23,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 const TICK: Duration = Duration::from_millis(200);
 /// Counting ticks, not time, keeps a node that was paused from blaming its peers.
 const SILENT_TICKS_MAX: u32 = 5;
-/// One strand of several may be silent for longer, since a link has many chances to lose a packet again and again.
+/// One subflow of several may be silent for longer, since a link has many chances to lose a packet again and again.
 const GAP_TICKS_MAX: u32 = 25;
 /// How much one link reads before the driver and the other links get their turn.
 const READ_BYTES_MAX: usize = 512 << 10;
@@ -34,8 +34,8 @@ const IDLE_CAPACITY_MAX: usize = 256 << 10;
 pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, session: Session) -> LinkError {
     let (identity, pace) = (session.trust.peer, Pace::of(session.socket()));
     let redial = session.socket().peer_addr().ok().filter(|_| peer.is_dialled()).zip(Some(session.purpose.number()));
-    let strands = match Strands::new(session) {
-        Ok(strands) => strands,
+    let subflows = match Subflows::new(session) {
+        Ok(subflows) => subflows,
         Err(error) => return error.into(),
     };
     let mut connection = Connection {
@@ -45,7 +45,7 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
         identity,
         pace,
         activity: Activity::default(),
-        strands,
+        subflows,
         redial,
         joining: JoinSet::new(),
         must_ask: false,
@@ -66,7 +66,7 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
         while queued.as_mut().poll(cx).is_ready() {
             queued.set(link.queued.notified());
         }
-        connection.take_strands(cx)?;
+        connection.take_subflows(cx)?;
         _ = connection.poll_write(cx)?;
         connection.read(cx)?;
         while ticks.poll_tick(cx).is_ready() {
@@ -76,7 +76,7 @@ pub(super) async fn serve(transport: &Transport, peer: Peer, link: &Link, sessio
         Poll::Pending
     })
     .await;
-    link.strand_count.set(0);
+    link.subflow_count.set(0);
     link.writing.set(false);
     transport.counts.borrow_mut().broken += 1;
     error
@@ -89,14 +89,14 @@ struct Connection<'a> {
     pace: Pace,
     activity: Activity,
     identity: Identity,
-    strands: Strands,
-    /// If we dialled, where further strands go and under which number, and those that are being made.
+    subflows: Subflows,
+    /// If we dialled, where further subflows go and under which number, and those that are being made.
     redial: Option<(SocketAddr, u64)>,
     joining: JoinSet<Result<Session, LinkError>>,
     /// If not, whether we have to ask for them.
     must_ask: bool,
     must_probe: bool,
-    /// How much has been sent since the last tick, if the strands have been full ever since.
+    /// How much has been sent since the last tick, if the subflows have been full ever since.
     backlog: Option<usize>,
     /// The piece whose turn it was at the last tick, and for how many ticks others have been waiting for it.
     gap: (u32, u32),
@@ -111,26 +111,26 @@ struct Connection<'a> {
 }
 
 impl Connection<'_> {
-    fn take_strands(&mut self, cx: &mut Context) -> Result<(), LinkError> {
+    fn take_subflows(&mut self, cx: &mut Context) -> Result<(), LinkError> {
         while let Poll::Ready(Some(ended)) = self.joining.poll_join_next(cx) {
             // The link does without one that could not be made.
             if let Ok(Ok(session)) = ended {
-                self.strands.add(session.checked(self.transport)?)?;
+                self.subflows.add(session.checked(self.transport)?)?;
             }
         }
-        for session in self.link.joined.take().into_iter().take(strands::COUNT_MAX - self.strands.count()) {
-            self.strands.add(session)?;
+        for session in self.link.joined.take().into_iter().take(subflows::COUNT_MAX - self.subflows.count()) {
+            self.subflows.add(session)?;
         }
-        self.link.strand_count.set(self.strands.count());
-        self.link.is_distant.set(self.strands.distance.is_distant());
+        self.link.subflow_count.set(self.subflows.count());
+        self.link.is_distant.set(self.subflows.distance.is_distant());
         Ok(())
     }
 
-    /// Has more strands made, unless most of the last ones are still on their way.
+    /// Has more subflows made, unless most of the last ones are still on their way.
     fn widen(&mut self, cx: &mut Context) {
         let Some(redial) = self.redial else { return self.must_ask = true };
-        if self.joining.len() < self.strands.count() {
-            for _ in self.strands.count() + self.joining.len()..self.strands.count_wanted() {
+        if self.joining.len() < self.subflows.count() {
+            for _ in self.subflows.count() + self.joining.len()..self.subflows.count_wanted() {
                 self.joining.spawn_local(dial::join(self.transport, self.identity, redial));
             }
             cx.waker().wake_by_ref();
@@ -139,7 +139,7 @@ impl Connection<'_> {
 
     fn poll_write(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
         let sent = self.poll_send(cx)?;
-        let flushed = self.strands.poll_flush(cx)?;
+        let flushed = self.subflows.poll_flush(cx)?;
         ready!(sent);
         self.backlog = None;
         ready!(flushed);
@@ -149,16 +149,16 @@ impl Connection<'_> {
 
     fn poll_send(&mut self, cx: &mut Context) -> Poll<Result<(), LinkError>> {
         if self.must_ask {
-            ready!(self.strands.poll_signal(Signal::More, cx))?;
+            ready!(self.subflows.poll_signal(Signal::More, cx))?;
             self.must_ask = false;
         }
         if self.must_probe {
-            ready!(self.strands.poll_signal(Signal::Probe, cx))?;
+            ready!(self.subflows.poll_signal(Signal::Probe, cx))?;
             self.must_probe = false;
         }
-        if self.strands.order.is_probed {
-            ready!(self.strands.poll_signal(Signal::Echo, cx))?;
-            self.strands.order.is_probed = false;
+        if self.subflows.order.is_probed {
+            ready!(self.subflows.poll_signal(Signal::Echo, cx))?;
+            self.subflows.order.is_probed = false;
         }
         loop {
             if self.outgoing.is_empty()
@@ -173,7 +173,7 @@ impl Connection<'_> {
                 return Poll::Ready(Ok(()));
             }
             self.link.writing.set(true);
-            let count = ready!(self.strands.poll_send(&self.outgoing[self.written..], cx))?;
+            let count = ready!(self.subflows.poll_send(&self.outgoing[self.written..], cx))?;
             self.backlog = self.backlog.map(|sent| sent + count);
             self.transport.counts.borrow_mut().bytes_sent += count as u64;
             self.owes_answer = false;
@@ -186,10 +186,10 @@ impl Connection<'_> {
     }
 
     fn read(&mut self, cx: &mut Context) -> Result<(), LinkError> {
-        let (count, was_probed) = (self.strands.count(), self.strands.order.is_probed);
+        let (count, was_probed) = (self.subflows.count(), self.subflows.order.is_probed);
         for index in 0..count {
             let mut read = 0;
-            while let Poll::Ready(bytes) = self.strands.poll_read(index, &mut self.incoming, cx)? {
+            while let Poll::Ready(bytes) = self.subflows.poll_read(index, &mut self.incoming, cx)? {
                 self.transport.counts.borrow_mut().bytes_received += bytes as u64;
                 self.silent_ticks = None;
                 self.deliver()?;
@@ -200,13 +200,13 @@ impl Connection<'_> {
                 }
             }
         }
-        if self.strands.order.is_probed && !was_probed {
+        if self.subflows.order.is_probed && !was_probed {
             cx.waker().wake_by_ref();
         }
-        if std::mem::take(&mut self.strands.order.is_echoed) {
-            self.strands.note_echo()?;
+        if std::mem::take(&mut self.subflows.order.is_echoed) {
+            self.subflows.note_echo()?;
         }
-        if std::mem::take(&mut self.strands.order.is_asked) && self.redial.is_some() {
+        if std::mem::take(&mut self.subflows.order.is_asked) && self.redial.is_some() {
             self.widen(cx);
         }
         Ok(())
@@ -230,17 +230,17 @@ impl Connection<'_> {
         })?;
         self.incoming.drain(..used);
         // A long message on a slow path must not pass for silence.
-        self.owes_answer |= !self.incoming.is_empty() || self.strands.order.has_gap();
+        self.owes_answer |= !self.incoming.is_empty() || self.subflows.order.has_gap();
         Ok(())
     }
 
     fn tick(&mut self, cx: &mut Context) -> Result<(), LinkError> {
-        self.strands.check(self.transport)?;
-        self.must_probe |= self.strands.distance.take_probe(Instant::now());
-        if self.backlog.replace(0).is_some_and(|sent| self.strands.would_gain(sent as f64 / TICK.as_secs_f64())) {
+        self.subflows.check(self.transport)?;
+        self.must_probe |= self.subflows.distance.take_probe(Instant::now());
+        if self.backlog.replace(0).is_some_and(|sent| self.subflows.would_gain(sent as f64 / TICK.as_secs_f64())) {
             self.widen(cx);
         }
-        let order = &self.strands.order;
+        let order = &self.subflows.order;
         self.gap = (order.next, if order.has_gap() && order.next == self.gap.0 { self.gap.1 + 1 } else { 0 });
         if self.gap.1 > GAP_TICKS_MAX {
             return Err(LinkError::Silent);

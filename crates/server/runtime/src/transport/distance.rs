@@ -1,7 +1,7 @@
-//! Whether a link is distant, so that it needs the care that [strands](super::strands) give it.
+//! Whether a link is distant, so that it needs the care that [subflows](super::subflows) give it.
 //!
 //! The first guess is the time that its handshake took. But a busy machine is slow to shake hands too, as when a whole bank starts
-//! at once. On a near link, many strands and small pieces only cost system calls, and they come just when the node is behind. So a
+//! at once. On a near link, many subflows and small pieces only cost system calls, and they come just when the node is behind. So a
 //! link that seems distant is probed for its first seconds, and one quick echo shows that it is near.
 
 use std::time::Duration;

@@ -15,7 +15,7 @@ mod listener;
 mod names;
 mod patience;
 mod pieces;
-mod strands;
+mod subflows;
 
 use crate::pace::Busy;
 use crate::switching::Heard;
@@ -127,7 +127,7 @@ struct Link {
     /// Whether the task holds frames that the kernel has not taken yet.
     writing: Cell<bool>,
     /// How many connections it has.
-    strand_count: Cell<usize>,
+    subflow_count: Cell<usize>,
     is_distant: Cell<bool>,
     /// If the peer dialled, the number that it gave the link, and further connections that have come under that.
     number: Option<u64>,
@@ -263,10 +263,10 @@ impl Transport {
 
     pub fn report(&self, metrics: &mut Metrics) {
         let (counts, links) = (self.counts.borrow(), self.links.borrow());
-        let open: usize = links.values().map(|link| link.strand_count.get()).sum();
+        let open: usize = links.values().map(|link| link.subflow_count.get()).sum();
         let queued: usize = links.values().map(|link| link.queue.borrow().len()).sum();
         metrics.gauge("peer_connections", "Open connections to other nodes.", open as f64);
-        let distant = links.values().filter(|link| link.strand_count.get() > 0 && link.is_distant.get()).count();
+        let distant = links.values().filter(|link| link.subflow_count.get() > 0 && link.is_distant.get()).count();
         metrics.gauge("peer_distant_links", "Links whose round trip has not been under 5 ms.", distant as f64);
         metrics.gauge("peer_queued_bytes", "Bytes waiting to be sent to other nodes.", queued as f64);
         metrics.counter("peer_sent_bytes", "Bytes sent to other nodes.", counts.bytes_sent);

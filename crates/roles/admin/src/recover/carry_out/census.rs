@@ -20,7 +20,7 @@ pub(super) struct Census {
 }
 
 impl Census {
-    /// The sources must have taken all of their lots.
+    /// The sources must have taken all of their merge jobs.
     pub fn new(plan: &Plan, cx: &mut Context<NoJob>) -> Self {
         let (mut open, mut counted) = (BTreeMap::new(), SlotSet::default());
         for source in plan.sources() {

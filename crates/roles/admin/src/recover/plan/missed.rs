@@ -10,8 +10,9 @@ use tallow_protocol::{Member, NodeId, Role, SlotSet};
 /// `short` are the slots that may lack something that the books count.
 pub(super) fn name_input_copies(inventory: &Inventory, plan: &mut Plan, short: &SlotSet) {
     let (known, choice) = (inventory.known, &plan.choice);
-    let is_used =
-        |node: NodeId| node == choice.origin || plan.lots.values().flatten().any(|lot| lot.input_copy == node);
+    let is_used = |node: NodeId| {
+        node == choice.origin || plan.merge_jobs.values().flatten().any(|merge_job| merge_job.input_copy == node)
+    };
     let folders = || inventory.input_copies().filter(|copy| known.is_folder(copy.node));
     let damaged = Vec::from_iter(folders().filter(|copy| !gaps(inventory, *copy).is_empty()).map(|copy| copy.node));
     let used = Vec::from_iter(folders().map(|it| it.node).filter(|node| is_used(*node) && !damaged.contains(node)));

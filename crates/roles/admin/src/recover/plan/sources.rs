@@ -23,7 +23,7 @@ pub(super) struct Replica<'a> {
     /// If it descends, it has every record of its complete slots up to this position.
     pub position: Position,
     pub books: Option<&'a Books>,
-    /// The same two, with what the logs' lots add to it.
+    /// The same two, with what the logs' merge jobs add to it.
     pub reach: (Position, Option<&'a Books>),
 }
 

@@ -6,7 +6,7 @@ use crate::Error;
 use crate::recover::survey::apply;
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::message::recover::Tail;
-use tallow_protocol::{BOOKS, Claim, Entry, PAYOUT_FEED, PayoutStep, Pooled, Record, TABS};
+use tallow_protocol::{BOOKS, Claim, Entry, PAYOUT_FEED, PayoutStep, Pooled, QUOTE_INDEX, Record};
 
 impl Bank {
     /// Gives a sequencer a trimmed log that ends in `entries`, none of which it knows to be committed.
@@ -75,7 +75,7 @@ fn ledger(install: &Install) -> Ledger {
 /// A coin of 8 pays out 4, and gets 2 back after a fee of 2.
 fn melt() -> Claim {
     let money = [write(Kind::Coin, 1, 101, 8), write(Kind::Output, BOOKS, 102, 4), write(Kind::Output, 1, 103, 2)];
-    let filing = [write(Kind::Coin, TABS, 104, 1), write(Kind::Coin, PAYOUT_FEED, 105, 1)];
+    let filing = [write(Kind::Coin, QUOTE_INDEX, 104, 1), write(Kind::Coin, PAYOUT_FEED, 105, 1)];
     let writes = money.into_iter().chain(filing).collect();
     Claim { writes, payout: Some(PayoutStep::Add(4).into()), ..spend(&[], 1) }
 }
@@ -85,7 +85,7 @@ fn melt() -> Claim {
 fn a_kept_claim_is_adopted_whole_whatever_the_sources_hold_of_it() {
     for held in [0, 1, 5] {
         let mut bank = bank_with_tail(&[&melt()]);
-        assert!(bank.plan().unwrap().lots.is_empty());
+        assert!(bank.plan().unwrap().merge_jobs.is_empty());
         let install = bank.order(Some(0), &records(&melt())[..held]);
         assert_eq!(adopted(&install), records(&melt()));
         assert!(install.adopted.iter().flatten().all(|claim| claim.provisos.is_repair));
@@ -198,7 +198,7 @@ fn a_source_that_has_yet_to_apply_the_adopted_claims_reads_a_store_that_has_them
     (10..=15).for_each(|id| bank.store_on(id, begun.clone()));
     assert_eq!(bank.plan().unwrap().intact, 10, "a silent store may drop the claim's records");
     bank.store_on(12, install.parent.clone());
-    assert!(bank.plan().unwrap().lots.values().flatten().any(|lot| lot.input_copy == NodeId(12)));
+    assert!(bank.plan().unwrap().merge_jobs.values().flatten().any(|merge_job| merge_job.input_copy == NodeId(12)));
 }
 
 #[test]
@@ -212,5 +212,5 @@ fn a_store_to_which_release_0_6_0_gave_a_tail_is_never_read() {
     let mut known = bank.known(&[]);
     known.without.insert(NodeId(13));
     let plan = bank.inventory(&known).plan().unwrap();
-    assert!(plan.lots.is_empty() && plan.sources().iter().all(|source| source.store != NodeId(13)));
+    assert!(plan.merge_jobs.is_empty() && plan.sources().iter().all(|source| source.store != NodeId(13)));
 }

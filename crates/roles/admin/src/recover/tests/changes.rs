@@ -29,9 +29,12 @@ impl Bank {
     }
 }
 
-/// The source and the input copy of each lot.
+/// The source and the input copy of each merge job.
 fn readings(plan: &Plan) -> Vec<(u32, u32)> {
-    plan.lots.iter().flat_map(|(source, lots)| lots.iter().map(|lot| (source.0, lot.input_copy.0))).collect()
+    plan.merge_jobs
+        .iter()
+        .flat_map(|(source, merge_jobs)| merge_jobs.iter().map(|merge_job| (source.0, merge_job.input_copy.0)))
+        .collect()
 }
 
 fn view_after(plan: &Plan) -> View {
@@ -130,7 +133,7 @@ fn removed_stores_that_any_store_refuses_give_only_through_their_folders() {
     [10, 13].into_iter().for_each(|id| bank.give_folder(id));
     let plan = bank.plan_for(&roster).unwrap();
     assert!(plan.missed.is_empty() && plan.unrecorded.is_empty() && plan.backups_used.len() == 2);
-    assert!(plan.lots.values().flatten().all(|lot| lot.route == Route::Command));
+    assert!(plan.merge_jobs.values().flatten().all(|merge_job| merge_job.route == Route::Command));
 }
 
 /// heir-3
@@ -172,7 +175,7 @@ fn the_spends_that_only_a_removed_sequencer_holds_are_kept_though_its_removal_is
 
     bank.store_of(31).summary.ledger.view.registry.access.revoked.insert(NodeId(1));
     let plan = bank.plan_for(&roster).unwrap();
-    assert!(plan.lots.is_empty() && plan.missed.contains(&NodeId(1)) && !plan.is_accepted(Some(0)));
+    assert!(plan.merge_jobs.is_empty() && plan.missed.contains(&NodeId(1)) && !plan.is_accepted(Some(0)));
     bank.give_folder(1);
     let plan = bank.plan_for(&roster).unwrap();
     assert_eq!(
@@ -330,7 +333,7 @@ fn ranges_whose_owners_are_removed_and_gone_get_new_ones_though_the_logs_are_who
     assert_eq!(plan.exposure(), Exposure::Nothing);
     let Base::Stores(sources) = &plan.base else { panic!("no log can bring them") };
     assert!(sources.iter().fold(SlotSet::default(), |all, it| all.union(&it.slots)).covers(Slots::ALL));
-    assert!(sources.iter().all(|it| plan.lots.contains_key(&it.store)) && plan.missed.is_empty());
+    assert!(sources.iter().all(|it| plan.merge_jobs.contains_key(&it.store)) && plan.missed.is_empty());
     assert!(plan.view().members.iter().all(|node| roster.contains(node)));
 }
 
@@ -352,7 +355,7 @@ fn a_replaced_store_that_cannot_be_used_is_named_and_its_value_asked_for() {
     let plan = bank.plan_for(&roster).unwrap();
     assert!(plan.missed.len() == 1 && !plan.is_accepted(Some(0)));
     assert!(
-        plan.lots.values().flatten().all(|lot| lot.input_copy != NodeId(10)),
+        plan.merge_jobs.values().flatten().all(|merge_job| merge_job.input_copy != NodeId(10)),
         "a revoked machine adds records unasked"
     );
 }
@@ -365,7 +368,7 @@ fn the_backup_of_a_replaced_store_is_used_though_a_log_remembers_its_removal() {
     let plan_with = |bank: &mut Bank| {
         bank.give_folder(10);
         let plan = bank.plan_for(&roster).unwrap();
-        assert!(plan.lots.values().flatten().any(|lot| lot.input_copy == folder));
+        assert!(plan.merge_jobs.values().flatten().any(|merge_job| merge_job.input_copy == folder));
         plan
     };
     let plan = plan_with(&mut bank);

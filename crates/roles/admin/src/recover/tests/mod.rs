@@ -97,7 +97,7 @@ impl Inventory<'_> {
 struct Bank {
     busy: Position,
     answers: BTreeMap<NodeId, Inspected>,
-    /// What any store finds when it is asked. If there is anything, the stores also take their lots at once.
+    /// What any store finds when it is asked. If there is anything, the stores also take their merge jobs at once.
     stored: Vec<tallow_protocol::Record>,
 }
 
@@ -242,8 +242,10 @@ impl Bank {
                 admin.handle(Event::Message(to, Found { id, records: records.cloned().collect() }.into()), cx);
                 None
             }
-            Message::Backfill(Backfill { generation, lots, .. }) if !lots.is_empty() && !self.stored.is_empty() => {
-                self.store_of(to.node.0).taken = (generation, lots);
+            Message::Backfill(Backfill { generation, merge_jobs, .. })
+                if !merge_jobs.is_empty() && !self.stored.is_empty() =>
+            {
+                self.store_of(to.node.0).taken = (generation, merge_jobs);
                 None
             }
             // Each part has one record, and every answer comes twice.

@@ -174,7 +174,7 @@ fn a_treasury_key_that_only_a_backup_has_is_not_taken_even_by_a_second_run() {
 
     // A source has saved what the backup said, and the run is repeated without the backup.
     bank.silence(&[FOLDERS + 15]);
-    let origins = first.lots.into_values().flatten().flat_map(|lot| lot.origins).collect();
+    let origins = first.merge_jobs.into_values().flatten().flat_map(|merge_job| merge_job.origins).collect();
     bank.store_of(13).pooled = Some(Pooled { bequest: first.bequest, origins, ..Pooled::default() });
     assert_eq!(keys(&bank.plan().unwrap().view()), [50], "a changed backup let a stranger issue money");
 }
@@ -216,7 +216,7 @@ fn a_store_that_the_input_copy_has_removed_reads_nothing_that_its_peers_can_read
     let readers = |removed: &[u32]| {
         let left = fixture::view(2).members.into_iter().filter(|it| !removed.contains(&it.id.0));
         let (bank, _) = forked(&rotations(60), &[Command::Members(left.collect())]);
-        Vec::from_iter(bank.plan().unwrap().lots.into_keys().map(|it| it.0))
+        Vec::from_iter(bank.plan().unwrap().merge_jobs.into_keys().map(|it| it.0))
     };
     assert_eq!(readers(&[]), [13]);
     assert_eq!(readers(&[13]), [14]);

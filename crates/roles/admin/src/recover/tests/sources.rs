@@ -19,7 +19,12 @@ fn a_complete_store_that_has_less_reads_those_that_are_refilling() {
     for (position, loss, source, input_copies) in [(0, 80, 15, &[14][..]), (8, 16, 13, &[14, 15])] {
         bank.store(13, position);
         assert_eq!(bank.verdict(), (10, Exposure::AtMost(loss), vec![10, 11, 12, source]));
-        assert!(bank.plan().unwrap().lots[&NodeId(source)].iter().map(|lot| &lot.input_copy.0).eq(input_copies));
+        assert!(
+            bank.plan().unwrap().merge_jobs[&NodeId(source)]
+                .iter()
+                .map(|merge_job| &merge_job.input_copy.0)
+                .eq(input_copies)
+        );
     }
 }
 
@@ -108,5 +113,5 @@ fn a_log_goes_on_only_once_the_complete_stores_are_within_its_reach() {
     (1..=2).for_each(|id| bank.log_of(id).ledger.view.members.retain(|member| member.id != NodeId(3)));
     let plan = bank.plan().unwrap();
     assert!(plan.replaying.is_empty(), "a dry run counts on a replay from a sequencer that is removed");
-    assert!(plan.lots[&NodeId(15)].iter().any(|lot| lot.input_copy == NodeId(3)));
+    assert!(plan.merge_jobs[&NodeId(15)].iter().any(|merge_job| merge_job.input_copy == NodeId(3)));
 }

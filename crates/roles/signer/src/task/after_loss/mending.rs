@@ -15,7 +15,7 @@ use tallow_cashu::treasury::MeltQuote;
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup};
 use tallow_protocol::{
-    CHANGE, Claim, Key, Kind, PayoutStep, Position, Provisos, TABS, Write, counterpart_of, redeemed_keyset,
+    CHANGE, Claim, Key, Kind, PayoutStep, Position, Provisos, QUOTE_INDEX, Write, counterpart_of, redeemed_keyset,
 };
 
 /// Holds the answer to a retry back until all of its spend is on record.
@@ -115,11 +115,14 @@ impl Mending {
     /// A melt gets back its coins, its change and its payout together, or else the claim is empty.
     fn mend_melt(&self, quote: &MeltQuote, deal: Deal) -> Result<Claim, Stop> {
         let records = self.whole.writes.iter().zip(&self.survey.answers);
-        let tabs = Vec::from_iter(records.filter(|(write, _)| write.epoch == TABS).map(|(_, answer)| answer));
+        let index_entries =
+            Vec::from_iter(records.filter(|(write, _)| write.epoch == QUOTE_INDEX).map(|(_, answer)| answer));
         let would_keep_change = self.whole.lacks_change_record && self.inputs().contains(&Answer::Absent);
         let mut claim = self.missing();
 
-        if filing::surely_has_tabs(quote) && tabs.iter().all(|tab| **tab == Answer::Absent) {
+        if filing::surely_has_index_entries(quote)
+            && index_entries.iter().all(|index_entry| **index_entry == Answer::Absent)
+        {
             // The payout is lost. If it cannot be filed again, an answer of "paid" would make the wallet drop its freed coins.
             if self.inputs().iter().any(|it| matches!(it, Answer::Archived | Answer::Tombstone)) {
                 return Err(Doubt::TooOld.into());
@@ -128,9 +131,9 @@ impl Mending {
                 return Err(Stop::Unsure(Outcome::Refused(deal.input_taken())));
             }
             claim.payout = Some(Box::new(PayoutStep::Refile(quote.clone())));
-        } else if tabs.iter().any(|tab| self.is_own(tab)) && !would_keep_change {
-            // A tab says that a copy of the payout is beside it, so it is written only with one.
-            claim.writes.retain(|write| write.epoch != TABS);
+        } else if index_entries.iter().any(|index_entry| self.is_own(index_entry)) && !would_keep_change {
+            // An index entry says that a copy of the payout is beside it, so it is written only with one.
+            claim.writes.retain(|write| write.epoch != QUOTE_INDEX);
         } else {
             // Other coins have paid for the payout, or nothing tells whether it is on file, or the change is unknown.
             claim.writes.clear();
@@ -145,9 +148,9 @@ impl Mending {
 pub(in crate::task) fn is_remnant(write: &Write, answer: &Answer, spend: &SpendId) -> bool {
     let Answer::Found(record) = answer else { return false };
     // A stub's key follows from the quote and the coins, so it needs no tag. Any valid melt may complete a quote whose payout
-    // is lost. If the payout is on file, its tabs stand in the way.
+    // is lost. If the payout is on file, its index entries stand in the way.
     refund::is_stub(write)
-        || filing::defers_to_tabs(record)
+        || filing::defers_to_index_entries(record)
         || record.has_tag_of(spend) && record.denomination == write.denomination
 }
 

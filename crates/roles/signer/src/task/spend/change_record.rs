@@ -5,7 +5,7 @@
 //! worked its answer out from those, one blank could be signed for two amounts. So the melt records its change record, and
 //! a retry goes by records alone.
 //!
-//! There is a copy in the slot of each input, in the epoch [`CHANGE`], and one in each tab. A loss takes a slot's records
+//! There is a copy in the slot of each input, in the epoch [`CHANGE`], and one in each index entry. A loss takes a slot's records
 //! together, so whatever record shows a request to be a retry, the change record is left beside it.
 
 use crate::keyring::KeyName;
@@ -19,7 +19,7 @@ use tallow_cashu::treasury::PasswordSource;
 use tallow_cashu::{BlindedMessage, Code, Denomination, Point, SpendId, fee};
 use tallow_protocol::message::operation::Doubt;
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{CHANGE, Claim, EpochNumber, EpochState, EpochTable, Kind, Position, TABS, Table, Write};
+use tallow_protocol::{CHANGE, Claim, EpochNumber, EpochState, EpochTable, Kind, Position, QUOTE_INDEX, Table, Write};
 
 /// Comes before a [`Recorded`]. Release 0.5.0 recorded only the ranks, as 16-bit numbers, and none is this high.
 const MARKER: [u8; 2] = [0xff; 2];
@@ -196,7 +196,7 @@ pub(in crate::task) fn fill(writes: &mut [Write], change_record: &[u8]) {
 }
 
 fn is_copy(write: &Write) -> bool {
-    matches!(write.epoch, CHANGE | TABS)
+    matches!(write.epoch, CHANGE | QUOTE_INDEX)
 }
 
 /// What a melt overpays, if it has enough blanks for that, and otherwise zero.

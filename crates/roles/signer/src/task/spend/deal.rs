@@ -22,7 +22,7 @@ use tallow_cashu::{SaleNames, SwapRequest, SwapResponse, lock, side_digest};
 use tallow_curve::Signed;
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome, USUAL_PAIRS_MAX};
 use tallow_protocol::message::read::{Lookup, Scope};
-use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, TABS, Write, is_sales};
+use tallow_protocol::{BOOKS, CANCELLED, EpochNumber, Kind, PayoutStep, QUOTE_INDEX, Write, is_sales};
 
 #[derive(Clone, Copy)]
 pub(crate) enum Deal<'a> {
@@ -262,7 +262,7 @@ impl<'a> Deal<'a> {
     pub(in crate::task) fn output_taken(self, epoch: EpochNumber) -> Refusal {
         match self {
             _ if is_sales(epoch) => Refusal::new(Code::SaleCollected, "another spend has collected this sale"),
-            Self::Melt(_) if matches!(epoch, BOOKS | TABS) => {
+            Self::Melt(_) if matches!(epoch, BOOKS | QUOTE_INDEX) => {
                 Refusal::new(Code::QuotePaid, "the quote is already paid")
             }
             // Wallets look for this very text, and then skip ahead in their derivation counters.

@@ -18,7 +18,7 @@ use tallow_cashu::{Backing, Hex, SaleNames, lock};
 use tallow_curve::Point;
 use tallow_protocol::message::operation::{Operation, PAYMENT_ITEMS_MAX};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{BOOKS, CHANGE, Claim, Key, Kind, Provisos, TABS, Table, Timestamp, Write};
+use tallow_protocol::{BOOKS, CHANGE, Claim, Key, Kind, Provisos, QUOTE_INDEX, Table, Timestamp, Write};
 
 /// A spend whose [terms] hold, and whose points are still to be decoded.
 pub(in crate::task) struct Offer {
@@ -155,7 +155,7 @@ impl Draft {
         witnesses::share(&mut self.claim.writes);
         self.claim.writes.extend(booked(deal.booked_output()));
         if let Deal::Melt(melt) = deal {
-            self.claim.writes.extend(filing::tabs(&melt.quote, known));
+            self.claim.writes.extend(filing::index_entries(&melt.quote, known));
         }
         // It comes last, so that a wallet hears of signed outputs first.
         for sale in deal.sale().into_iter().flat_map(SaleNames::iter) {
@@ -258,7 +258,7 @@ impl Draft {
         };
         let recorded = self.change_record.as_ref().and_then(|it| it.recorded.as_deref());
         let is_fixed = |it: &&Write| {
-            matches!(it.epoch, BOOKS | TABS) || refund::is_stub(it) || it.epoch == CHANGE && recorded.is_some()
+            matches!(it.epoch, BOOKS | QUOTE_INDEX) || refund::is_stub(it) || it.epoch == CHANGE && recorded.is_some()
         };
         let mut writes = Vec::from_iter(inputs.iter().enumerate().map(input));
         writes.extend(self.paid_outputs(deal, output));

@@ -58,7 +58,7 @@ pub(in crate::task) fn decide(
     let inputs = answers.inputs;
     // A retry is recognised before anything that can change with time. A spend writes all of its inputs or none, but
     // a recovery can leave them with the ids of rivals, and each of those spends was answered.
-    // A melt's tabs and change records hold its spend id too.
+    // A melt's index entries and change records hold its spend id too.
     let records = inputs.iter().filter_map(|it| if let Answer::Found(record) = it { Some(record) } else { None });
     let is_own = |it: &Answer| matches!(it, Answer::Found(it) if it.spend == Some(draft.claim.spend));
     if inputs.iter().chain(answers.outputs).any(is_own) {

@@ -6,25 +6,25 @@ use super::*;
 use std::collections::BTreeSet;
 use tallow_cashu::treasury::{MeltRequest, QuoteState};
 use tallow_cashu::{SaleNames, note_digest};
-use tallow_protocol::{CHANGE, PayoutStep, Service, TABS, VOUCHERS};
+use tallow_protocol::{CHANGE, PayoutStep, QUOTE_INDEX, Service, VOUCHERS};
 
 fn is_input(record: &Record) -> bool {
     (record.epoch, record.kind) == (1, Kind::Coin)
 }
 
-fn is_tab(record: &Record) -> bool {
-    record.epoch == TABS
+fn is_index_entry(record: &Record) -> bool {
+    record.epoch == QUOTE_INDEX
 }
 
 fn count(rig: &Rig, is_it: fn(&Record) -> bool) -> usize {
     rig.records.iter().filter(|it| is_it(it)).count()
 }
 
-/// The records in order. Tabs are left out, since a retry writes none while one is left.
+/// The records in order. Index entries are left out, since a retry writes none while one is left.
 fn sorted(rig: &Rig) -> Vec<Record> {
     let keys = BTreeSet::from_iter(rig.records.iter().map(|it| (it.key, it.epoch_table())));
     assert_eq!(keys.len(), rig.records.len(), "a record is written twice");
-    let mut records = Vec::from_iter(rig.records.iter().filter(|it| !is_tab(it)).cloned());
+    let mut records = Vec::from_iter(rig.records.iter().filter(|it| !is_index_entry(it)).cloned());
     records.sort_by_key(|it| (it.key, it.epoch_table()));
     records
 }
@@ -221,8 +221,8 @@ fn a_recoup_of_which_only_the_voucher_is_left_brings_another() {
 fn whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one_payout() {
     let (answer, records) = whole(melt);
     let check = |rig: &mut Rig, is_proven: bool| {
-        let (tabs, left, _) = (count(rig, is_tab), rig.records.len(), rig.claim.take());
-        let is_paid = tabs > 0;
+        let (index_entries, left, _) = (count(rig, is_index_entry), rig.records.len(), rig.claim.take());
+        let is_paid = index_entries > 0;
         assert_eq!(rig.melt_quote(Call::MeltQuote(quote())).state == QuoteState::Paid, is_paid);
         assert!(!is_paid || code(melt_as(rig, quote(), ["y", "z"], ["x", "w", "v"])) == Code::QuotePaid);
         assert_eq!(rig.records.len(), left);
@@ -233,10 +233,13 @@ fn whatever_is_lost_of_a_melt_its_retry_brings_back_its_coins_its_change_and_one
         } else {
             melt(rig);
         }
-        assert_eq!((sorted(rig), count(rig, is_tab)), (records.clone(), if tabs > 0 { tabs } else { 2 }));
+        assert_eq!(
+            (sorted(rig), count(rig, is_index_entry)),
+            (records.clone(), if index_entries > 0 { index_entries } else { 2 })
+        );
         let step = rig.claim.as_ref().and_then(|claim| claim.payout.clone()).map(|step| *step);
         let filing = if left > 0 { PayoutStep::Refile(quote()) } else { PayoutStep::Owe(quote()) };
-        assert_eq!(step, (tabs == 0).then_some(filing));
+        assert_eq!(step, (index_entries == 0).then_some(filing));
         assert!(kind_of_claim(rig).is_none_or(|kind| kind == [left > 0, is_proven]));
         assert_eq!((melt(rig), kind_of_claim(rig)), (answer.clone(), None));
     };
@@ -259,17 +262,17 @@ fn other_coins_complete_a_quote_whose_payout_is_lost_and_it_is_filed_once() {
             retry => assert_eq!(code(retry), Code::QuotePaid),
         }
         assert_eq!(code(melt_as(rig, quote(), ["s", "t"], ["p", "q", "r"])), Code::QuotePaid);
-        assert_eq!((&rig.records, count(rig, is_tab)), (&before, 2));
+        assert_eq!((&rig.records, count(rig, is_index_entry)), (&before, 2));
     };
-    after_each_loss(|rig| _ = melt(rig), is_tab, check);
+    after_each_loss(|rig| _ = melt(rig), is_index_entry, check);
 }
 
-/// Release 0.5.0 wrote no tabs even for a quote that a later wallet had made, and any recovery reopened such a quote (kb-22).
+/// Release 0.5.0 wrote no index entries even for a quote that a later wallet had made, and any recovery reopened such a quote (kb-22).
 #[test]
-fn a_quote_that_an_earlier_release_melted_is_paid_without_tabs() {
+fn a_quote_that_an_earlier_release_melted_is_paid_without_index_entries() {
     let mut rig = Rig::new();
     melt(&mut rig);
-    lose(&mut rig, is_tab);
+    lose(&mut rig, is_index_entry);
     rig.records.iter_mut().filter(|it| it.kind == Kind::Output).for_each(|output| output.witness = None);
     assert_eq!(rig.melt_quote(Call::MeltQuote(quote())).state, QuoteState::Paid);
     assert_eq!(code(melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"])), Code::QuotePaid);
@@ -279,9 +282,9 @@ fn a_quote_that_an_earlier_release_melted_is_paid_without_tabs() {
 fn a_mended_melt_keeps_its_change_through_a_second_loss() {
     let (mut rig, (answer, records)) = (Rig::new(), whole(melt));
     melt(&mut rig);
-    lose(&mut rig, is_tab);
+    lose(&mut rig, is_index_entry);
     melt(&mut rig);
-    lose(&mut rig, |record| !is_tab(record));
+    lose(&mut rig, |record| !is_index_entry(record));
     assert_eq!((melt(&mut rig), sorted(&rig)), (answer, records));
 }
 
@@ -299,7 +302,7 @@ fn a_retry_files_no_payout_for_a_coin_that_a_rival_holds() {
             retry => assert_eq!((code(retry), &rig.records), (Code::AlreadySpent, &before)),
         }
     };
-    after_each_loss(|rig| _ = melt(rig), is_tab, check);
+    after_each_loss(|rig| _ = melt(rig), is_index_entry, check);
 }
 
 #[test]
@@ -316,7 +319,7 @@ fn a_retry_files_no_payout_if_a_rival_takes_a_coin_while_its_claim_is_on_the_way
     }
     rig.run(Operation::Swap(rig.swap("d", "rival")));
     let again = rig.give(&mut task, Progress::Claimed(Claimed::ReadAgain(NOW)));
-    assert_eq!((code(rig.finish(&mut task, again)), count(&rig, is_tab)), (Code::AlreadySpent, 0));
+    assert_eq!((code(rig.finish(&mut task, again)), count(&rig, is_index_entry)), (Code::AlreadySpent, 0));
 }
 
 #[test]
@@ -327,7 +330,7 @@ fn a_retry_files_no_payout_for_a_freed_coin_that_has_been_redeemed() {
     lose(&mut rig, |record| record.key.slot() != kept);
     rig.expire();
     assert!(matches!(rig.redeem(&rig.coin("d", 8), "new"), Outcome::Swapped(_)));
-    assert_eq!((code(melt(&mut rig)), count(&rig, is_tab)), (Code::AlreadySpent, 0));
+    assert_eq!((code(melt(&mut rig)), count(&rig, is_index_entry)), (Code::AlreadySpent, 0));
 }
 
 /// A second record of the coin would pass for payment, and hide the deficit (ember-5).
@@ -357,14 +360,14 @@ fn a_retry_of_an_earlier_release_takes_no_freed_coin_without_giving_its_change()
         match (melt(rig), coins) {
             (retry, 1) if !has_change_record => assert_eq!((code(retry), &rig.records), (Code::AlreadySpent, &before)),
             // The payout is paid for, and filing it takes nothing from the customer.
-            (Outcome::Treasury(_), 2) if !has_change_record => assert_eq!(count(rig, is_tab), 2),
-            (retry, _) => assert!(retry == answer && count(rig, is_input) == 2 && count(rig, is_tab) > 0),
+            (Outcome::Treasury(_), 2) if !has_change_record => assert_eq!(count(rig, is_index_entry), 2),
+            (retry, _) => assert!(retry == answer && count(rig, is_input) == 2 && count(rig, is_index_entry) > 0),
         }
     };
-    after_each_loss(steps, |it| matches!(it.epoch, CHANGE | TABS), check);
+    after_each_loss(steps, |it| matches!(it.epoch, CHANGE | QUOTE_INDEX), check);
 }
 
-/// Release 0.5.0 wrote no tabs, so nothing tells whether such a payout is on file (shim-1).
+/// Release 0.5.0 wrote no index entries, so nothing tells whether such a payout is on file (shim-1).
 #[test]
 fn a_retry_takes_no_freed_coin_for_a_payout_that_it_cannot_file() {
     let (mut rig, quote) = (Rig::new(), MeltQuote { amount: 16, nonce: Hex([1; 16]), destination: "x".into() });

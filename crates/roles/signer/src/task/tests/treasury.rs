@@ -81,7 +81,7 @@ fn a_melt_owes_one_payout_however_often_it_is_sent() {
     assert_eq!(state(rig.run(melt(&rig, "a", 8))), QuoteState::Paid);
     assert_eq!(code(rig.run(melt(&rig, "b", 8))), Code::QuotePaid);
     assert_eq!(state(rig.run(call(Call::MeltQuote(quote.clone())))), QuoteState::Paid);
-    assert_eq!(rig.records.len(), 4, "the coin, the output and two tabs");
+    assert_eq!(rig.records.len(), 4, "the coin, the output and two index entries");
 }
 
 /// withdraw-2

@@ -3,7 +3,7 @@
 //! Payments that start together stay together through their read, claim and signing, and share every message, sync and
 //! wake-up on the way. Left alone, a batch is only what arrived during the one before, and each step splits it.
 //!
-//! A convoy is a fixed share of the payments under way. By Little's law it then takes that share of a payment's time to
+//! A batch is a fixed share of the payments under way. By Little's law it then takes that share of a payment's time to
 //! gather, on any machine and at any rate. So a signer that falls behind makes larger batches, which cost less.
 
 use std::time::Duration;
@@ -12,14 +12,14 @@ use std::time::Duration;
 pub(crate) const WAIT: Duration = Duration::from_millis(5);
 /// With no more inputs and outputs than this under way, nobody waits.
 const ITEMS_FREE: usize = 32;
-/// About how many convoys are under way at once.
-const CONVOYS: usize = 3;
-/// Larger convoys save little more, and keep each step of a payment waiting for longer.
+/// About how many batches are under way at once.
+const BATCHES: usize = 3;
+/// Larger batches save little more, and keep each step of a payment waiting for longer.
 const ITEMS_MAX: usize = 1024;
 
-/// How many inputs and outputs a convoy waits for, while the payments under way have so many.
+/// How many inputs and outputs a batch waits for, while the payments under way have so many.
 pub(crate) fn size(items: usize) -> usize {
-    (items.saturating_sub(ITEMS_FREE) / CONVOYS).min(ITEMS_MAX)
+    (items.saturating_sub(ITEMS_FREE) / BATCHES).min(ITEMS_MAX)
 }
 
 #[cfg(test)]
@@ -57,8 +57,8 @@ mod tests {
     }
 
     #[test]
-    fn a_convoy_sets_off_once_it_has_its_share_or_is_full() {
-        for (size, under_way) in [(10, ITEMS_FREE + 10 * CONVOYS), (ITEMS_MAX, 100_000)] {
+    fn a_batch_sets_off_once_it_has_its_share_or_is_full() {
+        for (size, under_way) in [(10, ITEMS_FREE + 10 * BATCHES), (ITEMS_MAX, 100_000)] {
             assert_eq!([size - 1, size].map(|items| wait_of(Class::Payment, items, under_way)), [WAIT, Duration::ZERO]);
         }
     }

@@ -1,4 +1,4 @@
-//! The TCP connections of one link, which are its strands.
+//! The TCP connections of one link, which are its subflows, as in multipath TCP.
 //!
 //! TCP takes each lost packet for congestion. With 2% lost and 60 ms of distance a connection carries about 200 KB a
 //! second, and the log needs many times that. BBR does not, and a distant link asks for it. But most hosts have not
@@ -19,45 +19,45 @@ use tokio::time::Instant;
 
 /// They carry about 10 MB a second at that loss and distance.
 pub(super) const COUNT_MAX: usize = 64;
-/// A link that is behind asks for this many times the strands that it has.
+/// A link that is behind asks for this many times the subflows that it has.
 const GROWTH: usize = 6;
-/// In bytes a second. Strands that carry less than this each share a narrow line, and more would only crowd it.
+/// In bytes a second. Subflows that carry less than this each share a narrow line, and more would only crowd it.
 const RATE_MIN: f64 = 40e3;
-/// What the kernel holds for one strand cannot move to another, and all that follows waits for it. So this little may be
-/// unsent on a distant link, and one piece once it has several strands.
+/// What the kernel holds for one subflow cannot move to another, and all that follows waits for it. So this little may be
+/// unsent on a distant link, and one piece once it has several subflows.
 const UNSENT_BYTES_MAX: u32 = 32 << 10;
 /// As a limit of unsent bytes, this stands for the system's own.
 const UNSENT_BYTES_USUAL: u32 = 0;
 /// Three packets.
 const PIECE_BYTES: usize = 4000;
 
-pub(super) struct Strands {
-    strands: Vec<Strand>,
+pub(super) struct Subflows {
+    subflows: Vec<Subflow>,
     pub distance: Distance,
     /// The number of the next piece to send.
     number: u32,
     pub order: Order,
 }
 
-struct Strand {
+struct Subflow {
     session: Session,
     partial: Partial,
     /// Whether TLS has passed all that it was given to the kernel.
     is_flushed: bool,
 }
 
-impl Strands {
+impl Subflows {
     pub fn new(first: Session) -> io::Result<Self> {
         let distance = Distance::new(first.handshake_time);
-        let first = Strand::new(first);
+        let first = Subflow::new(first);
         if distance.is_distant() {
             first.tune(UNSENT_BYTES_MAX)?;
         }
-        Ok(Self { strands: vec![first], distance, number: 0, order: Order::default() })
+        Ok(Self { subflows: vec![first], distance, number: 0, order: Order::default() })
     }
 
     pub fn count(&self) -> usize {
-        self.strands.len()
+        self.subflows.len()
     }
 
     /// How many it should have if it is behind.
@@ -71,24 +71,24 @@ impl Strands {
     }
 
     pub fn add(&mut self, session: Session) -> io::Result<()> {
-        self.strands.push(Strand::new(session));
+        self.subflows.push(Subflow::new(session));
         if !self.distance.is_distant() {
             return Ok(());
         }
-        let ends = [&self.strands[0], &self.strands[self.count() - 1]];
-        ends.iter().try_for_each(|strand| strand.tune(PIECE_BYTES as u32))
+        let ends = [&self.subflows[0], &self.subflows[self.count() - 1]];
+        ends.iter().try_for_each(|subflow| subflow.tune(PIECE_BYTES as u32))
     }
 
-    /// Takes in the echo of a probe. A link that proves near sends on its first strand alone from then on.
+    /// Takes in the echo of a probe. A link that proves near sends on its first subflow alone from then on.
     pub fn note_echo(&mut self) -> io::Result<()> {
-        if self.distance.note_echo(Instant::now()) { self.strands[0].tune(UNSENT_BYTES_USUAL) } else { Ok(()) }
+        if self.distance.note_echo(Instant::now()) { self.subflows[0].tune(UNSENT_BYTES_USUAL) } else { Ok(()) }
     }
 
     pub fn check(&mut self, transport: &Transport) -> Result<(), LinkError> {
-        self.strands.iter_mut().try_for_each(|strand| strand.session.trust.check(transport))
+        self.subflows.iter_mut().try_for_each(|subflow| subflow.session.trust.check(transport))
     }
 
-    /// Sends some of the bytes as a piece, on the first strand that is free, and returns how many. There must be at least one.
+    /// Sends some of the bytes as a piece, on the first subflow that is free, and returns how many. There must be at least one.
     pub fn poll_send(&mut self, bytes: &[u8], cx: &mut Context) -> Poll<Result<usize, LinkError>> {
         let piece = &bytes[..bytes.len().min(if self.is_alone() { pieces::BYTES_MAX / 2 } else { PIECE_BYTES })];
         ready!(self.poll_piece(self.number, piece, cx))?;
@@ -100,23 +100,23 @@ impl Strands {
         self.poll_piece(signal as u32, &[], cx)
     }
 
-    /// Whether it sends on one strand.
+    /// Whether it sends on one subflow.
     fn is_alone(&self) -> bool {
         self.count() == 1 || !self.distance.is_distant()
     }
 
     fn poll_piece(&mut self, number: u32, piece: &[u8], cx: &mut Context) -> Poll<Result<(), LinkError>> {
         let (is_alone, count) = (self.is_alone(), self.count());
-        for strand in &mut self.strands[..if is_alone { 1 } else { count }] {
-            if strand.poll_flush(cx)?.is_ready() && (is_alone || strand.poll_sent(cx)?.is_ready()) {
+        for subflow in &mut self.subflows[..if is_alone { 1 } else { count }] {
+            if subflow.poll_flush(cx)?.is_ready() && (is_alone || subflow.poll_sent(cx)?.is_ready()) {
                 let header = pieces::header(number, piece.len());
                 let parts = [IoSlice::new(&header), IoSlice::new(piece)];
                 // TLS has room for 64 KiB once it is flushed, so it takes the whole piece whatever the socket does.
-                let taken = Pin::new(&mut strand.session.stream).poll_write_vectored(cx, &parts)?;
+                let taken = Pin::new(&mut subflow.session.stream).poll_write_vectored(cx, &parts)?;
                 if taken != Poll::Ready(header.len() + piece.len()) {
                     return Poll::Ready(Err(LinkError::Closed));
                 }
-                strand.is_flushed = false;
+                subflow.is_flushed = false;
                 return Poll::Ready(Ok(()));
             }
         }
@@ -126,20 +126,20 @@ impl Strands {
     /// Is ready once the kernel has every piece.
     pub fn poll_flush(&mut self, cx: &mut Context) -> Poll<io::Result<()>> {
         let mut is_flushed = true;
-        for strand in &mut self.strands {
-            is_flushed &= strand.poll_flush(cx)?.is_ready();
+        for subflow in &mut self.subflows {
+            is_flushed &= subflow.poll_flush(cx)?.is_ready();
         }
         if is_flushed { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 
-    /// Reads from one strand, adds to `ordered` all whose turn has come, and returns how many bytes it read.
+    /// Reads from one subflow, adds to `ordered` all whose turn has come, and returns how many bytes it read.
     pub fn poll_read(
         &mut self,
         index: usize,
         ordered: &mut Vec<u8>,
         cx: &mut Context,
     ) -> Poll<Result<usize, LinkError>> {
-        let Strand { session, partial, .. } = &mut self.strands[index];
+        let Subflow { session, partial, .. } = &mut self.subflows[index];
         let bytes = ready!(Pin::new(&mut session.stream).poll_fill_buf(cx))?;
         let count = bytes.len();
         self.order.take(partial, bytes, ordered)?;
@@ -148,7 +148,7 @@ impl Strands {
     }
 }
 
-impl Strand {
+impl Subflow {
     fn new(session: Session) -> Self {
         Self { session, partial: Partial::default(), is_flushed: true }
     }

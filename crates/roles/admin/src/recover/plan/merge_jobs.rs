@@ -9,7 +9,7 @@ use crate::recover::survey::{Holder, Inventory};
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use tallow_protocol::message::recover::{FormerLog, LogHoldings, RecordHoldings};
-use tallow_protocol::{Cut, Generation, History, Lot, Mark, NodeId, Position, Retention, Route, SlotSet, Slots};
+use tallow_protocol::{Cut, Generation, History, Mark, MergeJob, NodeId, Position, Retention, Route, SlotSet, Slots};
 
 /// The source has, or will have, every record of these slots that a history wrote up to an entry.
 struct Assurance<'a> {
@@ -28,17 +28,17 @@ struct Reading<'r, 'a> {
     assurances: Vec<Assurance<'a>>,
     /// The logs that it reads from their start, each with the position after which that is, and the slots.
     whole_logs: Vec<(Assurance<'a>, Position)>,
-    lots: Vec<Lot>,
+    merge_jobs: Vec<MergeJob>,
 }
 
-/// The lots of each source. Where there are any, a slot keeps only its first source, since two could take different records
+/// The merge jobs of each source. Where there are any, a slot keeps only its first source, since two could take different records
 /// of one key.
-pub(super) fn lots<'r, 'a>(
+pub(super) fn merge_jobs<'r, 'a>(
     inventory: &Inventory<'a>,
     choice: &Choice,
     replicas: &[Replica<'a>],
     mut shares: Shares<'r, 'a>,
-) -> (Shares<'r, 'a>, BTreeMap<NodeId, Vec<Lot>>) {
+) -> (Shares<'r, 'a>, BTreeMap<NodeId, Vec<MergeJob>>) {
     // An input copy whose history has removed a store refuses it.
     shares.sort_by_key(|(source, _)| inventory.known.is_shunned(source.node));
     let read = |source: &Replica<'a>, share: &SlotSet| {
@@ -48,21 +48,25 @@ pub(super) fn lots<'r, 'a>(
         logs.sort_by_key(|(copy, log)| Reverse((copy.node == choice.origin, log.settled)));
         logs.into_iter().for_each(|(copy, log)| reading.add_log(copy, log));
         reading.add_former_logs();
-        reading.lots
+        reading.merge_jobs
     };
     let mut changed = SlotSet::default();
     for (source, share) in &shares {
         let pooled = source.held.pooled.iter().flat_map(|pooled| pooled.slots.stretches()).copied();
-        changed = changed.union(&read(source, share).iter().map(|lot| lot.slots).chain(pooled).collect());
+        changed = changed.union(&read(source, share).iter().map(|merge_job| merge_job.slots).chain(pooled).collect());
     }
-    let (mut taken, mut sources, mut lots) = (SlotSet::default(), Shares::new(), BTreeMap::new());
+    let (mut taken, mut sources, mut merge_jobs) = (SlotSet::default(), Shares::new(), BTreeMap::new());
     for (source, share) in shares {
         let share = share.without(&taken.intersection(&changed));
         taken = taken.union(&share);
-        lots.extend(Some(read(source, &share)).filter(|lots| !lots.is_empty()).map(|lots| (source.node, lots)));
+        merge_jobs.extend(
+            Some(read(source, &share))
+                .filter(|merge_jobs| !merge_jobs.is_empty())
+                .map(|merge_jobs| (source.node, merge_jobs)),
+        );
         sources.extend((!share.is_empty()).then_some((source, share)));
     }
-    (sources, lots)
+    (sources, merge_jobs)
 }
 
 impl<'a> Assurance<'a> {
@@ -82,7 +86,7 @@ impl<'a> Assurance<'a> {
 impl<'r, 'a> Reading<'r, 'a> {
     fn new(inventory: &'r Inventory<'a>, choice: &'r Choice, source: &'r Replica<'a>, share: &'r SlotSet) -> Self {
         let assurances = vec![Assurance::of_store(source.held, share)];
-        Self { inventory, choice, source, share, assurances, whole_logs: Vec::new(), lots: Vec::new() }
+        Self { inventory, choice, source, share, assurances, whole_logs: Vec::new(), merge_jobs: Vec::new() }
     }
 
     /// The slots of which it is sure to get the records that were written up to all of these entries.
@@ -93,13 +97,17 @@ impl<'r, 'a> Reading<'r, 'a> {
         self.assurances.iter().filter(has_all).fold(SlotSet::default(), |all, it| all.union(&it.slots))
     }
 
-    /// Adds a lot for each stretch of these slots, unless either end refuses the other. Says whether it could.
-    fn add(&mut self, slots: &SlotSet, lot: Lot) -> bool {
-        let route = if self.inventory.known.is_folder(lot.input_copy) { Route::Command } else { lot.route };
-        let lot = Lot { route, with_feeds: lot.with_feeds && self.source.descends, ..lot };
-        let is_open = !self.source.held.refused.contains(&lot.input_copy);
-        let part = |&slots: &Slots| Lot { slots, complete: lot.complete.intersection(&slots.into()), ..lot.clone() };
-        self.lots.extend(slots.stretches().iter().filter(|_| is_open).map(part));
+    /// Adds a merge job for each stretch of these slots, unless either end refuses the other. Says whether it could.
+    fn add(&mut self, slots: &SlotSet, merge_job: MergeJob) -> bool {
+        let route = if self.inventory.known.is_folder(merge_job.input_copy) { Route::Command } else { merge_job.route };
+        let merge_job = MergeJob { route, with_feeds: merge_job.with_feeds && self.source.descends, ..merge_job };
+        let is_open = !self.source.held.refused.contains(&merge_job.input_copy);
+        let part = |&slots: &Slots| MergeJob {
+            slots,
+            complete: merge_job.complete.intersection(&slots.into()),
+            ..merge_job.clone()
+        };
+        self.merge_jobs.extend(slots.stretches().iter().filter(|_| is_open).map(part));
         is_open
     }
 
@@ -132,7 +140,7 @@ impl<'r, 'a> Reading<'r, 'a> {
             wanted.without(&own.slots).is_empty() && Assurance::of_store(held, &wanted).has(&own.ends[0], self.choice);
         let after = (is_onward && !is_own && wanted.intersection(&pooled).is_empty()).then_some(own.ends[0]);
         let (slots, complete) = (Slots::ALL, if is_own { SlotSet::default() } else { held.complete.clone() });
-        let lot = Lot {
+        let merge_job = MergeJob {
             input_copy: *node,
             route: Route::Store,
             slots,
@@ -143,7 +151,7 @@ impl<'r, 'a> Reading<'r, 'a> {
             with_feeds: *descends,
             less: None,
         };
-        if self.add(&wanted, lot) && !is_own {
+        if self.add(&wanted, merge_job) && !is_own {
             self.assurances.push(Assurance::of_store(held, &wanted));
         }
     }
@@ -163,7 +171,7 @@ impl<'r, 'a> Reading<'r, 'a> {
         let mut open = self.share.without(&self.assured(&ends[1..], copy.seal())).without(&read);
         let lead = self.choice.lead(self.inventory);
         let is_on_lead = |mark: &Mark| lead.history.covers(mark) && !self.choice.written_twice.contains(&mark.term);
-        let lot = |position: Position| Lot {
+        let merge_job = |position: Position| MergeJob {
             input_copy: copy.node,
             route: Route::Log,
             slots: Slots::ALL,
@@ -180,14 +188,16 @@ impl<'r, 'a> Reading<'r, 'a> {
         let mut starts =
             Vec::from_iter(self.assurances.iter().filter(leads_on).map(|it| (it.ends[0].position, it.slots.clone())));
         starts.sort_by_key(|(position, _)| Reverse(*position));
-        let (mut lots, from_start) = (Vec::new(), lot(log.after_min));
+        let (mut merge_jobs, from_start) = (Vec::new(), merge_job(log.after_min));
         for (position, slots) in starts {
-            lots.push((slots.intersection(&open), lot(position)));
+            merge_jobs.push((slots.intersection(&open), merge_job(position)));
             open = open.without(&slots);
         }
-        for (slots, lot) in lots {
+        for (slots, merge_job) in merge_jobs {
             // In a term that was written twice, only standing at the log's very end shows that nothing is left to read.
-            if lot.after.is_some_and(|after| after.position == lot.head.position) || self.add(&slots, lot) {
+            if merge_job.after.is_some_and(|after| after.position == merge_job.head.position)
+                || self.add(&slots, merge_job)
+            {
                 self.assurances.push(assurance(slots));
             }
         }
@@ -209,7 +219,7 @@ impl<'r, 'a> Reading<'r, 'a> {
         for (input_copy, log, former @ FormerLog { history, after_min, written, .. }) in logs {
             let has_all = |it: &&FormerLog| it.after_min <= *after_min && is_in(&it.history, written);
             let open = self.share.without(&self.assured(&[*written], (history.head(), log.report.lineage.generation)));
-            let lot = Lot {
+            let merge_job = MergeJob {
                 input_copy,
                 route: Route::FormerLog,
                 slots: Slots::ALL,
@@ -220,7 +230,7 @@ impl<'r, 'a> Reading<'r, 'a> {
                 with_feeds: is_in(lead.history, written),
                 less: None,
             };
-            if !read.iter().any(has_all) && !open.is_empty() && self.add(&open, lot) {
+            if !read.iter().any(has_all) && !open.is_empty() && self.add(&open, merge_job) {
                 read.push(former);
             }
         }
