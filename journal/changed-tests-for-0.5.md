@@ -35,12 +35,12 @@ Smaller gaps: the mutant `StoreWindow` was refitted and not run, so nothing show
 
 | Change | Why it is right |
 |---|---|
-| The salvage judge asks nothing of a running node that is revoked or refused. Before, only such a log's records were excused. | [Its folder is read instead](../docs/recovery.md#folders-and-removed-nodes), and the judge holds a recovery to the folders that it was given. |
+| The salvage judge asks nothing of a running node that is revoked or refused. Before, only such a log's records were excused. | [Its folder is read instead](../docs/recovery-rules.md#folders-and-removed-nodes), and the judge holds a recovery to the folders that it was given. |
 | It excuses records of a term that was written twice unnoticed, a rotten disk's incomplete slots, and a tail that has a rival or a false proof against it. | Each is tied to that state. Otherwise it is stricter: it reads disks and not reports, demands the records of every history, and forbids invented outputs. |
 | Pooled spends count as lost for the crowd's judge, and a recovery that mixed histories counts as having foreign records. | They came from another history. The books are still exact for the log's own claims, and raises are left to the audit. |
 | The operator may recover for a store that keeps unpooled records. | A stop by design. It needs a loss, a fork or an earlier pooling, and the store's own alarm. |
 | A node whose syncs take over 16 ms is not well. | Slow jobs have the same bound, and ordinary seeds have no such syncs. But many spread seeds have them throughout, and so say little of whom a recovery must hear. |
-| Two clock tests allow log time to be 52 s behind, not 2. | It now [keeps to one slow clock](../docs/operating.md#time), so that no lock opens early. The allowance is that clock's error, and one test mends it and demands the old bound. |
+| Two clock tests allow log time to be 52 s behind, not 2. | It now [keeps to one slow clock](../docs/time.md), so that no lock opens early. The allowance is that clock's error, and one test mends it and demands the old bound. |
 | An old release's melt is compared without `method` and `payment_preimage`. | Both are new. Every other byte is compared, and all bytes if the old answer had them. |
 | The tests of a resumed image and of a melt paid twice have an archive. | Both were expected failures. They show the fix only with an archive, and the first only for a spend that has reached it. Without one, both remain limits. |
 | The unit tests of flow no longer bound a visible queue at 30 ms. | The window that steered by it is gone. The bound on an unseen queue fell from 400 to 280 ms, and the store's test keeps its mean of 35 ms. |

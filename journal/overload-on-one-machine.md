@@ -44,7 +44,7 @@ bench/lossy.py target/release/tallow --rate 4000 --seconds 18    # as root; add 
 | The same with only CUBIC | | 97% or more | **404**, 0, 0 | **2.8**, 1.7, 1.9 |
 
 Where packets between zones are lost, load BBR on each host (`modprobe tcp_bbr`), and nodes will choose it. Without it a link spreads over many connections, and waits for the slowest of them.
-Offered more than it can do, a bank with either fault [loses much of its rate](../docs/known-issues.md#cost-time).
+Offered more than it can do, a bank with either fault [loses much of its rate](../README.md#known-issues).
 
 ## A crowd of new connections
 

@@ -1,7 +1,7 @@
 # Pooling
 
 A recovery used to keep one history, and [glean](gleaning.md) what else belonged to it. Five rounds of fixes each left another case in which a spend on a sound disk was given up.
-One rule replaces them: **every committed record in reach is kept, whichever history leads.** The [manual](../docs/recovery.md#pooling) says what an operator sees.
+One rule replaces them: **every committed record in reach is kept, whichever history leads.** The [manual](../docs/recovery-rules.md#merging-histories) says what an operator sees.
 
 ## Why not a plain union
 

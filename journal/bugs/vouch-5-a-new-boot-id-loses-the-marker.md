@@ -1,6 +1,6 @@
 # vouch-5: a container that gets a new boot id at each start loses its marker
 
-**Found by** a tester of [the hold](../vouching.md) (a model). **It is a limit,** which [the manual](../../docs/recovery.md#after-a-long-outage) states.
+**Found by** a tester of [the hold](../vouching.md) (a model). **It is a limit,** which [the manual](../../docs/recovery-rules.md#after-a-long-outage) states.
 
 **How it showed.** All three sequencers were restarted with their memory folders kept, and another file bound over the boot id. Each logged "the memory folder is
 a copy", and the bank was held, where the manual said that no answer is needed. The tester believes that systemd-nspawn and LXC do this, but ran neither.

@@ -89,7 +89,7 @@ pub struct Archive {
     pub scrub_every: Option<String>,
     pub at_risk: Option<AtRisk>,
     // It lets the bank's time catch up after an outage with no operator. It is off since only the operator knows where the
-    // server gets its time, so turn it on if that is no source that the bank's machines use. See docs/operating.md, "Time".
+    // server gets its time, so turn it on if that is no source that the bank's machines use. See docs/time.md.
     #[serde(default)]
     pub independent_clock: bool,
 }
