@@ -161,7 +161,6 @@ fn a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token() {
 }
 
 /// trail-32
-/// trail-32
 #[test]
 fn a_repeated_issue_says_that_its_token_has_expired() {
     let market = Market::start(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);

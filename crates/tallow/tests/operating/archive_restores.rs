@@ -4,8 +4,8 @@ use crate::archive::{Place, await_archived, verification};
 use crate::archive_s3::Server;
 use crate::at_risk::limited_bank;
 use crate::bank::{
-    Bank, PATIENCE, Paid, TALLOW, Turn, answer, copy_folder, fail, free_ports, read_token, succeed, tallow, until,
-    verdict,
+    Bank, PATIENCE, Paid, TALLOW, Turn, answer, copy_folder, fail, free_ports, page, read_token, succeed, tallow,
+    until, verdict,
 };
 use crate::changes::{EVERY_ROLE, machine, without_machine};
 use crate::rig::Rig;
@@ -15,15 +15,18 @@ use rustix::process::Signal;
 use serde_json::Value;
 use std::fs;
 use std::io::{BufRead, BufReader};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 use std::process::{Command, Stdio};
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 use tallow::Process;
+use tallow_cashu::SwapResponse;
 use tallow_cashu::token::Coin;
 use tallow_protocol::{Epoch, EpochState};
 use tallow_setup::{BankFolder, Plan};
-use tallow_wallet::{Client, Outcome, Swap, random};
+use tallow_wallet::{Client, Keyset, Outcome, Swap, random};
 use tempfile::TempDir;
 
 fn lose_region(rig: &mut Rig) {
@@ -43,18 +46,32 @@ fn payouts(bank: &Bank) -> Vec<Value> {
 /// A swap that cleared, with its request, its reply and when that came.
 struct Cleared(Vec<u8>, Vec<u8>, Instant);
 
-/// Swaps each answer's coins again, until the bank stops answering.
-fn pay_until_stopped(client: &Client, mut coins: Vec<Coin>, is_over: &AtomicBool) -> Vec<Cleared> {
-    let (keyset, mut cleared) = (client.active_keyset().into_result().unwrap(), Vec::new());
+/// Swaps each answer's coins again, until it is over.
+fn pay_on(client: &Client, keyset: &Keyset, coins: &[Coin], is_over: &AtomicBool, cleared: &Mutex<Vec<Cleared>>) {
+    let mut swap = Swap::exchange(coins, keyset.info.id, 7, random);
     while !is_over.load(Ordering::Relaxed) {
-        let swap = Swap::exchange(&coins, keyset.info.id, 7, random);
         let request = serde_json::to_vec(&swap.request()).unwrap();
-        let Ok((200, reply)) = client.attempt("/v1/swap", Some(&request), Duration::from_secs(5)) else { break };
-        cleared.push(Cleared(request, reply, Instant::now()));
-        let Outcome::Cleared(fresh) = client.swap(&swap, &keyset) else { break };
-        coins = fresh;
+        let Ok((200, reply)) = client.attempt("/v1/swap", Some(&request), PATIENCE) else { continue };
+        let signed: SwapResponse = serde_json::from_slice(&reply).unwrap();
+        cleared.lock().unwrap().push(Cleared(request, reply, Instant::now()));
+        swap = Swap::exchange(&swap.finish(keyset, &signed.signatures).unwrap(), keyset.info.id, 7, random);
     }
-    cleared
+}
+
+/// Waits until the leader says that the archive has all that is committed now, while more is being committed.
+fn await_archived_so_far(rig: &Rig) {
+    let positions = || {
+        rig.pick("sequencer").into_iter().filter_map(|node| {
+            let page = page(&node, "/metrics")?;
+            let sample = |name| page.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok());
+            let committed = sample("tallow_sequencer_committed_position ")?;
+            Some((committed, committed - sample("tallow_archive_unarchived_entries ")?))
+        })
+    };
+    let mut goal = None;
+    until("the log to be archived", || {
+        positions().any(|(committed, archived)| archived >= *goal.get_or_insert(committed))
+    });
 }
 
 /// The swaps whose outputs the bank still has on record. Asking for those, unlike a retry, writes nothing.
@@ -69,24 +86,32 @@ fn is_kept(client: &Client, Cleared(request, ..): &Cleared) -> bool {
     serde_json::from_slice::<Value>(&reply.unwrap().1).unwrap()["signatures"][0].is_object()
 }
 
-fn a_region_is_lost_under_load(mut rig: Rig) {
+/// Returns how long before the loss the oldest lost payment had cleared. A busy machine can make that any length.
+pub fn a_region_is_lost_under_load(mut rig: Rig) -> Duration {
     let may_lose = rig.status()["archive"]["at_risk"] != 0;
     let (melted, quote) = (rig.issue(64), quote(&rig, 32));
     melt(&rig, &melted, "Alice");
     assert_eq!(report(rig.dir(), text(&quote["request"]), "p"), 0);
     let (shown, is_over) = (payouts(&rig), AtomicBool::new(false));
-    let purses = [(); 4].map(|()| (rig.client().with_patience(Duration::ZERO), rig.issue(7)));
-    let (cleared, lost_at) = std::thread::scope(|scope| {
-        let payers = purses.map(|(client, coins)| {
-            let is_over = &is_over;
-            scope.spawn(move || pay_until_stopped(&client, coins, is_over))
-        });
-        std::thread::sleep(Duration::from_secs(5));
-        let lost_at = Instant::now();
-        rig.signal("all", Signal::KILL);
+    let (keyset, cleared) = (rig.client().active_keyset().into_result().unwrap(), Mutex::new(Vec::new()));
+    let purses = [(); 4].map(|()| (rig.client(), rig.issue(7)));
+    let (archived_until, lost_at) = std::thread::scope(|scope| {
+        for (client, coins) in &purses {
+            scope.spawn(|| pay_on(client, &keyset, coins, &is_over, &cleared));
+        }
+        let times = catch_unwind(AssertUnwindSafe(|| {
+            until("twenty payments", || cleared.lock().unwrap().len() >= 20);
+            let archived_until = Instant::now();
+            await_archived_so_far(&rig);
+            std::thread::sleep(Duration::from_secs(5));
+            let lost_at = Instant::now();
+            rig.signal("all", Signal::KILL);
+            (archived_until, lost_at)
+        }));
         is_over.store(true, Ordering::Relaxed);
-        (Vec::from_iter(payers.into_iter().flat_map(|payer| payer.join().unwrap())), lost_at)
+        times.unwrap_or_else(|panic| resume_unwind(panic))
     });
+    let cleared = cleared.into_inner().unwrap();
     lose_region(&mut rig);
     assert!(!tallow(rig.dir(), &["recover"]).status.success(), "a loss was not stated");
     assert_eq!(restore(rig.dir())["origin"], "the archive");
@@ -95,7 +120,7 @@ fn a_region_is_lost_under_load(mut rig: Rig) {
     let (kept, lost): (Vec<_>, Vec<_>) = cleared.iter().partition(|swap| is_kept(&client, swap));
     let window = lost.iter().map(|Cleared(.., at)| lost_at.saturating_duration_since(*at)).max().unwrap_or_default();
     eprintln!("{} swaps were kept and {} lost, from the last {window:?}", kept.len(), lost.len());
-    assert!(kept.len() >= 20 && window < Duration::from_secs(1), "more than a second of payments was lost");
+    assert!(lost.iter().all(|Cleared(.., at)| *at > archived_until), "a payment that was archived is lost");
     assert!(lost.is_empty() || may_lose, "a payment was lost");
     kept.iter().for_each(|Cleared(request, reply, _)| assert_eq!(answer(&client, request), *reply));
     assert_eq!(verdict(&client, &melted, PATIENCE), Some(400));
@@ -114,6 +139,7 @@ fn a_region_is_lost_under_load(mut rig: Rig) {
     paid.still_stands(&rig.gateways());
     assert!(kept.iter().all(|swap| is_kept(&client, swap)));
     rig.run(&["audit"]);
+    window
 }
 
 #[test]
@@ -167,13 +193,17 @@ fn a_restore_with_a_vault_from_before_a_new_seed_says_what_it_needs() {
     paid.still_stands(&rig.gateways());
 }
 
-#[test]
-fn a_region_that_is_lost_under_load_comes_back_from_bases_and_a_pruned_log() {
-    let (place, bank) = (Place::new(), Bank::start(&["--stores=2", "--no-restart"]));
+pub fn with_bases_and_a_pruned_log(place: &Place) -> Rig {
+    let bank = Bank::start(&["--stores=2", "--no-restart"]);
     bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nbase_every = '1s'\n", place.url()));
     bank.run(&["apply"]);
     until("the log to be pruned", || !place.objects("log")[0].ends_with("000/000/001"));
-    a_region_is_lost_under_load(Rig::take_over(bank));
+    Rig::take_over(bank)
+}
+
+#[test]
+fn a_region_that_is_lost_under_load_comes_back_from_bases_and_a_pruned_log() {
+    a_region_is_lost_under_load(with_bases_and_a_pruned_log(&Place::new()));
 }
 
 type Files = Vec<(std::path::PathBuf, Vec<u8>)>;
@@ -258,13 +288,17 @@ fn a_restore_whose_rest_is_lost_for_good_is_ended_by_skipping_the_damage() {
     Paid::new(&rig.client(), old.coins).still_stands(&rig.gateways());
 }
 
+pub fn with_s3(server: &Server) -> Rig {
+    let bank = Bank::start(&["--no-restart"]);
+    server.plan_for(&bank);
+    bank.run(&["apply"]);
+    Rig::take_over(bank)
+}
+
 #[test]
 #[ignore = "needs SeaweedFS"]
 fn a_region_that_is_lost_under_load_comes_back_from_s3() {
-    let (server, bank) = (Server::start(), Bank::start(&["--no-restart"]));
-    server.plan_for(&bank);
-    bank.run(&["apply"]);
-    a_region_is_lost_under_load(Rig::take_over(bank));
+    a_region_is_lost_under_load(with_s3(&Server::start()));
 }
 
 #[test]

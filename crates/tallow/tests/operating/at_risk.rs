@@ -1,6 +1,8 @@
 //! A bank with `at_risk`, on real processes.
 
 use crate::archive::Place;
+use crate::archive_restores::{a_region_is_lost_under_load, with_bases_and_a_pruned_log, with_s3};
+use crate::archive_s3::Server;
 use crate::bank::{Bank, PATIENCE, Paid, succeed, until, verdict};
 use crate::rig::Rig;
 use std::fs;
@@ -55,6 +57,18 @@ fn clears_after_power_cuts_within(limit: Duration) {
         paid.still_stands(&rig.gateways());
     }
     rig.run(&["audit"]);
+}
+
+#[test]
+#[ignore = "needs a quiet machine, and SeaweedFS"]
+fn with_no_limit_a_lost_region_loses_under_a_second_of_payments() {
+    let (plain, pruned) = (Place::new(), Place::new());
+    let windows = [
+        a_region_is_lost_under_load(Rig::new(&[&plain.flag()])),
+        a_region_is_lost_under_load(with_bases_and_a_pruned_log(&pruned)),
+        a_region_is_lost_under_load(with_s3(&Server::start())),
+    ];
+    assert!(windows.iter().all(|it| *it < Duration::from_secs(1)), "more than a second was lost: {windows:?}");
 }
 
 #[test]

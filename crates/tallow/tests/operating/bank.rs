@@ -2,6 +2,8 @@
 
 use rustix::process::Signal;
 use std::collections::BTreeSet;
+use std::net::{TcpListener, UdpSocket};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -104,9 +106,15 @@ impl Bank {
 
     /// Signals a node, and waits until its process has ended.
     pub fn end(&self, name: &str, signal: Signal) {
-        let pid = self.node(name).pid;
-        self.signal(name, signal);
-        until("a node to end", || !is_running(pid));
+        self.end_all(&[self.node(name)], signal);
+    }
+
+    /// The same for several at once.
+    pub fn end_all(&self, nodes: &[ClusterNode], signal: Signal) {
+        // With many banks at once, a process id is used again within half a minute.
+        let processes = Vec::from_iter(nodes.iter().map(|node| (node.pid, start_time(node.pid))));
+        nodes.iter().for_each(|node| self.signal(&node.name, signal));
+        until("a node to end", || processes.iter().all(|(pid, began)| !is_running(*pid) || start_time(*pid) != *began));
     }
 
     /// Runs a command that must succeed, and returns what it printed.
@@ -210,7 +218,7 @@ pub fn exchange(client: &Client, coins: &[Coin]) -> Outcome<Vec<Coin>> {
 }
 
 /// Whether a swap was refused because its keyset ended on the way, as one of a few seconds can.
-fn has_ended(client: &Client, keyset: &Keyset, outcome: &Outcome<Vec<Coin>>) -> bool {
+pub fn has_ended(client: &Client, keyset: &Keyset, outcome: &Outcome<Vec<Coin>>) -> bool {
     let lifetime = |expiry: u64| Duration::from_secs(expiry).saturating_sub(UNIX_EPOCH.elapsed().unwrap());
     matches!(outcome, Outcome::Refused(refused) if refused.is(Code::KeysetInactive))
         && keyset.info.final_expiry.is_some_and(|expiry| lifetime(expiry) <= Duration::from_hours(1))
@@ -314,7 +322,13 @@ pub fn page(node: &ClusterNode, path: &str) -> Option<String> {
     (status == 200).then(|| String::from_utf8(body).unwrap())
 }
 
-pub fn is_running(pid: u32) -> bool {
+/// When the process or thread with this id began, where the system tells.
+fn start_time(pid: u32) -> Option<u64> {
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+    stat.rsplit_once(") ")?.1.split(' ').nth(19)?.parse().ok()
+}
+
+fn is_running(pid: u32) -> bool {
     rustix::process::test_kill_process(rustix::process::Pid::from_raw(pid.try_into().unwrap()).unwrap()).is_ok()
 }
 
@@ -322,17 +336,22 @@ pub fn copy_folder(from: &Path, to: &Path) {
     assert!(Command::new("cp").arg("-Rp").arg(from.join(".")).arg(to).status().unwrap().success());
 }
 
-/// Ports that nothing is using.
+/// Ports that nothing is using, and that no other test will be given, even in another process.
 pub fn free_ports<const N: usize>() -> [u16; N] {
     // Unlike those that the system hands out, these cannot be taken meanwhile by an outgoing connection.
-    static NEXT: Mutex<u16> = Mutex::new(0);
-    let mut next = NEXT.lock().unwrap();
-    let first = 4000 + (std::process::id() % 25) as u16 * 400;
+    // Dev banks take those above, and Chromium refuses some below.
+    const PORTS: Range<u16> = 10_100..15_000;
+    const BLOCK: u16 = 100;
+    static UNUSED: Mutex<Range<u16>> = Mutex::new(0..0);
+    // A process owns a block of TCP ports by holding the first UDP port of the same numbers until it ends.
+    let claim =
+        |first: u16| UdpSocket::bind(("127.0.0.1", first)).ok().map(std::mem::forget).map(|()| first..first + BLOCK);
+    let mut unused = UNUSED.lock().unwrap();
     std::array::from_fn(|_| {
         loop {
-            *next += 1;
-            if std::net::TcpListener::bind(("127.0.0.1", first + *next)).is_ok() {
-                return first + *next;
+            match unused.find(|port| TcpListener::bind(("127.0.0.1", *port)).is_ok()) {
+                Some(port) => return port,
+                None => *unused = PORTS.step_by(BLOCK.into()).find_map(claim).expect("a free block of ports"),
             }
         }
     })

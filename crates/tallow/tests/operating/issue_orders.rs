@@ -92,7 +92,14 @@ fn an_order_whose_keyset_is_archived_is_not_issued_again_and_says_why() {
     let keyset = read_token(&client, &issue(&bank, "7", "1001").1).coins[0].id;
     fs::remove_dir_all(orders).unwrap();
     until("the keyset to be archived", || client.keysets().into_result().unwrap().iter().all(|it| it.id != keyset));
-    let output = tallow(bank.dir(), &["issue", "7", "--order", "1001"]);
+    // The command searches every keyset. If the next is archived meanwhile, it says to run it again.
+    let mut output = None;
+    until("a final answer", || {
+        let output = output.insert(tallow(bank.dir(), &["issue", "7", "--order", "1001"]));
+        assert!(output.stdout.is_empty(), "{output:?}");
+        output.status.code() != Some(4)
+    });
+    let output = output.unwrap();
     assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
     let reason = String::from_utf8(output.stderr).unwrap();
     assert!(reason.contains("archived"), "{reason}");

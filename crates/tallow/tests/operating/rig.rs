@@ -4,7 +4,7 @@
 //! `"a b-store"` is all of machine a and one more node. A node's machine is its name up to the first hyphen.
 #![allow(dead_code, reason = "each fault is here for any test that needs it")]
 
-use crate::bank::{Bank, PATIENCE, copy_folder, is_running, page, until};
+use crate::bank::{Bank, PATIENCE, copy_folder, page, within};
 use rustix::process::Signal;
 use std::collections::BTreeMap;
 use std::fs::{self, File};
@@ -15,6 +15,8 @@ use tallow::{ClusterNode, Process};
 use tallow_chaos::{Network, WrongClocks};
 use tallow_wallet::Client;
 use tempfile::TempDir;
+
+const OPENING_MAX: Duration = Duration::from_secs(30);
 
 /// All that a [`Bank`] does works here too, but for its `stop`, `restart` and `apply`.
 pub struct Rig {
@@ -64,8 +66,7 @@ impl Rig {
         let library = tools.path().join("slow_syncs.so");
         assert!(Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(library).status().unwrap().success());
         let (nodes, network) = (bank.nodes(), Network::new().unwrap());
-        nodes.iter().for_each(|node| bank.signal(&node.name, Signal::TERM));
-        nodes.iter().for_each(|node| until("a node to end", || !is_running(node.pid)));
+        bank.end_all(&nodes, Signal::TERM);
         let mut rig = Self { processes: BTreeMap::new(), nodes, network, machines: BTreeMap::new(), tools, bank };
         rig.start("all");
         rig.await_health();
@@ -90,23 +91,27 @@ impl Rig {
         self.machines.entry(machine(node).into()).or_insert_with(|| WrongClocks::build(&folder).unwrap())
     }
 
-    /// Starts those that are not running, and does not wait for them.
+    /// Starts those that are not running. It waits only until their sequencers and stores have opened their data, since
+    /// `recover` takes a node for dead after three seconds. One that fails, or never gets that far, is the test's to judge.
     pub fn start(&mut self, who: &str) {
-        for node in self.pick(who) {
-            if self.is_running(&node.name) {
-                continue;
-            }
-            let [settings, preload] = self.clocks(&node).environment();
+        let stopped = Vec::from_iter(self.pick(who).into_iter().filter(|node| !self.is_running(&node.name)));
+        for node in &stopped {
+            let [settings, preload] = self.clocks(node).environment();
             let mut command = Command::new("env");
             command.arg(settings).arg(format!("{preload}:{}", self.tools.path().join("slow_syncs.so").display()));
-            command.env("SLOW_SYNCS", self.sync_time_path(&node)).args(&node.command);
+            command.env("SLOW_SYNCS", self.sync_time_path(node)).args(&node.command);
             for peer in self.nodes.iter().filter(|peer| peer.role != "gateway" && peer.name != node.name) {
                 let proxy = self.network.route(&node.name, &peer.name, peer.address.parse().unwrap()).unwrap();
                 command.arg(format!("--route={}={proxy}", peer.name));
             }
             let log = File::options().append(true).create(true).open(self.log_path(&node.name)).unwrap();
-            self.processes.insert(node.name, Process::spawn(command.stderr(log)).unwrap());
+            self.processes.insert(node.name.clone(), Process::spawn(command.stderr(log)).unwrap());
         }
+        let mut opening = Vec::from_iter(stopped.iter().filter(|node| ["sequencer", "store"].contains(&&*node.role)));
+        within(OPENING_MAX, || {
+            opening.retain(|node| self.is_running(&node.name) && page(node, "/health").is_none());
+            opening.is_empty()
+        });
     }
 
     pub fn is_running(&mut self, name: &str) -> bool {
@@ -140,7 +145,7 @@ impl Rig {
         self.start(who);
     }
 
-    /// Stops them gently, copies their data, and starts those that were running. It does not wait for them.
+    /// Stops them gently, copies their data, and starts those that were running.
     pub fn back_up(&mut self, who: &str) -> Backup {
         let running: Vec<_> = self.names(who).into_iter().filter(|name| self.is_running(name)).collect();
         self.end(who, Signal::TERM);

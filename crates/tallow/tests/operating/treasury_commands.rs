@@ -159,7 +159,11 @@ fn leave_unfinished_issue(bank: &Bank, amount: u64, is_sent: bool) {
     let name = tallow_cashu::Sale::of_treasury(&amount.to_string()).name;
     let swap = tallow_wallet::Swap::issue(&key, keyset.info.id, amount, tallow_wallet::random).bound_to(name, &key);
     if is_sent {
-        bank.client().swap(&swap, &keyset).into_result().unwrap();
+        let outcome = bank.client().swap(&swap, &keyset);
+        if crate::bank::has_ended(&bank.client(), &keyset, &outcome) {
+            return leave_unfinished_issue(bank, amount, is_sent);
+        }
+        outcome.into_result().unwrap();
     }
     let path = bank.dir().join(format!("treasury/issuing-{amount}.json"));
     std::fs::write(path, serde_json::to_vec(&(swap, keyset)).unwrap()).unwrap();

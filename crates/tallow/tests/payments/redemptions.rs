@@ -7,9 +7,9 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 use tallow_cashu::lock::{Condition, Witness, secret_digest};
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::{Hex, KeysetId, StatusRequest, SwapResponse};
+use tallow_cashu::{Code, Hex, KeysetId, StatusRequest, SwapResponse};
 use tallow_curve::schnorr::SecretKey;
-use tallow_wallet::{Client, Output, Swap, random, serial};
+use tallow_wallet::{Client, Outcome, Output, Swap, random, serial};
 
 /// A bank whose coins of today end soon, and whose later ones last.
 struct Ageing {
@@ -26,8 +26,10 @@ impl Ageing {
         let listed = client.keysets().into_result().unwrap();
         let old = listed[..=listed.iter().position(|it| it.active).unwrap()].iter().map(|it| it.id).collect();
         let plan = std::fs::read_to_string(town.path("bank/bank.toml")).unwrap();
-        assert!(plan.contains("\"40s\""), "{plan}");
-        std::fs::write(town.path("bank/bank.toml"), plan.replace("\"40s\"", "\"1h\"")).unwrap();
+        assert!(plan.contains("\"40s\"") && plan.contains("\"10s\""), "{plan}");
+        // A keyset of ten seconds can end between a command's first request and its swap.
+        let plan = plan.replace("\"40s\"", "\"1h\"").replace("\"10s\"", "\"1h\"");
+        std::fs::write(town.path("bank/bank.toml"), plan).unwrap();
         town.operate(&["apply", "--overwrite"]);
         (Self { town, client, old }, earned)
     }
@@ -101,8 +103,7 @@ fn a_token_of_mixed_coins_gives_back_each_that_is_good() {
         let mut tokens = [14, 48, 64].map(|amount| town.issue(amount).parse::<Token>().unwrap());
         let known = Vec::from_iter(client.keysets().into_result().unwrap().iter().map(|it| it.id));
         tokens.iter_mut().for_each(|token| token.resolve(&known).unwrap());
-        let keyset = client.active_keyset().into_result().unwrap();
-        client.swap(&Swap::exchange(&tokens[0].coins[..1], keyset.info.id, 1, random), &keyset).into_result().unwrap();
+        swap_for_active(&client, |id| Swap::exchange(&tokens[0].coins[..1], id, 1, random));
         tokens
     });
     bank.await_end(true);
@@ -152,21 +153,16 @@ fn a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone() {
     let (bank, token) = Ageing::start("--retry-window=1h", |town| {
         let token = token_with(town, ["spent", "one", "two"].map(String::from));
         let client = Client::new(std::slice::from_ref(&town.url), None).unwrap();
-        let keyset = client.active_keyset().into_result().unwrap();
-        client.swap(&Swap::exchange(&token.coins[..1], keyset.info.id, 0, random), &keyset).into_result().unwrap();
+        swap_for_active(&client, |id| Swap::exchange(&token.coins[..1], id, 0, random));
         token.to_string()
     });
     bank.await_end(true);
     let unnamed = bank.redeem_with(&["--order="], &token);
     assert_eq!((unnamed.status, &*unnamed.out), (2, ""), "an empty order was taken");
 
-    let (first, used) = (bank.redeem(&token), bank.client.active_keyset().into_result().unwrap().info.id);
+    let first = bank.redeem(&token);
     assert_eq!(amounts(&first), [2]);
-    let began = Instant::now();
-    while bank.client.active_keyset().into_result().unwrap().info.id == used {
-        assert!(began.elapsed() < Duration::from_secs(300), "the active keyset does not change");
-        std::thread::sleep(Duration::from_millis(200));
-    }
+    bank.town.rotate_seed();
     std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
     let payers = bank.redeem_with(&["--order=2"], &token);
     assert_eq!((payers.status, &*payers.out), (3, ""));
@@ -183,10 +179,23 @@ fn token_with(town: &Town, secrets: impl IntoIterator<Item = String>) -> Token {
     let (client, secrets) = (Client::new(std::slice::from_ref(&town.url), None).unwrap(), Vec::from_iter(secrets));
     let mut token: Token = town.issue(secrets.len() as u64 + 1).parse().unwrap();
     token.resolve(&Vec::from_iter(client.keysets().into_result().unwrap().iter().map(|it| it.id))).unwrap();
-    let keyset = client.active_keyset().into_result().unwrap();
-    let outputs = secrets.into_iter().map(|secret| Output::new(keyset.info.id, 1, secret, random())).collect();
-    let swap = Swap::new(token.coins.iter().map(Coin::to_input).collect(), outputs);
-    Token { coins: client.swap(&swap, &keyset).into_result().unwrap(), ..token }
+    let coins = swap_for_active(&client, |id| {
+        let outputs = secrets.iter().map(|secret| Output::new(id, 1, secret.clone(), random())).collect();
+        Swap::new(token.coins.iter().map(Coin::to_input).collect(), outputs)
+    });
+    Token { coins, ..token }
+}
+
+/// Makes a swap for outputs of the active keyset, and makes it anew if that keyset has ended meanwhile.
+fn swap_for_active(client: &Client, make: impl Fn(KeysetId) -> Swap) -> Vec<Coin> {
+    let active = || client.active_keyset().into_result().unwrap();
+    loop {
+        let keyset = active();
+        match client.swap(&make(keyset.info.id), &keyset) {
+            Outcome::Refused(it) if it.is(Code::KeysetInactive) && active().info.id != keyset.info.id => {}
+            outcome => return outcome.into_result().unwrap(),
+        }
+    }
 }
 
 fn payee() -> SecretKey {
