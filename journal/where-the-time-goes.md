@@ -183,3 +183,8 @@ The balancer's runs had less stolen time in two rounds of three, so some of its 
 The generator with the most retransmissions had 28,724 of the 30,383 connections that timed out. But the bulk was slow too, at about 32 s, while one of the six large signing machines lost up to two thirds of its time. We have not run 0.6.0 on the same hosts, so a regression is not ruled out.
 
 These runs took 34 core-hours.
+
+## Against release 0.6.0
+
+**The questions.** Is the slow storm a regression, or the hosts' doing? Only both releases by turns on the same hosts can tell, since one machine loses no packets and cannot hold 200,000 connections beside the load.
+And what does the whole release gain at the peak, and where does the time go now?
