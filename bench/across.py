@@ -74,7 +74,7 @@ def prepare(args: argparse.Namespace) -> None:
         lines = "".join(f"{host.zone} {host.name} {' '.join(host.nodes)}\n" for host in used)
         (bank / "bank.toml").write_text(subprocess.check_output(plan, input=lines, text=True))
         if args.archive:
-            plan_archive(bank, args.archive, ARCHIVE_PORT, 'at_risk = "unlimited"')
+            plan_archive(bank, args.archive, ARCHIVE_PORT)
         subprocess.run([program, "init", f"--dir={bank}"], check=True, stdout=DEVNULL)
     settings = {"programs": programs, "generator": args.generator, "data": args.data, "load": args.load}
     (folder / "runs.json").write_text(json.dumps({"hosts": hosts, "runs": args.runs, **settings}))
