@@ -71,6 +71,16 @@ The figure in brackets was the script's mistake: it took the rate of a burst for
 In the last two runs the scrubs all but stopped, while uploads rose. That fits stores that were so short of processor time that each was always writing a base, since a store then had one job for the archive at a time, and scrubs came last.
 The logs were not kept, so that is not proven. Scrubs have run beside bases since.
 
+Three runs of a release build of adb2ad5f then kept 3,000 payments a second throughout, at a load of 100 to 350. Each figure is what was measured, divided by what `check` foresaw.
+
+| Days | Upload | Download | Restore |
+|---|---|---|---|
+| 126 to 154 | 0.88, 1.04, 0.89 | 0.98, **1.45**, 1.08 | |
+| 154 to 182 | 1.11, 1.15, **1.27** | 1.16, 1.06, 1.10 | 1.14, 0.96, 0.99 |
+
+Thirteen of the fifteen are within 20%. Over all 56 days, upload was 0.99, 1.09 and 1.08 of the forecast, and download 1.07, **1.26** and 1.09. Four weeks hold only four bases, so one that falls on the other side of a boundary moves an upload by a quarter.
+The high download is not traced.
+
 ## What is left
 
 - **A base still reads its whole range from disk,** since only content decides. After a gap the core system waits for that, and for 2.8 TB of prefixes in the example bank: 6 hours at 1 Gbit/s, against 8 days of upload before. The stores' summaries could spare the tables that have not changed.

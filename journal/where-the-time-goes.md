@@ -188,3 +188,45 @@ These runs took 34 core-hours.
 
 **The questions.** Is the slow storm a regression, or the hosts' doing? Only both releases by turns on the same hosts can tell, since one machine loses no packets and cannot hold 200,000 connections beside the load.
 And what does the whole release gain at the peak, and where does the time go now?
+
+**At the peak 0.7.0 holds where 0.6.0 collapses, but its p99 is 2.5 to 13 times the bare pipeline's.** The programs are release builds of adb2ad5f and f9ea6dea, under one build of the generator.
+The hosts are the 22 of the last layout, all with IFMA, and the third zone is down. Each run is the peak for 15 s. The hosts stole 14% to 16% of all time, and 45% to 57% of the worst one's. No answer was wrong, and every audit passed.
+
+| Three runs, by turns | Cleared, thousands a second | Median, ms | p99, ms | The bare pipeline's p99 | 503s | Our µs a payment |
+|---|---|---|---|---|---|---|
+| 0.7.0 | 49.5, 45.7, 49.5 | 143, 216, 117 | 913, 2,245, 348 | 117, 171, 139 | 0, 0, 78 | 621, 634, 617 |
+| 0.6.0 | 30.3, 32.4, 45.5 | 2,425, 1,409, 401 | 8,290, 7,012, 1,851 | 120, 121, 144 | 12.5 million, 17.2 million, 20,932 | 940, 956, 664 |
+
+This is the worst of the three runs of 0.7.0.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|--:|--:|
+| **750,000 payments, offered over 15 s:** seconds until a generator's last answer | | | 15.2 | 16.4 | 16.4 | 15.0 |
+| **One payment, in ms,** from when it was due | 216 | 2,245 | | | | 41 and 171 |
+| Of that, inside the bank | 123 | 313 | 122 | 164 | 169 | |
+| Queued at the gateway, or failed over | 8 | 35 | 9 | 12 | 15 | 0 |
+| To the signer and back | 13 | 15 | 14 | 15 | 15 | 0 |
+| Decoding, and verifying coins and locks | 19 | 23 | 20 | 21 | 22 | Under 0.1 |
+| To the stores and back, and in them | 24 | 42 | 25 | 41 | 43 | One round trip |
+| To the leader and back | 24 | 70 | 24 | 33 | 34 | One round trip |
+| Committing | 19 | 110 | 19 | 25 | 26 | One round trip and a sync |
+| Signing | 15 | 18 | 15 | 17 | 18 | Under 0.1 |
+
+| Percent of the cores | Computing | System calls | Packets, outside our processes | Stolen by the host | Idle | Threads awaiting a core | Disk busy, % of the time | Our µs a payment |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 signing machines | 37 | 7 | 15 | 13 | 28 | 26 | 1 | 530 |
+| 4 stores | 17 | 6 | 12 | 19 | 46 | 13 | 8 | 80 |
+| The leader | 7 | 9 | 21 | 36 | 27 | 11 | 24 | 14 |
+| Its follower | 6 | 6 | 18 | 1 | 70 | 1 | 15 | 10 |
+| 6 generators | 15 | 4 | 9 | 15 | 57 | 2 | 0 | 204 |
+
+**Why the last were last.** One generator's host lost 61% of its time, and that generator's p99 was 2,621 ms. The other five had 557 to 676. The two slowest gateways shared a host that lost 36%, and so did the leader's.
+
+**What stands in the way.**
+
+- The hosts. The bare pipeline's median alone is 32 to 41 ms, so no design with these hops has a p99 of 50 here.
+- The signers' main threads. On the 8-core machines they were up to 85% busy, while the machines were a quarter idle. Every hop's reply waits for that thread, which is why even decoding and signing take 15 to 19 ms.
+  [Lanes](lanes.md) remove it, and gained nothing on a machine whose cores are all busy. We have not tried them on this layout, where they should.
+- Processor time: six times the least of 102 µs.
+
+**The storm** is in [load-10](bugs/load-10-the-storm-has-stragglers.md). These runs and the first pair of storms took 34 core-hours.
