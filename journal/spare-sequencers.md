@@ -102,6 +102,25 @@ During a change the smaller majority counts. The larger looks right, since a joi
 
 The change turned up one more fault, by reading. A spare hears only the leader, so one that was elected took every other voter to have been silent since its own start, and would have ended the minute at once. Its count now begins with its vote.
 
+## Back to three
+
+With five or four voters and one more of them dead, [every commit needed all three that were left](bugs/mender-1-five-voters-need-all-three-that-are-left.md), for a minute. A bank without spares needs two.
+Call the three A1, A2 and B1.
+
+| Option | Why not, or why |
+|---|---|
+| Let either of A1 and A2 make a quorum with B1 | That takes weights, which neither the library nor the rule for rejoining has. |
+| Go straight to a pair | It takes the silent zone's vote early, which is relay-2 again. |
+| **One voter in each zone, the silent one included** | It is the bank without spares, and it removes a case from `choose`. |
+
+**That alone did not cure the reported case.** Of two voters in a zone the leader kept the newer, which is the former spare, so the loss of both spares still stopped the bank if the leader's spare went first. It now keeps the older.
+A leader always keeps its own vote, even if it was a spare: a hand-over with no voter to spare can stall payments, and the bank depends on two machines either way. `status` names them.
+
+**The price.** A voter that is away for over 2 s in this state no longer helps by returning, until it has been promoted again, which takes two entries. If one of the two that vote fails before that, the bank stops as one without spares does.
+Before, it would have gone on once any three of the five ran.
+
+The model already had 5 to 3 and 4 to 2 for any silent nodes, since it has no clocks. Three new worlds add a second reboot, 5 to 3 to 2, and 3 to 5 to another 3. They are safe in all of their 43 million states.
+
 ## Evidence
 
 **The model** in [`experiments/rollback`](../experiments/rollback/README.md#spares) now has any lists of voters, and lets the leader promote any spare at any time. With one old or empty disk and no witness, a swap, 3 to 5, 5 to 3, 5 to 4, 4 to 3, 4 to 2, and a power cut during a swap or among five are safe in all of their 415 million states.
@@ -128,6 +147,6 @@ With five voters, the 200, 40, 30 and 40 seeds of CI's four kinds passed, and 40
 ## What is left
 
 - At half of the ceiling and on a real disk, [the longest wait in three runs](../docs/sequencers.md#how-soon-the-bank-heals) was 322 ms, and the voters changed in 2.0 to 2.1 s. Nothing was measured nearer the ceiling, or between machines. The faults above were kills, which close connections. A silent loss adds an election time-out, and only simulated runs had those.
-- In the first minute without a zone, with one of the four dead, a reboot of another stops the bank until one of the absent is back.
+- In the first minute without a zone, with one of the four dead, a reboot of one of the two that then vote stops the bank until the zone is back, as it does without spares.
 - A link that stays bad for over a minute still costs a zone its vote, with spares or without. The leader could hand over to a voter that hears all three zones.
 - After a power cut all three voters must return, even if a spare does.

@@ -8,10 +8,12 @@
 //! | In three zones | One in each | Any zone |
 //! | Two in each of two zones | Those four, and the silent zone's voter | Any one of the four, or any zone once the silent one is back |
 //! | The same, after a long silence | Those four | Any one of them, or a restart of a whole zone on any disks |
-//! | Otherwise, after a long silence | One in each of two zones | A restart of either on any disk, since every commit is on both |
+//! | Otherwise, in two zones | One in each, and the silent zone's voter | Any spare, or any zone once the silent one is back |
+//! | The same, after a long silence | One in each of two zones | A restart of either on any disk, since every commit is on both |
 //!
 //! A zone that has lost its vote cannot stand in for another until it has been given it back. So a zone loses its last
-//! vote only after a long silence, with spares or without. Until then, spares only add votes (relay-2).
+//! vote only after a long silence, with spares or without. A zone with a sequencer that works need not wait
+//! for its silent one: while that keeps its vote, every commit needs all three that work, where two would do.
 //!
 //! Every change goes through a joint membership, and a spare gets a vote only once it has rejoined and caught up.
 
@@ -88,8 +90,9 @@ fn better_voters(config: &Config, view: &View, group: &Group, cx: &Context) -> O
     }
     let listed = view.members_with(Role::Sequencer).map(|member| member.id);
     working.extend(listed.filter(|node| !current.contains(node) && has_caught_up(*node, group)));
-    // Voters keep their votes, the leader first. Of two spares, the newer may be replacing the older.
-    working.sort_by_key(|&node| Reverse((node == group.id(), current.contains(&node), node)));
+    // Voters keep their votes: the leader first, and then the older, on which a bank without spares would depend too.
+    // Of two spares, the newer may be replacing the older.
+    working.sort_by_key(|&node| Reverse((node == group.id(), current.contains(&node).then_some(Reverse(node)), node)));
 
     let mut awaited = silent;
     awaited.retain(|&voter| !group.is_silent_for(voter, config.demote_after, cx.now));
@@ -108,9 +111,8 @@ fn choose(working: &[(&str, NodeId)], awaited: &[(&str, NodeId)]) -> Option<Vec<
     let mut by_zone: BTreeMap<_, Vec<_>> = BTreeMap::new();
     working.iter().for_each(|&(zone, node)| by_zone.entry(zone).or_default().push(node));
     let each = match by_zone.len() {
-        membership::ZONES => 1,
         2 if by_zone.values().all(|nodes| nodes.len() >= 2) => 2,
-        2 if awaited.is_empty() => 1,
+        2 | membership::ZONES => 1,
         _ => return None,
     };
     let of_silent_zone = awaited.iter().find(|(zone, _)| !by_zone.contains_key(zone)).map(|&(_, node)| node);
@@ -141,13 +143,15 @@ mod tests {
             let count = |nodes: &[NodeId]| ["a", "b", "c"].map(|of| nodes.iter().filter(|it| zone(**it) == of).count());
             let zones_with = |least| count(&working).into_iter().filter(|&count| count >= least).count();
             let Some(voters) = choose(&placed(&working), &placed(&awaited)) else {
-                assert!(zones_with(1) < 2 || zones_with(2) < 2 && !awaited.is_empty());
+                assert!(zones_with(1) < 2);
                 continue;
             };
             assert!(count(&voters).into_iter().all(|count| 2 * count <= voters.len()), "{voters:?}");
             let keeps_vote = |node: &NodeId| voters.iter().any(|voter| zone(*voter) == zone(*node));
             assert!(awaited.iter().all(keeps_vote), "{voters:?} leave out a zone of {awaited:?}");
-            assert_eq!(voters.len() > 2, zones_with(1) == 3 || zones_with(2) == 2, "{voters:?} of {working:?}");
+            let to_spare = voters.iter().filter(|voter| working.contains(voter)).count() - (voters.len() / 2 + 1);
+            assert_eq!(to_spare > 0, zones_with(1) == 3 || zones_with(2) == 2, "{voters:?} of {working:?}");
+            assert!(to_spare > 0 || voters.len() <= 3, "{voters:?} need three machines where two would do");
         }
     }
 }

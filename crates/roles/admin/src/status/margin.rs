@@ -17,18 +17,10 @@ impl Look<'_> {
         Some(Margin { at_once: least(|it| it.at_once), in_turn: least(|it| it.in_turn), roles })
     }
 
-    /// A spare takes the vote of one that dies, so the log goes on for as long as two zones have a sequencer.
     fn sequencer_margin(&self, voters: &[NodeId]) -> RoleMargin {
         let working = self.view.members_with(Role::Sequencer).filter(|it| voters.contains(&it.id) && self.is_up(it));
-        let at_once = working.count().saturating_sub(voters.len() / 2 + 1) as u32;
         let up = self.count_by_zone(Role::Sequencer, |member| self.is_up(member));
-        let outside_fullest = up.values().sum::<u32>() - up.values().max().unwrap_or(&0);
-        RoleMargin {
-            role: Role::Sequencer.name(),
-            at_once,
-            in_turn: if at_once == 0 { 0 } else { outside_fullest.saturating_sub(1) },
-            spares: up.into_iter().map(|(zone, count)| (zone, count.saturating_sub(1))).collect(),
-        }
+        sequencer_failures(voters.len(), working.count(), up)
     }
 
     /// Payments go on while each range has one replica.
@@ -61,12 +53,15 @@ impl Look<'_> {
     /// Names each zone that has fewer spares than its plan gives it, once it is down to one or none.
     pub(super) fn warnings(&self, margin: &Margin) -> Vec<String> {
         let mut warnings = Vec::new();
-        for (role, RoleMargin { spares, .. }) in [Role::Sequencer, Role::Store].into_iter().zip(&margin.roles) {
+        for (role, RoleMargin { spares, at_once, .. }) in [Role::Sequencer, Role::Store].into_iter().zip(&margin.roles)
+        {
             let (name, listed) = (role.name(), self.count_by_zone(role, |_| true));
             let is_short = |(zone, left): &(&String, &u32)| listed.get(*zone).is_some_and(|all| **left + 1 < *all);
             for (zone, left) in spares.iter().filter(is_short) {
                 let room = if role == Role::Store { " with room" } else { "" };
+                let is_stuck = role == Role::Sequencer && *at_once == 0;
                 warnings.extend(match left {
+                    0 if is_stuck => Some(format!("zone {zone} cannot heal the loss of another {name}")),
                     0 => Some(format!("zone {zone} has no spare {name}{room} left, so it cannot heal another loss")),
                     1 => Some(format!("zone {zone} is down to its last spare {name}{room}")),
                     _ => None,
@@ -104,6 +99,22 @@ impl Look<'_> {
     }
 }
 
+/// How many sequencers may fail, given how many vote, how many of those work, and how many are up in each zone.
+///
+/// A spare takes the vote of one that dies, so the log goes on for as long as two zones have a sequencer. But only a majority
+/// of the voters can move a vote, so no spare counts while the loss of a voter would leave none.
+fn sequencer_failures(voters: usize, working: usize, up: BTreeMap<String, u32>) -> RoleMargin {
+    let at_once = working.saturating_sub(voters / 2 + 1) as u32;
+    let all_but_one = |count: u32| if at_once == 0 { 0 } else { count.saturating_sub(1) };
+    let outside_fullest = up.values().sum::<u32>() - up.values().max().unwrap_or(&0);
+    RoleMargin {
+        role: Role::Sequencer.name(),
+        at_once,
+        in_turn: all_but_one(outside_fullest),
+        spares: up.into_iter().map(|(zone, count)| (zone, all_but_one(count))).collect(),
+    }
+}
+
 /// How many stores may fail at once, and in turn, given the zones that serve each range.
 ///
 /// A zone's spares count once it has a whole copy to defend. Those of the last zone left have nothing to copy from, and the
@@ -138,6 +149,21 @@ mod tests {
             1 + survived(&left)
         };
         if zones.len() == 1 { 0 } else { (0..zones.len()).map(after_loss_in).min().unwrap() }
+    }
+
+    /// mender-1
+    #[test]
+    fn a_spare_sequencer_counts_only_while_the_voters_could_lose_one_and_still_promote_it() {
+        let count = |voters, working, up: [u32; 3]| {
+            let margin =
+                sequencer_failures(voters, working, ["a", "b", "c"].map(String::from).into_iter().zip(up).collect());
+            (margin.at_once, margin.in_turn, Vec::from_iter(margin.spares.into_values()))
+        };
+        assert_eq!(count(3, 3, [2, 2, 2]), (1, 3, vec![1, 1, 1]));
+        assert_eq!(count(5, 4, [2, 2, 0]), (1, 1, vec![1, 1, 0]));
+        for (voters, working) in [(5, 3), (4, 3), (3, 2), (2, 2)] {
+            assert_eq!(count(voters, working, [2, 1, 0]), (0, 0, vec![0, 0, 0]), "{working} of {voters}");
+        }
     }
 
     /// graft-2

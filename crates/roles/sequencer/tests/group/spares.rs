@@ -271,8 +271,6 @@ fn a_spare_is_replaced_or_unlisted_without_a_change_of_voters() {
 }
 
 #[test]
-#[ignore = "known bug: mender-1"]
-#[should_panic(expected = "three machines are needed where two would do")]
 fn five_voters_go_back_to_three_when_a_second_is_lost() {
     let (mut rig, lost) = without_a_zone(12);
     let leader = rig.leader();
@@ -282,4 +280,45 @@ fn five_voters_go_back_to_three_when_a_second_is_lost() {
     rig.run(ms(5000));
     rig.commit(1..2);
     assert!(voters(&mut rig).len() == 3, "three machines are needed where two would do");
+}
+
+/// A bank without spares would depend on the first voters of the two zones that are left, and on no other machine (mender-1).
+#[test]
+fn after_a_zone_both_spares_may_go_in_either_order() {
+    for (wait, first) in [0, 60_000].into_iter().flat_map(|wait| [(wait, 0), (wait, 1)]) {
+        let (mut rig, lost) = without_a_zone(14);
+        rig.run(ms(wait));
+        let left = Vec::from_iter(VOTERS.into_iter().filter(|&voter| voter != lost));
+        rig.cut_power(left[first] + SPARE);
+        rig.run(ms(5000));
+        rig.cut_power(left[1 - first] + SPARE);
+        rig.run(ms(1000));
+        assert!(rig.find_leader().is_some(), "the bank has stopped");
+        rig.commit(1..2);
+        assert_eq!(voters(&mut rig), sorted(left.into_iter().chain((wait == 0).then_some(lost))));
+    }
+}
+
+#[test]
+fn a_voter_that_lost_its_vote_while_a_zone_is_down_gets_it_back_once_its_empty_disk_has_caught_up() {
+    let (mut rig, lost) = without_a_zone(15);
+    let (leader, five) = (rig.leader(), voters(&mut rig));
+    let other = VOTERS.into_iter().find(|&voter| voter != lost && voter != leader).unwrap();
+    rig.cut_power(other);
+    rig.run(ms(5000));
+    rig.commit(1..2);
+    let three = sorted([leader, other + SPARE, lost]);
+    assert_eq!(voters(&mut rig), three);
+
+    // It hears the leader, but one voter's word is no proof.
+    rig.add(other);
+    rig.cuts.extend([(other, other + SPARE), (other + SPARE, other)]);
+    rig.start(other);
+    rig.run(ms(5000));
+    assert_eq!(voters(&mut rig), three);
+    rig.cuts.clear();
+    rig.run(ms(2000));
+    assert_eq!((voters(&mut rig), rig.keys(other)), (five, keys_of(0..2)));
+    rig.cut_power(leader);
+    rig.commit(2..3);
 }

@@ -30,6 +30,9 @@ pub fn zone_then_one(stage: &mut Stage) -> Result<()> {
         let is_back = || stage.bank.metric(node, "tallow_sequencer_has_leader") == Some(1.0);
         let is_repaired = || stage.bank.metric(node, "tallow_sequencer_alarm{alarm=\"repair\"}") == Some(0.0);
         wait_for("the sequencer to rejoin", || Ok((is_back() && is_repaired()).then_some(())))?;
+        // After an absence of 2 s it has lost its vote. The leader changes the voters in two entries, and a payment follows each.
+        let votes = || stage.bank.metric(node, "tallow_sequencer_votes") == Some(1.0);
+        wait_for("the sequencer to vote", || Ok((votes() && (0..2).all(|_| stage.recorder.can_pay())).then_some(())))?;
     }
     stage.phase("kill the next for good", Service::Steady);
     lose_leader(stage)?;
