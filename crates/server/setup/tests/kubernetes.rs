@@ -64,6 +64,50 @@ fn what_cannot_run_on_kubernetes_is_named() {
     refuses(&folder, "", "", "[archive]", "s3:// bucket");
 }
 
+#[track_caller]
+fn accepts(example: &str, old: &str, new: &str) {
+    assert!(example.contains(old));
+    Plan::parse(&example.replacen(old, new, 1)).expect("it is sound");
+}
+
+#[test]
+fn the_public_url_must_lead_to_the_gateways_service_unless_a_proxy_serves_it() {
+    let old = "https://bank.example";
+    for url in ["https://bank.example:8443", "https://[2001:db8::1]:8443/mint", "http://bank.example"] {
+        refuses(KUBERNETES_EXAMPLE, old, url, url, "port 443");
+    }
+    for url in ["https://bank.example:443/", "https://[2001:db8::1]", "https://bank.example/a:1"] {
+        accepts(KUBERNETES_EXAMPLE, old, url);
+    }
+    let proxied = KUBERNETES_EXAMPLE.replace("\ncertificate =", "\nproxy = true #").replace("\nkey =", "\n#");
+    accepts(&proxied, old, "https://bank.example:8443");
+}
+
+#[test]
+fn a_sequencers_disk_must_hold_its_log_budget() {
+    let (old, with) = ("role = \"sequencer\"", |more| format!("role = 'sequencer', {more}"));
+    refuses(KUBERNETES_EXAMPLE, old, &with("disk = '16 GiB'"), "disk = '", "16.0 GiB needs a `disk` of 20.0 GiB");
+    refuses(KUBERNETES_EXAMPLE, old, &with("disk = '32 GiB', log_budget = '1 TiB'"), "disk = '", "needs a `disk`");
+    refuses(KUBERNETES_EXAMPLE, old, &with("disk = '1 MB'"), "disk = '", "at least");
+    for more in ["disk = '20 GiB'", "disk = '1 GiB', log_budget = '512 MiB'", "log_budget = '1 TiB'"] {
+        accepts(KUBERNETES_EXAMPLE, old, &with(more));
+    }
+    accepts(KUBERNETES_EXAMPLE, "100 GiB", "1 GiB");
+}
+
+#[test]
+fn an_image_must_have_a_name_that_can_be_pulled() {
+    let old = "registry.example/tallow:0.7.0";
+    for image in ["registry.example/Tallow:0.7.0", "Bank/tallow", "tallow:", "tallow:1+2", "https://a.example/b", "a@b"]
+    {
+        refuses(KUBERNETES_EXAMPLE, old, image, "image", "not an image");
+    }
+    let pinned = format!("[::1]:5000/tallow:1@sha256:{}", "0f".repeat(32));
+    for image in ["tallow", "localhost/tallow", "Registry.Example:5000/my_bank/tallow-x.y:V0.7_RC-1", &pinned] {
+        accepts(KUBERNETES_EXAMPLE, old, image);
+    }
+}
+
 #[test]
 fn a_plan_for_machines_needs_addresses_and_has_no_volumes() {
     refuses(EXAMPLE, "address = \"192.0.2.2\"", "", "name = \"b1\"", "needs an `address`");

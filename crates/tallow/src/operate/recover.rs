@@ -197,6 +197,7 @@ fn prepare(operator: &Operator, role: Role, options: RecoverOptions, backups: &[
     };
     let mut recover = Recover::new(options, roster.members());
     recover.remember_roster(roster.last_id(), roster.view_version());
+    recover.expect_spares(operator.plan.spares());
     operator.folder.last_view()?.into_iter().for_each(|view| recover.remember_view(view));
     recover.remember_former(operator.folder.former_members()?);
     if let Some(Kept { seen, view, former }) = further {

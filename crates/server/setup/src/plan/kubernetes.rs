@@ -69,6 +69,26 @@ fn is_label_key(key: &str) -> bool {
     is_name(domain, "-.") && name.len() <= 63 && is_name(&name.to_ascii_lowercase(), "-._")
 }
 
+/// Whether it is `[REGISTRY/]REPOSITORY[:TAG][@DIGEST]`, as container runtimes read that.
+fn is_image(image: &str) -> bool {
+    let is_made_of = |text: &str, marks: &str| {
+        !text.is_empty() && text.chars().all(|c| c.is_ascii_alphanumeric() || marks.contains(c))
+    };
+    let (image, digest) = image.split_once('@').unwrap_or((image, "sha256:0"));
+    let is_registry = |first: &str| first.contains(['.', ':']) && is_made_of(first, "-.:[]");
+    let path = image.split_once('/').filter(|(first, _)| is_registry(first)).map_or(image, |(_, path)| path);
+    let (repository, tag) = path.split_once(':').unwrap_or((path, "latest"));
+    repository.split('/').all(|part| is_name(part, "-._"))
+        && (is_made_of(tag, "-._") && tag.len() <= 128 && !tag.starts_with(['-', '.']))
+        && digest.split_once(':').is_some_and(|(kind, hash)| is_name(kind, "") && is_made_of(hash, ""))
+}
+
+/// Whether it leads to port 443, over TLS.
+fn is_usual_https(url: &str) -> bool {
+    let Some(host) = url.strip_prefix("https://").and_then(|rest| rest.split('/').next()) else { return false };
+    host.ends_with(']') || host.rsplit_once(':').is_none_or(|(_, port)| port == "443")
+}
+
 fn is_in(folder: &str, file: &Path) -> bool {
     let is_plain = |name: &str| is_name(&name.to_ascii_lowercase(), "-._");
     file.parent() == Some(folder.as_ref()) && file.file_name().and_then(|it| it.to_str()).is_some_and(is_plain)
@@ -82,7 +102,6 @@ impl Checker<'_> {
             }
             given.get_ref().clone()
         };
-        let is_image = |it: &str| !it.is_empty() && it.bytes().all(|byte| byte.is_ascii_graphic());
         let is_namespace = |it: &str| it.len() <= 63 && is_label(it) && !it.starts_with("kube-") && it != "default";
         let [image_pull_secret, storage_class, secret_provider_class] =
             [&table.image_pull_secret, &table.storage_class, &table.secret_provider_class].map(|given| {
@@ -90,7 +109,11 @@ impl Checker<'_> {
             });
         Kubernetes {
             namespace: checked(&table.namespace, is_namespace, "a namespace for this bank alone, such as \"tallow\""),
-            image: checked(&table.image, is_image, "an image such as \"registry.example/tallow:0.7.0\""),
+            image: checked(
+                &table.image,
+                is_image,
+                "an image such as \"registry.example/tallow:0.7.0\", whose repository is in lower case",
+            ),
             zone_label: (table.zone_label.as_ref())
                 .map_or("topology.kubernetes.io/zone".into(), |it| checked(it, is_label_key, "the key of a label")),
             image_pull_secret,
@@ -132,8 +155,13 @@ impl Checker<'_> {
             return;
         };
         self.pods(&plan.nodes);
-        if file.public.get_ref().url.is_none() {
-            self.refuse(file.public.span(), "on Kubernetes give the `url` at which wallets reach the bank");
+        match &file.public.get_ref().url {
+            None => self.refuse(file.public.span(), "on Kubernetes give the `url` at which wallets reach the bank"),
+            Some(url) if plan.public_tls.is_some() && !is_usual_https(url.get_ref()) => self.refuse(
+                url.span(),
+                "on Kubernetes the gateways' Service has only TLS on port 443, so give an https:// `url` with no other port",
+            ),
+            Some(_) => {}
         }
         let folder = Kubernetes::PUBLIC_TLS_FOLDER;
         if let Some(tls) = &plan.public_tls

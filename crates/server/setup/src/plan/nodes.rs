@@ -20,6 +20,8 @@ const MEMORY_BYTES: u64 = GIB;
 /// The program, a copy and a recount take up to 200 MiB of a store's memory, however little it has.
 const MEMORY_BYTES_MIN: u64 = 256 * MIB;
 const BUDGET_BYTES_MIN: u64 = 16 * MIB;
+/// What a sequencer keeps of its log if the plan gives no `log_budget`.
+const USUAL_BUDGET_BYTES: u64 = 16 * GIB;
 /// A pod cannot see its share of its host's cores, so it gets this many threads unless the plan says.
 const POD_THREADS: usize = 2;
 /// The pods of a StatefulSet each mount the bundles of all.
@@ -117,7 +119,7 @@ impl Checker<'_> {
         let pod = cluster.map(|_| Pod {
             name: format!("{given_name}-{ordinal}"),
             set: given_name.clone(),
-            disk_bytes: node.disk.as_ref().map_or(usual_disk_bytes(role, log_budget_bytes), |it| self.size(it, GIB)),
+            disk_bytes: self.disk_bytes(node, role, log_budget_bytes.unwrap_or(USUAL_BUDGET_BYTES)),
         });
         // Such a pod finds its bundle by its own name.
         let name = pod.as_ref().filter(|_| is_scaled).map_or(given_name, |pod| pod.name.clone());
@@ -150,6 +152,19 @@ impl Checker<'_> {
             name,
             address,
         })
+    }
+
+    /// The size of a pod's volume. A sequencer's log grows to its budget while a store or the archive is away.
+    fn disk_bytes(&mut self, node: &syntax::Node, role: Role, budget_bytes: u64) -> u64 {
+        let Some(given) = &node.disk else { return usual_disk_bytes(role, budget_bytes) };
+        // The file system and the log's spare segment take room too.
+        let (bytes, least) = (self.size(given, GIB), budget_bytes.saturating_add(budget_bytes / 4));
+        if role == Role::Sequencer && (GIB..least).contains(&bytes) {
+            let (budget, least) = (ByteSize(budget_bytes), ByteSize(least));
+            let cause = format!("a `log_budget` of {budget} needs a `disk` of {least}; raise this, or lower that");
+            self.refuse(given.span(), cause);
+        }
+        bytes
     }
 
     fn data_dir(&mut self, given: Option<&Spanned<PathBuf>>, name: &str) -> PathBuf {
@@ -211,9 +226,9 @@ fn usual_port(role: Role) -> u16 {
     }
 }
 
-fn usual_disk_bytes(role: Role, log_budget_bytes: Option<u64>) -> u64 {
+fn usual_disk_bytes(role: Role, budget_bytes: u64) -> u64 {
     match role {
-        Role::Sequencer => log_budget_bytes.unwrap_or(0).saturating_mul(2).max(32 * GIB),
+        Role::Sequencer => budget_bytes.max(USUAL_BUDGET_BYTES).saturating_mul(2),
         Role::Store => 100 * GIB,
         _ => GIB,
     }

@@ -4,7 +4,7 @@ mod text;
 
 pub(super) use text::describe_unlisted;
 
-use super::choose::{Doubt, Rival};
+use super::choose::{Choice, Doubt, Rival};
 use super::plan::{Base, Exposure, LostKeyset, Numbering, Plan};
 use super::survey::{Known, Silent};
 use crate::{LostPayouts, Raised};
@@ -90,6 +90,9 @@ pub struct RecoveryReport {
     pub in_force: Vec<String>,
     /// The nodes that did not answer.
     pub silent: Vec<String>,
+    /// Those of them that the operator is asked to start.
+    #[serde(skip)]
+    pub wanted: Vec<String>,
     /// Those of them that only `bank.toml` names.
     pub unlisted: Vec<String>,
     /// The most that the coins are worth whose spends the books count, and that may be on no store.
@@ -128,10 +131,26 @@ pub struct RecoveryReport {
     pub unit: String,
 }
 
+/// The silent nodes that are worth starting.
+///
+/// Spare signers are stopped on purpose. What a signer has seen can show a loss, but never that there is none. So they are
+/// wanted only once their silence is all that keeps the loss unknown.
+fn wanted<'a>(choice: &'a Choice, known: &Known) -> Vec<&'a Silent> {
+    let (spares, others): (Vec<_>, Vec<_>) =
+        choice.silent.iter().partition(|node| node.role == Role::Signer && known.spares.contains(&node.name));
+    // A count of the records can end the doubt about damaged copies, but is not made while a node is silent.
+    let is_last_doubt = choice.doubts.contains(&Doubt::Silence)
+        && choice.doubts.iter().all(|doubt| matches!(doubt, Doubt::Silence | Doubt::Unreadable));
+    if others.is_empty() && is_last_doubt { spares } else { others }
+}
+
 impl RecoveryReport {
     /// What a plan does.
     pub(super) fn of_plan(ending: Ending, plan: &Plan, known: &Known, numbering: Numbering) -> Self {
         let choice = &plan.choice;
+        let wanted = wanted(choice, known);
+        let doubts =
+            Vec::from_iter(choice.doubts.iter().copied().filter(|it| *it != Doubt::Silence || !wanted.is_empty()));
         let names = |nodes: &mut dyn Iterator<Item = &NodeId>| nodes.map(|node| known.name(*node)).collect();
         let writers =
             |folders: &[NodeId]| folders.iter().map(|it| known.name(known.writer_of(*it).unwrap_or(*it))).collect();
@@ -195,7 +214,7 @@ impl RecoveryReport {
         Self {
             ending,
             loss: plan.exposure(),
-            reasons: choice.doubts.iter().map(reason).chain(unrecorded).chain(inherited).collect(),
+            reasons: doubts.iter().map(reason).chain(unrecorded).chain(inherited).collect(),
             may_be_whole: plan.may_be_whole(),
             is_running: false,
             rivals: choice.others().map(rival).collect(),
@@ -205,7 +224,7 @@ impl RecoveryReport {
             position: choice.parent.history.head().position,
             time: view.time,
             written_at: choice.parent.ledger.describe_written_at(),
-            may_be_power_cut: choice.doubts == [Doubt::Outage]
+            may_be_power_cut: doubts == [Doubt::Outage]
                 && choice.unfinished.is_empty()
                 && plan.may_be_whole()
                 && plan.missed.is_empty(),
@@ -220,6 +239,7 @@ impl RecoveryReport {
             removed_kept: names(&mut view.members.iter().map(|it| &it.id).filter(|id| known.is_removed(**id, None))),
             backups_used: writers(&plan.backups_used),
             silent: choice.silent.iter().map(|node| node.name.clone()).collect(),
+            wanted: wanted.iter().map(|node| node.name.clone()).collect(),
             refilling: stores.filter(refills).map(|node| known.name(node)).collect(),
             last_payout: plan.last_payout(numbering),
             lost_payouts: LostPayouts::list(choice.unfinished.iter().map(|loss| &loss.feed_gap).chain([&feed_gap])),
@@ -276,6 +296,7 @@ impl RecoveryReport {
             changes_kept: Vec::new(),
             in_force: in_force(&status.ledger.view),
             silent: Vec::new(),
+            wanted: Vec::new(),
             unlisted: Vec::new(),
             unrecorded: 0,
             missed: Vec::new(),

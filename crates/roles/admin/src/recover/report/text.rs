@@ -99,7 +99,7 @@ impl RecoveryReport {
             ),
             (Ending::Declined, loss) => {
                 let start =
-                    about(&self.silent, |names| format!("Start {names} if you can, and run this again. Otherwise"));
+                    about(&self.wanted, |names| format!("Start {names} if you can, and run this again. Otherwise"));
                 let amount = if let Exposure::AtMost(bound) = loss { bound } else { least };
                 (start.unwrap_or("To keep every record in reach and go on".into()), format!("--accept-loss {amount}"))
             }

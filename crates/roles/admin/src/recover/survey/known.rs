@@ -34,6 +34,8 @@ pub(in crate::recover) struct Known {
     read_for: BTreeMap<Fingerprint, Generation>,
     /// The nodes that the operator gives up unread.
     pub without: BTreeSet<NodeId>,
+    /// The names of the plan's spares.
+    pub spares: BTreeSet<String>,
     /// The logs that may not lead, since the verdict has dropped one of their adopted claims.
     pub barred: BTreeSet<NodeId>,
     /// Those whose removal some node that runs remembers, in its view or otherwise.

@@ -53,14 +53,43 @@ fn bank_on(disks: [Disk; 3]) -> Bank {
     bank
 }
 
-fn dry_run(mut bank: Bank, disks_are_current: bool) -> RecoveryReport {
-    let options = RecoverOptions { disks_are_current, dry_run: true, ..RecoverOptions::default() };
-    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+fn dry_run(bank: Bank, disks_are_current: bool) -> RecoveryReport {
+    dry_run_with_spares(bank, disks_are_current, &[])
+}
+
+fn dry_run_with_spares(mut bank: Bank, disks_are_current: bool, spares: &[&str]) -> RecoveryReport {
+    let mut recover = recover(RecoverOptions { disks_are_current, dry_run: true, ..RecoverOptions::default() });
+    recover.expect_spares(spares.iter().map(|name| name.to_string()).collect());
+    let (mut admin, mut cx) = (Admin::new(recover, fixture::view(2).members), Context::new(1));
     while cx.halted.is_none() {
         cx.now += Duration::from_millis(250);
         bank.serve(&mut admin, &mut cx);
     }
     admin.finish().unwrap()
+}
+
+/// An autoscaler keeps most spare signers stopped (berth-3).
+#[test]
+fn a_stopped_spare_signer_is_asked_for_only_if_its_answer_could_make_the_loss_known() {
+    let said = |disk, silent: &[u32], disks_are_current| {
+        let mut bank = bank_on([disk; 3]);
+        bank.silence(silent);
+        let report = dry_run_with_spares(bank, disks_are_current, &["signer-6"]);
+        assert_eq!(report.loss, Exposure::Unknown);
+        report.to_string()
+    };
+    let blames_silence = |said: &str| said.contains("a node that is not answering");
+
+    let restored = said(Disk::Old, &[6], false);
+    assert!(!restored.contains("Start ") && !blames_silence(&restored), "{restored}");
+    assert!(restored.contains("Not answering: signer-6."), "{restored}");
+    let rebooted = said(Disk::Rebooted, &[6], false);
+    assert!(rebooted.contains("tallow recover --disks-are-current"), "{rebooted}");
+
+    let with_another = said(Disk::Old, &[5, 6], false);
+    assert!(with_another.contains("Start signer-5 if") && blames_silence(&with_another), "{with_another}");
+    let last_doubt = said(Disk::Rebooted, &[6], true);
+    assert!(last_doubt.contains("Start signer-6 if") && blames_silence(&last_doubt), "{last_doubt}");
 }
 
 /// audit-1, witness-1, roll-1, vouch-3, fork-known-5: any two logs can have committed more, and told nobody that is left.
