@@ -106,6 +106,9 @@ impl Trouble {
             Error::Damaged(_) | Error::DamagedBase(_) => {
                 "put a sound copy back, or give up the spends that depend on it with --skip-damaged-objects"
             }
+            Error::Incomplete => {
+                "start any store that has those records, or give up the spends that it lacks with --skip-damaged-objects"
+            }
             _ => "trying again",
         };
         self.warn(format!("the archive: {error}; {advice}"));
@@ -198,4 +201,18 @@ fn refuse_other_places(operator: &Operator, access: &ArchiveAccess, options: &Re
         others.join(", ")
     );
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// No second run can complete an archive whose bank has stopped (plumb-1).
+    #[test]
+    fn a_recovery_that_an_incomplete_archive_holds_up_names_the_way_on() {
+        let trouble = Trouble::default();
+        trouble.note(&Error::Incomplete);
+        let error = trouble.explain(anyhow!("no progress")).to_string();
+        assert!(error.contains("--skip-damaged-objects") && !error.contains("trying again"), "{error}");
+    }
 }
