@@ -166,8 +166,10 @@ class Search:
         self.rate *= step if passed else 1 / step
 
     def results(self) -> list[float]:
-        """The rate that passed at each crossing but the first, whose step was coarse."""
-        return [min(one, other) for (one, was), (other, now) in pairwise(self.tries) if was != now][1:]
+        """The rates that passed at each crossing but the first, whose step was coarse. No try counts twice."""
+        pairs = pairwise(enumerate(passed for _, passed in self.tries))
+        passes = [one if was else other for (one, was), (other, now) in pairs if was != now][1:]
+        return [self.tries[number][0] for number in sorted(set(passes))]
 
 
 def search(program: str, traffic: str, so_far: Search, args: argparse.Namespace) -> str:
@@ -208,7 +210,7 @@ def add_options(parser: argparse.ArgumentParser, seconds: int) -> None:
     parser.add_argument(
         "--first-rate", type=float, action="append", help="where a search begins; may repeat, once for each --traffic"
     )
-    parser.add_argument("--rounds", type=int, default=3, help="how many results each program needs")
+    parser.add_argument("--rounds", type=int, default=3, help="the fewest results for each program")
     parser.add_argument("--within", type=float, metavar="MS", help="find the highest rate with such a p99")
     parser.add_argument("--soak", action="store_true", help="respend coins, for long runs of traffic without locks")
     parser.add_argument("--seconds", type=int, default=seconds, help="the length of a run, at least 3")
@@ -228,10 +230,12 @@ def named_programs(args: argparse.Namespace) -> dict[str, str]:
 
 
 def find_rates_within(programs: dict[str, str], sides: Sides, args: argparse.Namespace) -> list[str]:
+    """The programs take turns at a kind of traffic until all have their results, so that all see the same host."""
     searches = {side: Search(rate) for side, rate in sides.items()}
-    while unsettled := [(side, it) for side, it in searches.items() if len(it.results()) < args.rounds]:
-        for (traffic, name), so_far in unsettled:
-            print(name, traffic, search(programs[name], traffic, so_far, args), flush=True)
+    while unsettled := {traffic for (traffic, _), it in searches.items() if len(it.results()) < args.rounds}:
+        for (traffic, name), so_far in searches.items():
+            if traffic in unsettled:
+                print(name, traffic, search(programs[name], traffic, so_far, args), flush=True)
     return [f"{name} {traffic} {thousands(it.results())}" for (traffic, name), it in searches.items()]
 
 
