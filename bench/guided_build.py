@@ -1,8 +1,8 @@
 """Makes a profile-guided release build: builds a `tallow` that counts, runs a bank with that, and builds again.
 
 It needs Linux, and an `llvm-profdata` of the LLVM release that `rustc -vV` names, which
-`rustup component add llvm-tools` installs. The curve arithmetic is left out of the profile, so that no count leads the
-compiler to turn a constant-time choice into a branch.
+`rustup component add llvm-tools` installs. The curve arithmetic is compiled without the profile, so that no count leads
+the compiler to turn a constant-time choice into a branch. It prints the path of the program last.
 """
 
 import argparse
@@ -22,16 +22,21 @@ TRAINING = (
     "--shape=wallet --rate=2000 --http2 --retries=0.05 --rivals=0.05",
     "--shape=mixed --rate=1000 --batch=16",
     "--shape=peak --rate=2000",
+    "--shape=uneven --rate=3000",
+    "--shape=wallet --rate=200 --polls=100",
 )
+WRAPPER = Path(__file__).resolve().with_name("guided_rustc.sh")
+# The wrapper leaves these crates out. This also leaves out their generic functions that other crates compile.
 SECRET_ARITHMETIC = "tallow_engine|tallow_curve|secp256k1|subtle"
 # Functions without a profile, such as that arithmetic, would otherwise be made small, and not quick.
 USE_FLAGS = ["-Cllvm-args=-pgso=false"]
 
 
-def build(target: Path, flags: list[str]) -> Path:
-    environment = {**os.environ, "CARGO_ENCODED_RUSTFLAGS": "\x1f".join(flags)}
-    command = ["cargo", "build", "--release", "--locked", "--package=tallow", f"--target-dir={target}"]
-    subprocess.run(command, env=environment, check=True)
+def build(target: Path, flags: list[str], lto: str) -> Path:
+    environment = {**os.environ, "CARGO_ENCODED_RUSTFLAGS": "\x1f".join(flags), "RUSTC_WRAPPER": str(WRAPPER)}
+    command = ["cargo", "rustc", "--release", "--locked", "--package=tallow", "--bin=tallow", f"--target-dir={target}"]
+    # As a setting of Cargo's, `lto` would change every function's name, and so part it from its counts.
+    subprocess.run([*command, "--", f"-Clto={lto}"], env=environment, check=True)
     return target / "release/tallow"
 
 
@@ -58,14 +63,14 @@ def main() -> None:
         parser.error("llvm-profdata is missing: run `rustup component add llvm-tools`, or give --profdata")
     target = args.target_dir.resolve()
     counts, profile = target / "counts", target / "tallow.profdata"
-    counting = build(target, [f"-Cprofile-generate={counts}"])
+    counting = build(target, [f"-Cprofile-generate={counts}"], lto="thin")
     # Build scripts have left counts of their own.
     shutil.rmtree(counts, ignore_errors=True)
     with tempfile.TemporaryDirectory(dir=target) as folder:
         (Path(folder) / "archive").mkdir()
         train(counting, Path(folder))
     subprocess.run([profdata, "merge", f"--no-function={SECRET_ARITHMETIC}", f"--output={profile}", counts], check=True)
-    print(build(target, [f"-Cprofile-use={profile}", *USE_FLAGS]))
+    print(build(target, [f"-Cprofile-use={profile}", *USE_FLAGS], lto="fat"))
 
 
 if __name__ == "__main__":

@@ -1,0 +1,3 @@
+# A profile-guided build
+
+[`bench/guided_build.py`](../bench/guided_build.py) makes one.
