@@ -17,5 +17,6 @@ mod rig;
 mod slow_commits;
 mod slow_gateway;
 mod slow_link;
+mod storm;
 mod subscriptions;
 mod suspects;
