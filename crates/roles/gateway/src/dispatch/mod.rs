@@ -236,7 +236,7 @@ impl Dispatcher {
     /// Takes in a pong, and returns when its ping was sent. One for an earlier life is ignored.
     pub(crate) fn handle_pong(&mut self, from: NodeId, pong: &Pong, now: Duration) -> Option<Duration> {
         let asked = pong.id.checked_sub(self.id_base).map(Duration::from_micros).filter(|&asked| asked <= now)?;
-        self.signers.get_mut(from)?.handle_pong(pong, now - asked, now);
+        self.signers.get_mut(from)?.handle_pong(pong, now - asked, !self.flights.is_empty(), now);
         if pong.ready && pong.stoppage != Some(Stoppage::NoStore) {
             self.able_at = self.able_at.max(asked.saturating_sub(Duration::from_micros(pong.stall_micros.into())));
         }

@@ -154,7 +154,7 @@ impl Signer {
         self.silence = None;
     }
 
-    pub(super) fn handle_pong(&mut self, pong: &Pong, round_trip: Duration, now: Duration) {
+    pub(super) fn handle_pong(&mut self, pong: &Pong, round_trip: Duration, gateway_has_work: bool, now: Duration) {
         let micros = |micros: u32| Duration::from_micros(micros.into());
         let was_ready = self.is_ready;
         self.heard();
@@ -165,7 +165,7 @@ impl Signer {
         }
         (self.round_trip, self.round_wait) = (round_trip, self.round_wait.max(round_trip));
         self.waits.note(round_trip, now);
-        self.link.note_pong(round_trip, now);
+        self.link.note_pong(round_trip, gateway_has_work, now);
         self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
         self.handle_rooms(&pong.rooms);
         let (mean, sampled_at) = self.others_wait;
