@@ -223,6 +223,25 @@ fn a_storms_backlog_drains_at_its_own_pace_beside_new_payments() {
     assert!((tally.backlog_cleared_s - 7.0).abs() < 0.05);
 }
 
+/// load-10. Gateway 1 clears the payments of the first second, and gateway 0 the rest.
+#[test]
+fn a_dial_that_times_out_counts_only_against_a_gateway_that_has_cleared_nothing_meanwhile() {
+    let mut are_up = None;
+    play(timetable(2, TEN_SECONDS), |schedule, now| {
+        let gateway = usize::from(now.as_secs() == 0);
+        while let Some(job) = send(schedule, gateway, now) {
+            schedule.answered(job, Verdict::Cleared, now);
+        }
+        if now == Duration::from_secs(9) {
+            are_up = Some([0, 1].map(|gateway| {
+                schedule.failed_to_connect(gateway, Duration::from_secs(2), now);
+                schedule.gateways.is_up(gateway)
+            }));
+        }
+    });
+    assert_eq!(are_up, Some([true, false]));
+}
+
 const LATE: Duration = Duration::from_millis(100);
 
 /// Plays against two gateways, which take turns at new requests. Each answers at the time that `answer_at` gives.
