@@ -15,9 +15,27 @@ The cost is that the new token has as many coins as were redeemed, so its holder
 **Test.** `a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone` has a spent coin in the token, and a change of the active keyset between the runs.
 `a_wallet_that_is_not_run_gets_its_money_back_after_its_keyset_is_archived` had demanded the refusal. It now demands that of another order, and counts the fee from the new token's coins.
 
-## What is left
+## A new key, or a new witness
 
-- A copy without the record still exits with 3 once the treasury key is replaced, or the new coins' keyset is archived. `issue --order` has the same limit. The message says so.
-- The same locked coins with a newly made witness count as another token, and get status 3. The first token still gives the result. The witness is part of the request so that a locked coin's payer, who has none, is not shown it.
+The first fix left two ways to the same refusal.
 
-**No test yet** for these two.
+| The repeat had | Cause | Rule now |
+|---|---|---|
+| A later treasury key | The search derived the outputs from today's key alone. | It also tries each key that a rotation has left in `treasury/`. New coins still come from today's key. |
+| A newly made witness | The witnesses were part of the request, so that a locked coin's payer was not shown the result. | They are no part of it. A result is shown only to a token that opens each coin which paid for it, as the command checks itself. |
+
+`issue --order` still searches under today's key alone. The thief of an old key could have issued under an id that it guessed, and the search would then pass the thief's coins off as new ones.
+A redemption that the search finds has taken the holder's coins already, so showing it costs the holder nothing.
+
+**Tests.** The last steps of `a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone` and of `a_payer_is_not_shown_the_token_that_its_payee_was_given`. Both failed before.
+
+## The limit: the record is lost, and so is the key or the keyset
+
+A copy without the record exits with 3 in two cases, and its message names both.
+
+- **It lacks the key that made the new coins,** as when `treasury/` was lost and replaced. The token and the order are then all that it has. Whoever could find the coins from those alone could spend them, as their payer could by guessing the order.
+  Paying anew is no way out: the bank's records are the same whether or not the holder got the first token.
+- **The new coins' keyset is archived,** which by default is over two years later. Its outputs' records are deleted, and [the promises](../../docs/promises.md#further-promises) end there for a retry and a restore alike.
+  The old coins' records keep only a hash of the whole redemption. A copy could guess which coins went together and test that hash, but a token of 100 spent coins has 2^100 such sets.
+
+Nobody has tried to beat these. **No test yet** is marked for them.

@@ -39,7 +39,7 @@ pub struct Minting {
 /// What a holder has asked for.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Request {
-    /// The [`digest`] of all the old token's coins.
+    /// The [`digest`] of all the old token's coins, without their witnesses.
     pub token: Digest,
     /// The operator's id for it.
     pub order: String,

@@ -22,7 +22,7 @@ use tallow_wallet::cli::order_id;
 
 const REPEATED: &str = "was redeemed before, and its token is the same";
 const SPENT: &str = "is spent, or was redeemed with another token or another --order. If another copy of treasury/ redeemed \
-                     it, under an earlier treasury key or into a keyset that is now archived, only that copy has the result";
+                     it, under a key that this one lacks or into a keyset that is now archived, only that copy has the result";
 
 /// What can be spent only once: a secret, and the keyset within which that holds.
 type CoinName = (Option<KeysetId>, String);
@@ -35,6 +35,11 @@ fn name(input: &Proof) -> CoinName {
 
 fn has_any(attempt: &Attempt, names: &BTreeSet<CoinName>) -> bool {
     attempt.inputs.iter().any(|input| names.contains(&name(input)))
+}
+
+/// Whether a coin has a lock that its witness does not open now.
+fn is_locked(input: &Proof) -> bool {
+    !Swap::new(vec![input.clone()], Vec::new()).opens_at().is_ok_and(|at| at <= unix_now())
 }
 
 fn refusal(code: Code, detail: &'static str) -> anyhow::Error {
@@ -102,21 +107,24 @@ impl Desk<'_> {
         token.coins.retain(|coin| names.insert(name(&coin.to_input())));
         let total = token.coins.iter().try_fold(0u64, |sum, coin| sum.checked_add(coin.amount));
         total.context("the coins add up to more than 64 bits; give fewer at a time")?;
-        let request = Request { token: digest(&Vec::from_iter(token.coins.iter().map(Coin::to_input)))?, order };
+        // A holder's wallet can sign a lock anew each time, so a witness is no part of the request. In its place, a result
+        // is shown only to a token that opens each coin which paid for it.
+        let bare = token.coins.iter().map(|coin| Proof { witness: None, ..coin.to_input() });
+        let request = Request { token: digest(&Vec::from_iter(bare))?, order };
+        let shut = BTreeSet::from_iter(token.coins.iter().map(Coin::to_input).filter(is_locked).map(|it| name(&it)));
 
         let attempts = Attempts::open(self.treasury, self.folder)?;
-        let (mut own, taken) = self.finish_earlier(&attempts, &request, &names)?;
+        let (mut own, taken) = self.finish_earlier(&attempts, &request, &names, &shut)?;
         let paid = BTreeSet::from_iter(own.iter().flat_map(|attempt| &attempt.inputs).map(name));
         let mut sorted = Sorted::default();
         for (coin, is_spent) in self.with_states(&token.coins)? {
             let input = coin.to_input();
-            let is_locked = || !Swap::new(vec![input.clone()], Vec::new()).opens_at().is_ok_and(|at| at <= unix_now());
             let part = match expired.iter().find(|keyset| keyset.id == coin.id) {
                 _ if paid.contains(&name(&input)) => continue,
                 _ if is_spent || taken.contains(&name(&input)) => &mut sorted.spent,
                 None => &mut sorted.unexpired,
                 Some(keyset) if keyset.revoked => &mut sorted.revoked,
-                Some(_) if is_locked() => &mut sorted.locked,
+                Some(_) if shut.contains(&name(&input)) => &mut sorted.locked,
                 Some(_) => &mut sorted.redeemable,
             };
             part.push(coin);
@@ -141,7 +149,8 @@ impl Desk<'_> {
         // Another copy of the folder may have served this request, even while this run did. So the search comes last.
         left_out.push((sorted.spent.clone(), SPENT.into()));
         let unknown = left_out.iter().flat_map(|(coins, _)| coins).filter(|it| !taken.contains(&name(&it.to_input())));
-        for attempt in minter.search(&Vec::from_iter(unknown.cloned()))? {
+        let found = self.search(&minter, &request, &Vec::from_iter(unknown.cloned()))?;
+        for attempt in found.into_iter().filter(|attempt| !has_any(attempt, &shut)) {
             attempts.save(&attempt)?;
             self.tell(&attempt.coins()?, REPEATED);
             let found = BTreeSet::from_iter(attempt.inputs.iter().map(name));
@@ -175,19 +184,21 @@ impl Desk<'_> {
     /// Sends again each saved attempt for this request, and returns those that have cleared. Also returns the coins of all
     /// attempts that have cleared and overlap it. The bank may have lost their records, but their holders have been paid.
     ///
-    /// Another request's attempt is never this holder's, even if this token has all its coins, as their payer's does.
+    /// Another request's attempt is never this holder's, even if this token has all its coins, as their payer's does. Nor is
+    /// one with a coin that is `shut` to this token.
     fn finish_earlier(
         &self,
         attempts: &Attempts,
         request: &Request,
         names: &BTreeSet<CoinName>,
+        shut: &BTreeSet<CoinName>,
     ) -> Result<(Vec<Attempt>, BTreeSet<CoinName>)> {
         let earlier = attempts.find(|attempt| has_any(attempt, names))?;
         let cleared = earlier.iter().filter(|attempt| attempt.reply.is_some());
         let mut taken = BTreeSet::from_iter(cleared.flat_map(|attempt| &attempt.inputs).map(name));
         let mut own = Vec::new();
-        for mut attempt in earlier.into_iter().filter(|it| it.minting.as_ref().is_some_and(|it| it.request == *request))
-        {
+        let is_own = |it: &Attempt| it.minting.as_ref().is_some_and(|it| it.request == *request) && !has_any(it, shut);
+        for mut attempt in earlier.into_iter().filter(is_own) {
             let is_repeat = attempt.reply.is_some();
             if !is_repeat && has_any(&attempt, &taken) {
                 continue;
@@ -202,6 +213,17 @@ impl Desk<'_> {
             own.push(attempt);
         }
         Ok((own, taken))
+    }
+
+    /// The attempts by which this request has redeemed any of these coins, under today's key or an earlier one.
+    fn search(&self, minter: &Minter, request: &Request, coins: &[Coin]) -> Result<Vec<Attempt>> {
+        let (mut found, mut left) = (minter.search(coins)?, coins.to_vec());
+        for key in if coins.is_empty() { Vec::new() } else { self.folder.former_treasury_keys()? } {
+            let paid = BTreeSet::from_iter(found.iter().flat_map(|attempt| &attempt.inputs).map(name));
+            left.retain(|coin| !paid.contains(&name(&coin.to_input())));
+            found.extend(Minter::new(self.treasury, &key, request)?.search(&left)?);
+        }
+        Ok(found)
     }
 
     fn begin(&self, attempts: &Attempts, minter: &Minter, coins: &[Coin]) -> Result<Attempt> {

@@ -12,11 +12,22 @@ use zeroize::Zeroizing;
 
 const FEEDS: &str = "feeds";
 const KEY: &str = "key.json";
+const FORMER_KEY: &str = "key-old-";
 
 impl BankFolder {
     /// The folder of a reader of the feeds.
     pub fn feeds_path(&self) -> PathBuf {
         self.path().join(FEEDS)
+    }
+
+    /// The keys that rotations have left in `treasury/`, in the order of their files' names.
+    pub fn former_treasury_keys(&self) -> Result<Vec<SecretKey>, Error> {
+        let folder = self.treasury_path();
+        let entries = std::fs::read_dir(&folder).and_then(Iterator::collect::<Result<Vec<_>, _>>).at(&folder)?;
+        let mut names = Vec::from_iter(entries.iter().filter_map(|entry| entry.file_name().into_string().ok()));
+        names.retain(|name| name.starts_with(FORMER_KEY) && name.ends_with(".json"));
+        names.sort();
+        names.iter().map(|name| keys::read_treasury_key(&folder.join(name))).collect()
     }
 
     /// The key in `feeds/` and the bank's receipt key, if that folder is here and `treasury/` is not.
@@ -80,5 +91,6 @@ fn keep_copy(path: &Path) -> Result<(), Error> {
         return Ok(());
     }
     let bytes = Zeroizing::new(std::fs::read(path).at(path)?);
-    files::write_atomically(&path.with_file_name(format!("key-old-{:.16}.json", blake3::hash(&bytes).to_hex())), &bytes)
+    let name = format!("{FORMER_KEY}{:.16}.json", blake3::hash(&bytes).to_hex());
+    files::write_atomically(&path.with_file_name(name), &bytes)
 }

@@ -172,6 +172,15 @@ fn a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone() {
         assert!(again.remarks.contains("1 sat is spent") && !again.remarks.contains("warning"), "{again:?}");
     }
     assert_eq!(bank.money()["redeemed"], 2);
+
+    // The new coins' secrets came from a key that two rotations have since replaced.
+    std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
+    (0..2).for_each(|_| _ = bank.town.operate(&["rotate", "treasury"]));
+    assert_eq!(bank.redeem_with(&["--order=2"], &token).status, 3);
+    for again in [(); 2].map(|()| bank.redeem(&token)) {
+        assert_eq!((again.status, &again.out), (0, &first.out), "{again:?}");
+        assert!(!again.remarks.contains("warning"), "{again:?}");
+    }
 }
 
 /// A token with a coin of 1 sat for each secret, at a bank with a fee of 1 sat for each ten coins.
@@ -231,6 +240,23 @@ fn a_payer_is_not_shown_the_token_that_its_payee_was_given() {
     let [payers, unnamed] = [&["--order=2"][..], &[]].map(|options| bank.redeem_with(options, &same_bytes));
     assert_eq!([(payers.status, &*payers.out), (unnamed.status, &*unnamed.out)], [(3, ""), (2, "")]);
     assert_eq!(amounts(&redeem(&[paid, kept])), [1]);
+
+    // Any witness that opens the lock finds the result, with the folder's record or without. No other does (sluice-2).
+    let (first, stranger) = (redeem(&[signed(&locked)]).out, SecretKey::new(&[6; 32]).unwrap());
+    let signed_by = |keys: &[&SecretKey]| {
+        let witness = Witness::new(&secret_digest(&locked.secret), keys, None).to_json();
+        redeem(&[Coin { witness: Some(witness), ..locked.clone() }])
+    };
+    for has_record in [true, false] {
+        if !has_record {
+            std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
+        }
+        for shut in [redeem(std::slice::from_ref(&locked)), signed_by(&[&stranger])] {
+            assert_eq!((shut.status, &*shut.out), (3, ""));
+        }
+        let again = signed_by(&[&stranger, &payee()]);
+        assert_eq!((again.status, &again.out), (0, &first), "{again:?}");
+    }
 }
 
 /// ember-4
