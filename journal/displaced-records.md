@@ -11,6 +11,6 @@ and in the same slot. The stand-in is saved with the rest of its lot, and is the
 | Pool a payment's record under its own key | A listing would no longer be whole or absent. With two payments for one request, nothing would say whose the listing is. |
 | Key a serial's stand-in by the displaced spend alone | A second run with another source would count the coin twice. |
 
-The key covers both spends. So if three histories spend one coin, and a later recovery changes which of them holds it, the third's retry gets 11001.
+The key covers both spends. That failed once three histories had spent one coin, so each spend now [has a record of its own too](bugs/quake-2-a-third-history-hides-a-displaced-spend.md).
 
 Two spends that share a coin and also an output, such as one melt with different blanks, raise both the deficit and the fees by that output. The books still balance.

@@ -1,6 +1,6 @@
 # quake-2: a third history hides a displaced spend
 
-**Found by** a tester of recovery (a model). Random stories on real processes counted one coin too often, and the refusal followed from reading why. Release 0.6.0 has the same rule. Both are fixed, but for what that release pooled.
+**Found by** a tester of recovery (a model). Random stories on real processes counted one coin too often, and the refusal followed from reading why. Release 0.6.0 has the same rule. Both are fixed, but for coins of which that release itself pooled three spends.
 
 **Steps.** Spend one coin in each of three histories. Have the second pool the first, and the third pool a store of the second. Retry the three swaps.
 
@@ -30,10 +30,35 @@ Pooling now writes one output for each spend and one input for the coin. Their d
 
 **Tests.** `a_coin_counts_once_for_each_spend_after_its_first_in_any_order_of_recoveries` and `a_coin_that_release_0_6_counted_is_not_counted_again_when_its_rival_is_pooled_again`.
 
-## What is left
+## Two spends that release 0.6.0 pooled
 
-It is open, and needs two spends of a coin that release 0.6.0 pooled, and then a third history that holds the same coin. That release left only a hash of the two spends' ids.
-If the displaced spend's own store is not pooled again, nothing names that spend, and its retry gets 11001. If it is, `honoured_twice` can count the coin once too often.
+That release left only a hash of the two spends' ids, A and B. Once a third spend held the coin, nothing named B, so the retry of A could not compute that hash and got 11001.
+If A's own store was pooled again, A met only the new holder. The old output then had no input to cancel it, and `honoured_twice` counted the coin once too often.
 
-A fix would file each coin's spends as kin, so that a retry could list them and try each pair. That is a second search in the signer, and was not built.
-The test is `a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin`, which is expected to fail.
+**The rule now is that a coin's spends can be listed.** Each spend's output has the spend's id as its witness, and one coin's outputs are kin. So no record was added, and no sum changed.
+
+- A signer that finds no stand-in for the holder lists the coin's spends, and tries the hash with each.
+- A pooling that has written such an output then writes the stand-ins for every two spends of a coin, whether or not they have met.
+
+| Option | Verdict |
+|---|---|
+| Answer 200 if every output is on record | A wallet that reused its outputs would get 200 for a coin that it never got. |
+| Give 503 in that case | It would never end. |
+| A separate note for each spend | It would add records that the audit and the simulator's judge must learn to pass over. |
+| Ask for the list in the first read | A slot that is damaged in every replica cannot list, and would stop answering the retries that it answers now. |
+
+**Cost.** In a bank that has had a recovery, refusing a spent coin takes a third read. Other spends and retries make none.
+
+**Tests.** `each_displaced_spend_gets_its_first_answer_and_a_new_one_is_refused`, `a_store_that_is_behind_hides_no_displaced_spend`,
+`a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin` and `a_coin_that_release_0_6_counted_is_counted_alike_in_any_order_of_later_recoveries`. No test pools these on real processes.
+
+## The limit: three spends that release 0.6.0 pooled
+
+Let that release pool A into B, and then both into C, and let the stores of A and B be gone. What is left is the coin under C, and the hashes of (A, B) and of (B, C). B's id is nowhere.
+The first history also swapped a second coin of that value. In a second run, its two swaps had each other's outputs. A now arrives. It needs 200 in the first run and 11001 in the second.
+The records differ only in hashes. Telling whether the first covers A means finding B, which is a preimage of SHA-256, and [the promises](../../docs/promises.md#under-all-of-them) assume that nobody can.
+
+The count has the same limit. The hashes of (A, B) and (A, C) show three spends, and those of (A, B) and (D, C) show four. Without A's id they look alike.
+
+The retry is answered once B's store is pooled again, and a restore gives A's outputs in any case. Nobody has tried to beat this proof.
+Its test is `the_first_of_three_spends_that_release_0_6_pooled_is_known`, which is expected to fail.

@@ -10,20 +10,77 @@
 //! into which. So later poolings copy them like any record, and their sums do not depend on the order of recoveries.
 
 use crate::message::read::{Lookup, Scope};
-use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, EpochTable, Key, Kind, Record, Table};
+use crate::{BOOKS, DEPOSIT_FEED, DISPLACED, EpochNumber, EpochTable, Key, Kind, Record, Table};
 use crate::{deposits, is_money, redeemed_keyset, redemptions_of};
+use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest as _, Sha256};
-use tallow_cashu::{Hex, SpendId};
+use tallow_cashu::{Denomination, Hex, SpendId};
 
 /// Takes the place of a spend's id in a stand-in that is about a coin alone.
 const NO_SPEND: SpendId = SpendId(Hex([0; _]));
 
+/// Where each [`Taker`] is filed.
+pub const TAKERS: EpochTable = EpochTable { epoch: DISPLACED, table: Table::Outputs };
+
+/// One of several spends that took a coin. Its record is an output whose witness is this struct.
+///
+/// A coin's takers are [kin](Key::is_kin_from), so they can be listed. That is needed because release 0.6.0 noted a displaced
+/// spend only under a hash of its own id and the holder's. Once a third spend holds the coin, nothing else names that holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Taker {
+    epoch: EpochNumber,
+    key: Key,
+    denomination: Denomination,
+    spend: SpendId,
+}
+
+impl Taker {
+    /// The taker that this record is of, if it is of one.
+    pub fn read(record: &Record) -> Option<Self> {
+        borsh::from_slice(record.witness.as_deref().filter(|_| record.epoch_table() == TAKERS)?).ok()
+    }
+
+    /// Finds the first taker of the coin that this serial's record is of.
+    pub fn first_lookup(coin: &Record) -> Lookup {
+        // No pair is in this order, so no other stand-in is their kin.
+        let mut key = stand_in(coin, Kind::Output, [SpendId(Hex([u8::MAX; _])), NO_SPEND]).key;
+        key.0[Key::KIN_BYTES..].fill(0);
+        Lookup { key, scope: Scope::Kin(TAKERS) }
+    }
+
+    /// The coin's serial, as if this spend held it.
+    pub fn serial(&self) -> Record {
+        let Self { epoch, key, denomination, spend } = *self;
+        Record { epoch, key, kind: Kind::Coin, denomination, spend: Some(spend), witness: None }
+    }
+
+    /// Whether both took the same coin.
+    pub fn shares_coin_with(&self, other: &Self) -> bool {
+        (self.epoch, self.key) == (other.epoch, other.key)
+    }
+
+    /// The [`stand_ins`] for every two of one coin's takers, whether or not those have met in a pooling.
+    ///
+    /// Release 0.6.0 may have written the output that names such a pair. Without its input, that would count the coin again.
+    pub fn stand_ins_among(takers: &[Self]) -> impl Iterator<Item = Record> {
+        let pairs = (1..takers.len()).flat_map(move |end| takers[..end].iter().map(move |one| (one, takers[end])));
+        pairs.flat_map(|(one, other)| stand_ins(&one.serial(), other.spend))
+    }
+
+    fn record(coin: &Record, spend: SpendId) -> Record {
+        let taker = Self { epoch: coin.epoch, key: coin.key, denomination: coin.denomination, spend };
+        let mut record = stand_in(coin, Kind::Output, [spend; 2]);
+        record.key.0[..Key::KIN_BYTES].copy_from_slice(&Self::first_lookup(coin).key.0[..Key::KIN_BYTES]);
+        Record { witness: Some(borsh::to_vec(&taker).expect("memory takes any write").into()), ..record }
+    }
+}
+
 /// The records of which either shows that `spend` took the serial that another spend now holds. Its retry looks for them.
 ///
-/// The first names both spends, and is all that release 0.6.0 wrote. The second names only `spend`, since a later recovery
-/// can give the serial to a third.
+/// The first names both spends, and is all that release 0.6.0 wrote. The second is of `spend` as a [`Taker`], since a later
+/// recovery can give the serial to a third.
 pub fn rival(held: &Record, spend: SpendId) -> impl Iterator<Item = Record> + use<> {
-    let both = |holder| [pair(holder, spend), [spend; 2]].map(|spends| stand_in(held, Kind::Output, spends));
+    let both = |holder| [stand_in(held, Kind::Output, pair(holder, spend)), Taker::record(held, spend)];
     other_holder(held, spend).map(both).into_iter().flatten()
 }
 
@@ -34,8 +91,8 @@ pub fn rival(held: &Record, spend: SpendId) -> impl Iterator<Item = Record> + us
 /// the coin again, so an input cancels it. That also cancels the same output from release 0.6.0.
 pub fn stand_ins(held: &Record, spend: SpendId) -> impl Iterator<Item = Record> + use<> {
     let rest = |holder| {
-        [(Kind::Output, [holder; 2]), (Kind::Coin, [NO_SPEND; 2]), (Kind::Coin, pair(holder, spend))]
-            .map(|(kind, spends)| stand_in(held, kind, spends))
+        let input = |spends| stand_in(held, Kind::Coin, spends);
+        [Taker::record(held, holder), input([NO_SPEND; 2]), input(pair(holder, spend))]
     };
     rival(held, spend).chain(other_holder(held, spend).map(rest).into_iter().flatten())
 }

@@ -28,6 +28,8 @@ pub struct Import {
     sound: Sound,
     /// If it pools, the epochs of which it takes nothing.
     left_out: Option<Vec<EpochNumber>>,
+    /// Whether it may have written a [taker](displaced::Taker) since it last paired them.
+    has_new_takers: bool,
     open: Option<OpenRun>,
     imported: Imported,
 }
@@ -68,6 +70,7 @@ impl Import {
             _room: room,
             sound: Sound::default(),
             left_out: None,
+            has_new_takers: false,
             open: None,
             imported,
         }
@@ -203,11 +206,18 @@ impl Import {
     /// Completes a pooling import. This blocks.
     pub fn finish_pooling(&mut self) -> Result<(), Error> {
         self.cursor = None;
-        Ok(self.write_displaced()?)
+        self.write_displaced()?;
+        if self.has_new_takers {
+            self.sound.note_pairs_of_takers(self.slots);
+            self.write_displaced()?;
+            self.has_new_takers = false;
+        }
+        Ok(())
     }
 
     fn write(&mut self, Batch { rows, rows_left }: &Batch) -> io::Result<()> {
         let place = rows.place;
+        self.has_new_takers |= place == Place::EpochTable(displaced::TAKERS) && !rows.is_empty();
         if self.open.as_ref().is_some_and(|open| open.place != place) {
             self.close(self.slots.last)?;
         }

@@ -11,6 +11,7 @@ use crate::scan::{Scan, Source};
 use crate::slots::Stretch;
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use tallow_protocol::displaced::{TAKERS, Taker};
 use tallow_protocol::{EpochTable, Record, Slots, Table, counterpart_of, displaced};
 
 /// About how many rows can be scanned in the time that it takes to find one in one run.
@@ -42,7 +43,7 @@ impl Sound {
     /// The rows that the parts lack. It is `None` if they have none of that place.
     pub(super) fn lacking(&mut self, Batch { rows, rows_left }: &Batch) -> Option<Batch> {
         let is_by_key = self.is_by_key;
-        let (lacking, displaced) = self.read(rows.place, rows, |parts| subtract(rows, parts, is_by_key))?;
+        let (lacking, displaced) = self.compare(rows.place, rows, |parts| subtract(rows, parts, is_by_key))?;
         self.displaced.extend(displaced);
         let rows_left = (rows_left / rows.len() as u64).saturating_mul(lacking.len() as u64);
         Some(Batch { rows: lacking, rows_left })
@@ -54,7 +55,7 @@ impl Sound {
         let Some(theirs) = rows.place.epoch_table().filter(|it| it.table == Table::Serials) else { return };
         let Some(epoch) = counterpart_of(theirs.epoch) else { return };
         let place = Place::EpochTable(EpochTable { epoch, ..theirs });
-        let stand_ins = self.read(place, rows, |parts| {
+        let stand_ins = self.compare(place, rows, |parts| {
             let mut stand_ins = Vec::new();
             join(rows, place, parts, |row, held| {
                 stand_ins.extend(held.map(|_| displaced::redeemed_and_spent(&row.to_record(theirs))));
@@ -64,9 +65,36 @@ impl Sound {
         self.displaced.extend(stand_ins.into_iter().flatten());
     }
 
-    /// Runs `work` on the parts of a place, again and again until it meets no damage. It is `None` if there are no parts or rows.
-    fn read<T>(&mut self, place: Place, rows: &Rows, work: impl Fn(&Parts) -> Result<T, Damage>) -> Option<T> {
-        let parts = self.parts.get_mut(&place).filter(|_| !rows.is_empty())?;
+    /// Notes the stand-ins for every pair of spends, for each coin in these slots that three or more have taken.
+    pub(super) fn note_pairs_of_takers(&mut self, slots: Slots) {
+        let place = Place::EpochTable(TAKERS);
+        let stand_ins = self.read(place, |parts| {
+            let source = |(run, part): &(Arc<Run>, Slots)| Some((run.clone(), part.overlap(slots)?));
+            let parts = Vec::from_iter(parts.iter().filter_map(source));
+            let mut scan = Scan::new(place, parts.iter().map(|(run, slots)| Source::of_run(run, slots.prefixes())))?;
+            let (mut stand_ins, mut takers) = (Vec::new(), Vec::<Taker>::new());
+            while let Some(row) = scan.next()? {
+                let Some(taker) = Taker::read(&row.to_record(TAKERS)) else { continue };
+                // One coin's takers are next to each other.
+                takers.retain(|earlier| earlier.shares_coin_with(&taker));
+                takers.push(taker);
+                if takers.len() > 2 {
+                    stand_ins.extend(Taker::stand_ins_among(&takers));
+                }
+            }
+            Ok(stand_ins)
+        });
+        self.displaced.extend(stand_ins.into_iter().flatten());
+    }
+
+    /// Like [`Self::read`], for work on some rows. It is `None` if there are none.
+    fn compare<T>(&mut self, place: Place, rows: &Rows, work: impl Fn(&Parts) -> Result<T, Damage>) -> Option<T> {
+        if rows.is_empty() { None } else { self.read(place, work) }
+    }
+
+    /// Runs `work` on the parts of a place, again and again until it meets no damage. It is `None` if there are no parts.
+    fn read<T>(&mut self, place: Place, work: impl Fn(&Parts) -> Result<T, Damage>) -> Option<T> {
+        let parts = self.parts.get_mut(&place)?;
         loop {
             let damage = match work(parts) {
                 Ok(result) => return Some(result),

@@ -3,7 +3,8 @@
 use crate::copying::busy;
 use crate::model;
 use crate::rig::Rig;
-use tallow_protocol::message::read::{Lookup, Scope};
+use tallow_protocol::displaced::Taker;
+use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{EpochState, Ledger, Record, Slots, Table, displaced, redemptions_of};
 use tallow_runs::{Config, Cursor, Snapshot, Tally};
 
@@ -71,6 +72,9 @@ fn one_import_takes_the_first_of_two_records_of_a_key_however_few_they_are() {
         records.iter().for_each(|record| expect_unless_taken(&mut rig, record));
         import.pool_records(&records).unwrap();
     }
+    // The two spends that the first coin's holder displaced never met, but are paired too.
+    let paired = displaced::stand_ins(&rival(7, 1), rival(7, 2).spend.unwrap());
+    rig.model.records.extend(paired.map(|it| ((it.key, it.epoch_table()), it)));
     import.finish_pooling().unwrap();
     rig.engine.pool(import);
     rig.check(Slots::ALL);
@@ -161,17 +165,56 @@ fn a_coin_that_release_0_6_counted_is_not_counted_again_when_its_rival_is_pooled
     assert_eq!([before, honoured_twice(&rigs[1])], [rival(7, 0).denomination.amount().into(); 2]);
 }
 
+/// Whether a signer could tell from this engine that a history's spend took the coin.
+fn shows_spend(rig: &mut Rig, history: u8) -> bool {
+    let (coin, spend) = (rival(7, history), rival(7, history).spend.unwrap());
+    let (first, mut holders) = (Taker::first_lookup(&coin), Vec::new());
+    let mut next = Some(first.key);
+    while let Some(Answer::Found(record)) = next.map(|key| rig.lookup(Lookup { key, ..first })) {
+        holders.push(Taker::read(&record).unwrap().serial());
+        next = record.key.next_kin();
+    }
+    let is_found =
+        |it: Record| rig.lookup(Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) }) != Answer::Absent;
+    holders.iter().flat_map(|held| displaced::rival(held, spend)).any(is_found)
+}
+
+/// quake-2
+#[test]
+fn a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin() {
+    let mut rigs = histories([pooled_by_0_6(), vec![rival(7, 2)], vec![rival(7, 3)]]);
+    for next in [1, 2] {
+        pool_history(&mut rigs, next, next - 1);
+        assert_eq!([0, 1, 2, 3, 4].map(|it| shows_spend(&mut rigs[next], it)), [true, true, true, next == 2, false]);
+    }
+}
+
+/// The two spends that release 0.6.0 pooled need never meet again, since others can hold the coin (quake-2).
+#[test]
+fn a_coin_that_release_0_6_counted_is_counted_alike_in_any_order_of_later_recoveries() {
+    let value = u128::from(rival(7, 0).denomination.amount());
+    for order in 0..200 {
+        let mut rigs = histories([vec![rival(7, 0)], pooled_by_0_6(), vec![rival(7, 2)], vec![rival(7, 3)]]);
+        let (mut pooled, mut random) = ([1u8, 3, 4, 8], fastrand::Rng::with_seed(order));
+        for _ in 0..6 {
+            let (into, from) = (random.usize(..4), random.usize(..4));
+            pool_history(&mut rigs, into, from);
+            pooled[into] |= pooled[from];
+            assert_eq!(honoured_twice(&rigs[into]), value * u128::from(pooled[into].count_ones() - 1), "{order}");
+        }
+    }
+}
+
+/// That release pooled history 0 into history 1, and then both into history 2.
 #[test]
 #[ignore = "known bug: quake-2"]
 #[should_panic(expected = "its retry is refused")]
-fn a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin() {
-    let mut rigs = histories([pooled_by_0_6(), vec![rival(7, 2)]]);
-    pool_history(&mut rigs, 1, 0);
-    let pooled = rigs[1].engine.snapshot();
-    let is_found = |it: Record| {
-        !pooled.find(&Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) }).unwrap().is_empty()
-    };
-    assert!(displaced::rival(&rival(7, 2), rival(7, 0).spend.unwrap()).any(is_found), "its retry is refused");
+fn the_first_of_three_spends_that_release_0_6_pooled_is_known() {
+    let pair = |held, spend| displaced::rival(&rival(7, held), rival(7, spend).spend.unwrap()).next().unwrap();
+    let mut rigs = histories([vec![pair(1, 0), pair(2, 1), rival(7, 2)], vec![rival(7, 3)]]);
+    pool_history(&mut rigs, 0, 1);
+    assert!(shows_spend(&mut rigs[0], 1));
+    assert!(shows_spend(&mut rigs[0], 0), "its retry is refused");
 }
 
 #[test]

@@ -3,3 +3,4 @@
 pub(super) mod deposit_sums;
 pub(super) mod mark;
 pub(super) mod mending;
+pub(super) mod rivals;

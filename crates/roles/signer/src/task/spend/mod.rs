@@ -14,7 +14,7 @@ pub(super) mod witnesses;
 
 use crate::compact::Few;
 use crate::task::after_loss::mending::Mending;
-use crate::task::queries::survey::Survey;
+use crate::task::after_loss::rivals::{Finding, RivalSearch};
 use crate::task::treasury::refund::{self, Holder};
 use crate::task::{Claimed, Need, Progress, Setting, Stop, on_curve, unexpected};
 use crate::work::{Checked, Decoded};
@@ -24,7 +24,6 @@ use std::mem::take;
 use tallow_curve::Signed;
 use tallow_protocol::Position;
 use tallow_protocol::message::operation::{Doubt, Outcome};
-use tallow_protocol::message::read::Answer;
 use verdict::{Bar, Permit, Verdict};
 
 #[expect(clippy::large_enum_variant, reason = "every spend reaches the larger one")]
@@ -45,7 +44,7 @@ pub(super) struct Drafted {
 enum Stage {
     Reading(Option<Box<Bar>>),
     /// Rivals hold its inputs, in a bank that may have merged it all the same.
-    SeekingDisplaced(Box<Survey>),
+    SeekingDisplaced(Box<RivalSearch>),
     CheckingSignatures(Permit),
     CheckingLocks(Permit),
     Claiming,
@@ -115,9 +114,9 @@ impl Drafted {
                         self.needs_every_input = true;
                         Ok(self.read(reading.found_by, barred, deal, setting))
                     }
-                    Verdict::Displaced(lookups) => {
-                        let (survey, need) = Survey::start(lookups, Some(reading.found_by));
-                        self.stage = Stage::SeekingDisplaced(survey.into());
+                    Verdict::Displaced(search) => {
+                        let need = search.read();
+                        self.stage = Stage::SeekingDisplaced(search);
                         Ok(need)
                     }
                     Verdict::Claim(permit) if self.is_verified_for_good && !permit.rests_on_view => {
@@ -126,14 +125,11 @@ impl Drafted {
                     Verdict::Claim(permit) => self.check_signatures(permit, deal, setting),
                 }
             }
-            (Stage::SeekingDisplaced(survey), progress) => match survey.advance(progress) {
-                Some(need) => Ok(need),
-                None if survey.answers.iter().all(|it| *it == Answer::Absent) => Err(deal.input_taken().into()),
-                None if survey.answers.iter().any(|it| matches!(it, Answer::Found(_))) => {
-                    let found_by = survey.found_by;
-                    Ok(self.repeat(found_by, deal, setting))
-                }
-                None => Err(Doubt::Unavailable.into()),
+            (Stage::SeekingDisplaced(search), progress) => match search.advance(progress) {
+                Finding::Unfinished => Ok(search.read()),
+                Finding::Displaced(found_by) => Ok(self.repeat(found_by, deal, setting)),
+                Finding::Outspent => Err(deal.input_taken().into()),
+                Finding::Unavailable => Err(Doubt::Unavailable.into()),
             },
             (Stage::CheckingSignatures(permit) | Stage::CheckingLocks(permit), Progress::Checked(results)) => {
                 let permit = take(permit);

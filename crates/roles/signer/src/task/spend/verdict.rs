@@ -1,6 +1,7 @@
 //! Decides a spend from its claim, the records and the view. Every spend passes [`decide`], alone or in a batch.
 
 use crate::task::after_loss::mending;
+use crate::task::after_loss::rivals::RivalSearch;
 use crate::task::queries::sales;
 use crate::task::spend::deal::Deal;
 use crate::task::spend::draft::{Answers, Draft};
@@ -11,8 +12,8 @@ use crate::task::{Known, Reading, Setting, Stop};
 use std::collections::BTreeSet;
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
-use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Epoch, Key, Kind, Position, Timestamp, View, Write, displaced};
+use tallow_protocol::message::read::Answer;
+use tallow_protocol::{Epoch, Key, Kind, Position, Timestamp, View, Write};
 
 /// What the records mean for a spend.
 pub(in crate::task) enum Verdict {
@@ -24,8 +25,8 @@ pub(in crate::task) enum Verdict {
     Wait(Position, Option<Box<Bar>>),
     /// A rival holds an input, in a bank that has merged histories. The answers for the other inputs are needed too.
     ReadEveryInput,
-    /// The same, once all are read. The spend is a retry if any of these look-ups finds that a merge displaced it.
-    Displaced(Vec<Lookup>),
+    /// The same, once all are read. The spend is a retry if this search finds that a merge displaced it.
+    Displaced(Box<RivalSearch>),
     /// The spend may be claimed once its signatures and locks are checked.
     Claim(Permit),
 }
@@ -71,9 +72,8 @@ pub(in crate::task) fn decide(
         if reading.answers.contains(&Answer::Unavailable) {
             return Verdict::ReadEveryInput;
         }
-        let marks = records.flat_map(|held| displaced::rival(held, draft.claim.spend));
-        let lookups = marks.map(|it| Lookup { key: it.key, scope: Scope::EpochTable(it.epoch_table()) });
-        return Verdict::Displaced(lookups.collect());
+        let held = records.map(|record| &**record);
+        return Verdict::Displaced(RivalSearch::new(held, draft.claim.spend, reading.found_by).into());
     }
     if inputs.iter().any(|answer| *answer != Answer::Absent) {
         return Verdict::Refuse(Doubt::TooOld.into());

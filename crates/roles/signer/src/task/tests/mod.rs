@@ -9,6 +9,7 @@ mod queries;
 mod recoups;
 mod redemptions;
 mod refunds;
+mod rivals;
 mod sales;
 mod signed_outputs;
 mod spends;
