@@ -29,4 +29,18 @@ That coin was honoured twice in the first run alone, and pooling reads the same 
 So pooling counts nothing for a tombstone. Counting it would let anyone who reuses a secret put a false deficit into the books. It takes a history that stays apart from before the keyset's expiry until its archiving, 30 days later by default.
 The loss then shows as an overdraft of that keyset's redemptions, and `recover --accept-loss SUM` lets the last holders through. If it is the spend that is pooled, its outputs show as a deficit anyway.
 
-Nobody has tried to beat this proof. Its test is `a_redeemed_coin_counts_twice_if_its_spend_is_archived`, which is expected to fail.
+## An attempt to beat this proof
+
+A model that did not write the proof tried to beat it.
+
+| Attempt | Verdict |
+|---|---|
+| Read the outputs' tags, which differ between the runs | Only signers can link a record to a point, and nobody has the request. The proof should put those outputs in an archived keyset too, and then the bytes are the same. |
+| Read the spend from the archive or an old log | Both are pruned, and the other history's may be lost. |
+| Count every tombstone, as a redemption does when it refuses one | It is right unless a secret was reused. But it is wrong in the second run, and would then raise the cap with no operator. |
+| Work out the tombstone's keyset from the books | **This works if only one keyset can have left it.** That is so if just one is archived. It is also so if the tombstone is new to the second history, and the first has spent from just one archived keyset since they parted. |
+
+**Verdict:** it stands where two archived keysets could have left the tombstone, so no rule is right in every run. But it covers less than was claimed. With the default schedule keysets are archived 90 days apart,
+so a history that is pooled within months usually has only one. That part is an open bug. Its fix needs both histories' books in the pooling, which sees only records, and was not built.
+
+**Test.** `a_redeemed_coin_counts_twice_if_its_spend_is_archived` is expected to fail. It has one archived keyset, so it shows the open part.

@@ -27,9 +27,19 @@ A model that did not write the proof tried to beat it.
 
 ## The last row
 
-Nobody has tried to beat these two arguments. Each wait stops only a command, and the operator can end it.
+Each wait stops only a command, and the operator can end it.
 
 - **A log file that cannot be read.** In one run the error is a wrong permission, and the file has the only copy of some spends. In the other it never ends. `recover` sees the same error for as long as it cares to wait.
   Going on would lose those spends in the first run, so the operator chooses: mend the file, or stop that sequencer and accept the loss. The alarm `history` names the file.
 - **A store that kept `access`.** It remembers that its peer was removed. In one run a recovery has brought that peer back. In the other the peer was removed because it was stolen, and the thief shows an old plan that lists it.
   The store must refuse the second, so it refuses both until an operator empties its folder.
+
+A model that wrote neither argument tried to beat them, by reading.
+
+| Attempt | Verdict |
+|---|---|
+| Pass over the log file if another copy has its entries | `recover` does that already for a store or a longer log that it is sure of. Of two logs that both have them it picks one, and does not turn to the other, so that wait could be avoided. Stopping that sequencer ends it, and the other log is then read. |
+| Tell a lasting error from a passing one by its code | A disk that gives `EIO` can come back, and a permission can stay wrong. |
+| Let the store believe the log, which a thief's old plan cannot change | This beats the two runs as they are written, since only the first has a committed recovery that lists the peer. But take a second run in which the peer was stolen, and the recovery went on from backups that are older than its removal. The log is then the same, and `access` does not say why a node was removed. |
+
+**Verdict:** the first stands if the file is the only copy, and the second stands with that other run. `--store-backup` reads the peer's folder with no such wait.

@@ -15,3 +15,15 @@
 **What remains.** A new spend needs its keys to be absent, so it waits for a repair or a recovery. So does a status query for an unspent coin. The lost run may have held that very key.
 
 **Test.** `stores_that_all_lack_one_run_serve_the_records_of_their_others`, which failed before.
+
+## An attempt to beat what remains
+
+A model that wrote neither the fix nor the argument tried to beat it. [The waits in `recover`](kb-38-the-bank-waits-for-an-operator.md#the-last-row) have their own attempt.
+
+| Attempt | Verdict |
+|---|---|
+| Ask the lost run's filter, or its index | They are in the same file. If every replica has lost it, a run in which it held the key and one in which it held another of that value leave the same rows and books. |
+| The same, when only a block is damaged | This works. A sound filter would clear nearly every new key. |
+| Have the replicas vote | Three that lack different runs could have every record between them. Counting their union shows that, and a vote does not. |
+
+**Verdict:** it stands for a run that every replica has lost. For lesser damage the wait could be avoided, and that is the open bug [shelf-4](shelf-4-damaged-stores-forced-an-allowance.md).

@@ -1,6 +1,6 @@
 # quake-1: a spend that a loss took whole is counted twice
 
-**Found by** a tester of recovery (a model), with random stories on real processes. It is open. No coin or payout is lost.
+**Found by** a tester of recovery (a model), with random stories on real processes. The second count has no fix. That a whole backup does not undo it is an open bug. No coin or payout is lost.
 
 **Steps.** Melt 512 of 1,024. Put every store back to a backup from before that and from before the logs' start, and accept the loss. Retry the melt. Then recover with a `--store-backup` that has it.
 
@@ -14,6 +14,15 @@ The bank has the same books and records in both, and gets the same request. Only
 
 **What could still be done.** That proof ends once a backup with every lost record is pooled, since whatever drift is then negative was counted twice. But no recovery knows today that it has them all, and the
 ledger would have to take back fees and payouts, which nothing else does. Old entries must also replay alike. We left it, and the manual now says to give every backup before payments clear.
+
+**A second model tried to beat the proof, and to stretch it over the backup.** The proof stands, and does not stretch.
+
+| Attempt | Verdict |
+|---|---|
+| Count no claim while `unrecorded` is above 0, so that each first fills the gap | Both runs are then right once the backup is pooled. But the second is wrong until then, and if no backup comes, new deposits and payouts stay hidden for good. That is the usual case. |
+| Ask the core system which quotes it has paid | It may not have read the lost payout in either run, and it knows nothing of swaps' fees. |
+| Say that no recovery can know that a backup is whole | False. A store's copy states its complete slots and its mark, which can be compared with the entry from which the books went on. |
+| Set the books to the records after such a backup | It is right for the keysets, but not enough. The ledger must remember for each loss and slot what has been pooled, and work out anew the fees, less `honoured_twice`, and the payouts, which share a total with deposits that may have been [corrected](../mending-deposits.md) already. It was not built. |
 
 **What the bank now says.** The first count always leaves inputs that the books count and no store has. Their value is `unrecorded`, in `status`, `audit`, the metrics and each signed statement, and it bounds what can be counted twice.
 While it is above zero, the text says that the figures are not exact, and `audit` does not say that the records simply match the books. Before, a loss of known size left no sign in a statement at all.

@@ -21,5 +21,9 @@ The generation then begins with no loss. Pooling first became safe once stores t
 **What is left.** The stores do not mend each other without that command. They could, but only by a second way to pool and count, which runs while the log does. That was not built.
 Letting a damaged peer serve the runs of the wanted ages was weighed too. Merges soon give runs overlapping ages, so it would help only young stores.
 
+**It has no proof.** A second model looked for one, and found none. The union of the three stores can be whole, and a count against the books shows that with no word from an operator, so the bank could do it alone.
+Tombstones give no proof either, since a manifest has the row count of a run that is lost. Only a record that every replica has lost [forces the wait](kb-40-a-damaged-slot-served-nothing.md#an-attempt-to-beat-what-remains).
+So it stays an open bug. It stops payments, and gives no wrong answer.
+
 **Tests.** `no_amount_is_demanded_for_records_that_damaged_stores_may_have_between_them`, `damaged_stores_lose_nothing_if_their_pooled_records_add_up_to_the_books` and
 `damaged_stores_that_have_every_record_between_them_are_recovered_with_no_loss`. What is left has `stores_that_lack_different_runs_mend_each_other`, which is expected to fail.
