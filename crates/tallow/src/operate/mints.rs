@@ -27,12 +27,12 @@ pub fn resume(Options { bank, hold }: Options) -> Result<()> {
     }
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;
-    operator
-        .change(CorrectDeposits::default())
-        .context("the totals of deposits are not corrected yet; run this again")?;
-    // The bank takes no redemption during the hold, so these come after it.
-    crate::treasury_attempts::repeat_redemptions(&operator.folder)
-        .context("the redemptions in treasury/redeemed/ are not all repeated yet; run this again")
+    // The bank takes no redemption during the hold, and until these are repeated it would redeem their coins again. So they
+    // come at once: adding up the deposits can take long, and begins anew at each cancellation.
+    let repeated = crate::treasury_attempts::repeat_redemptions(&operator.folder)
+        .context("the redemptions in treasury/redeemed/ are not all repeated yet; run this again");
+    let corrected = operator.change(CorrectDeposits::default());
+    repeated.and(corrected.context("the totals of deposits are not corrected yet; run this again"))
 }
 
 /// Notes the hold that `recover` is about to report. A full disk must not make a recovery look failed.
