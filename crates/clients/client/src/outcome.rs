@@ -4,6 +4,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::{Code, Reason, Refusal, Unanswered};
 
+/// The doubt of a request that will never have an answer.
+const TOO_OLD: &str = "too old to tell, since the bank has archived the keyset";
+
 /// What became of a request.
 #[derive(Clone, Debug, PartialEq, Eq)]
 #[must_use]
@@ -63,6 +66,10 @@ pub(crate) fn restriction(status: u16, body: &[u8]) -> Option<String> {
     matches!(reason, Reason::Limit | Reason::Paused).then(|| crate::text::quoted(&detail).to_string())
 }
 
+fn is_archived(status: u16, body: &[u8]) -> bool {
+    status == 503 && serde_json::from_slice(body).is_ok_and(|it: Unanswered| it.reason == Reason::Archived)
+}
+
 impl<T: DeserializeOwned> Outcome<T> {
     /// Reads an HTTP reply. Only a 400 that carries one of Cashu's codes is final: a proxy can produce anything else.
     pub fn from_http(status: u16, body: &[u8]) -> Self {
@@ -77,6 +84,7 @@ impl<T: DeserializeOwned> Outcome<T> {
         match serde_json::from_slice::<Refused>(body) {
             Ok(refused) if status == 400 && is_final(refused.code) => Self::Refused(refused),
             _ if let Some(why) = restriction(status, body) => Self::Unknown(why),
+            _ if is_archived(status, body) => Self::Unknown(TOO_OLD.into()),
             _ => Self::Unknown(format!("HTTP {status}: {:?}", String::from_utf8_lossy(&body[..body.len().min(200)]))),
         }
     }
@@ -92,6 +100,11 @@ impl<T> Outcome<T> {
             }
             outcome => outcome,
         }
+    }
+
+    /// Whether the bank says that it will never answer, since the request names an archived keyset.
+    pub fn is_too_old(&self) -> bool {
+        matches!(self, Self::Unknown(doubt) if doubt.contains(TOO_OLD))
     }
 
     /// Carries on from a cleared request.

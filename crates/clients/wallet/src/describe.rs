@@ -16,7 +16,7 @@ pub fn ending(ending: &Ending, found: Option<Finding>, unit: &str) -> String {
         Ending::PaidOut => "withdrawn: the bank has not rejected the payout".into(),
         Ending::CalledOff => "not paid: it was called off".into(),
         Ending::NotStarted(why) => format!("not paid: {}", obstacle(why, unit)),
-        Ending::MadeByCopy => "untraced: another copy of this wallet has made the token. Ask the payee".into(),
+        Ending::MadeByCopy => "untraced: this wallet or a copy has made the token, and cannot get it again. Ask the payee".into(),
         Ending::Unproven => {
             "untraced: the bank cannot say who got the token. If this wallet did, the money is in its balance. Ask the other party".into()
         }

@@ -1,9 +1,9 @@
 //! Drives a wallet's [main](MAIN) shop over a [`Link`], one request at a time. The commands and the library both use it.
 
 use super::naming::naming_key;
-use super::patience::Patience;
+use super::patience::{Attempt, Patience};
 use super::{Batch, Error, Key, MAIN, Request, Shop, Standing, Subject, Task, Wallet, unchecked};
-use crate::{Call, Link, Outcome, backoff, seeded, unix_now};
+use crate::{Answer, Call, Link, Outcome, backoff, seeded, unix_now};
 use std::time::Duration;
 use web_time::Instant;
 
@@ -14,6 +14,8 @@ const FACTS_LAST: Duration = Duration::from_secs(3);
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Aim {
     Order(Key),
+    /// The keysets and the time alone.
+    Facts,
     /// The keysets, the time, and the work that keeps the shop's own coins safe. Other orders get one try.
     Upkeep,
     /// The same and the scan, with every order that can end now.
@@ -328,13 +330,41 @@ impl<L: Link + Save> Driver<L> {
     }
 
     async fn attempt(&mut self, request: &Request) -> Result<(), Error> {
-        let (was_informed, bank) = self.shop(|shop| Ok((shop.is_informed(), shop.settings().receipt_key)))?;
+        let (attempt, outcome) = self.send(request).await?;
+        // The shop may have asked by an old list of keysets. With a new one it asks something else, so this is no failure.
+        if outcome.is_too_old() {
+            self.hear_facts_again().await?;
+            if self.shop(|shop| Ok(shop.asks_of_archived(request.ticket)))?
+                && self.patience.note_answer(request, true, false)
+            {
+                return self.wallet.turn(|turn| turn.retry(request.ticket));
+            }
+        }
+        self.take(request, &attempt, outcome)
+    }
+
+    async fn hear_facts_again(&mut self) -> Result<(), Error> {
+        self.ask_bank_again()?;
+        while let Some(request) = self.next_request(Aim::Facts)? {
+            let (attempt, outcome) = self.send(&request).await?;
+            self.take(&request, &attempt, outcome)?;
+        }
+        Ok(())
+    }
+
+    async fn send(&mut self, request: &Request) -> Result<(Attempt, Outcome<Answer>), Error> {
+        let bank = self.shop(|shop| Ok(shop.settings().receipt_key))?;
         self.link.pin(bank);
         // A swap that was sent and not saved could never be repeated, so its coins would be lost with the reply.
         self.save().await?;
         let attempt = self.patience.begin(request, &self.link).await;
         let batch = Batch::from(request.clone());
         let (_, outcome) = batch.split(batch.call().attempt(&self.link, attempt.limit).await).remove(0);
+        Ok((attempt, outcome))
+    }
+
+    fn take(&mut self, request: &Request, attempt: &Attempt, outcome: Outcome<Answer>) -> Result<(), Error> {
+        let was_informed = self.wallet.peek(MAIN, |shop| Ok(shop.is_informed()))?;
         let has_moved_on =
             matches!(outcome, Outcome::Unknown(_)) || matches!(&outcome, Outcome::Cleared(it) if it.is_old());
         let is_lock_or_freeze = request.is_blocked && !matches!(request.call, Call::Swap(_));
@@ -348,7 +378,7 @@ impl<L: Link + Save> Driver<L> {
                     self.link.try_next_gateway();
                 }
                 self.doubt = doubt;
-                self.patience.note_failure(request, &attempt);
+                self.patience.note_failure(request, attempt);
             }
         }
         Ok(())
@@ -366,6 +396,7 @@ fn effort(shop: &Shop, aim: Aim, is_own_waiting: bool, request: &Request) -> Opt
     };
     match (aim, request.ticket.subject) {
         (_, subject) if subject.is_of_bank() => Some(Effort::Insist),
+        (Aim::Facts, _) => None,
         // With one request at a time, the most pressing walk is best finished first.
         (_, walk @ Subject::Walk(_)) if shop.has_asked(Subject::Scan) || !shop.is_first_walk(walk) => None,
         (Aim::Order(_) | Aim::Upkeep, Subject::Withheld) => None,

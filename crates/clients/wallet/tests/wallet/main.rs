@@ -2,6 +2,7 @@
 
 #![cfg(test)]
 
+mod archived;
 mod bank;
 mod bills;
 mod copies;
