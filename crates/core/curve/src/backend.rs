@@ -85,6 +85,10 @@ impl Backend {
 
     /// The best back end for this processor.
     pub fn fastest() -> Self {
+        // WebAssembly has neither the engine's vectors nor its 128-bit products, and each page would have to build its tables.
+        if cfg!(target_family = "wasm") {
+            return Self::library();
+        }
         Self::all().next().expect("the library runs anywhere")
     }
 
