@@ -93,8 +93,9 @@ pub fn inspect(text: &str) -> Js {
     returned(tallow_sdk::inspect(text))
 }
 
-fn options(urls: Vec<String>, patience_ms: u32) -> Options {
-    Options { patience: Duration::from_millis(patience_ms.into()), ..Options::new(urls) }
+fn options(urls: Vec<String>, patience_ms: u32, key: Option<String>) -> Js<Options> {
+    let storage_key = key.as_deref().map(str::parse).transpose().map_err(|it| to_js(&WalletError::from(it)))?;
+    Ok(Options { patience: Duration::from_millis(patience_ms.into()), storage_key, ..Options::new(urls) })
 }
 
 #[wasm_bindgen]
@@ -102,19 +103,28 @@ pub struct Core(AsyncWallet<Hosted<JsHost>>);
 
 #[wasm_bindgen]
 impl Core {
-    pub async fn create(host: JsHost, urls: Vec<String>, patience_ms: u32) -> Js<Self> {
-        AsyncWallet::create(Hosted::new(host), &options(urls, patience_ms)).await.map(Self).map_err(|it| to_js(&it))
-    }
-
-    pub async fn restore(host: JsHost, urls: Vec<String>, patience_ms: u32, words: String) -> Js<Self> {
-        AsyncWallet::restore(Hosted::new(host), &options(urls, patience_ms), &words)
+    pub async fn create(host: JsHost, urls: Vec<String>, patience_ms: u32, key: Option<String>) -> Js<Self> {
+        AsyncWallet::create(Hosted::new(host), &options(urls, patience_ms, key)?)
             .await
             .map(Self)
             .map_err(|it| to_js(&it))
     }
 
-    pub async fn open(host: JsHost, urls: Vec<String>, patience_ms: u32) -> Js<Self> {
-        AsyncWallet::open(Hosted::new(host), &options(urls, patience_ms)).await.map(Self).map_err(|it| to_js(&it))
+    pub async fn restore(
+        host: JsHost,
+        urls: Vec<String>,
+        patience_ms: u32,
+        key: Option<String>,
+        words: String,
+    ) -> Js<Self> {
+        AsyncWallet::restore(Hosted::new(host), &options(urls, patience_ms, key)?, &words)
+            .await
+            .map(Self)
+            .map_err(|it| to_js(&it))
+    }
+
+    pub async fn open(host: JsHost, urls: Vec<String>, patience_ms: u32, key: Option<String>) -> Js<Self> {
+        AsyncWallet::open(Hosted::new(host), &options(urls, patience_ms, key)?).await.map(Self).map_err(|it| to_js(&it))
     }
 
     pub async fn words(&mut self) -> Js {

@@ -8,7 +8,7 @@ use tallow_sdk::{Balance, Entry, Inspection, Outcome, WalletError};
 
 uniffi::setup_scaffolding!();
 
-/// How to reach the bank.
+/// How to reach the bank, and how to open the folder.
 #[derive(uniffi::Record)]
 pub struct Options {
     /// The bank's gateways. The first goes into a new wallet's tokens and invoices.
@@ -19,13 +19,17 @@ pub struct Options {
     /// A PEM file of certificates to trust in place of the public web's.
     #[uniffi(default = None)]
     pub ca: Option<String>,
+    /// 64 random hex digits. A wallet that is created or restored with them is encrypted at rest, and opens only with them.
+    #[uniffi(default = None)]
+    pub storage_key: Option<String>,
 }
 
 impl Options {
     fn checked(self) -> Result<tallow_sdk::Options, WalletError> {
         let patience = Duration::try_from_secs_f64(self.patience)
             .map_err(|_| WalletError::InvalidArgument("the patience must be a number of seconds".into()))?;
-        Ok(tallow_sdk::Options { urls: self.urls, patience, ca: self.ca.map(Into::into) })
+        let storage_key = self.storage_key.as_deref().map(str::parse).transpose()?;
+        Ok(tallow_sdk::Options { urls: self.urls, patience, ca: self.ca.map(Into::into), storage_key })
     }
 }
 

@@ -19,6 +19,7 @@ class WalletError(Exception):
     InvalidToken: ClassVar[type[WalletError]]
     InvalidInvoice: ClassVar[type[WalletError]]
     InvalidWords: ClassVar[type[WalletError]]
+    InvalidKey: ClassVar[type[WalletError]]
     InsufficientFunds: ClassVar[type[WalletError]]
     IdConflict: ClassVar[type[WalletError]]
     NoSuchPayment: ClassVar[type[WalletError]]

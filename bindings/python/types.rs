@@ -106,6 +106,7 @@ pub enum WalletError {
     InvalidToken(String),
     InvalidInvoice(String),
     InvalidWords(String),
+    InvalidKey(String),
     InsufficientFunds(String),
     IdConflict(String),
     NoSuchPayment(String),

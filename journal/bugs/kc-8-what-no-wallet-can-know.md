@@ -15,5 +15,5 @@ its underpaid fee: Nutshell and cdk-cli each paid eight amounts from one coin at
 ## A fix exists, and is not built
 
 - **kc-14.** A teller turns bearer coins into a payout, so it must see them. Encrypting the seed needs a passphrase at each unattended start, and TLS in the
-  merchant's server needs its certificates. Both are new features.
+  merchant's server needs its certificates. Both have since been built: see [the ports](kc-14-a-teller-sees-the-coins.md) and [the storage key](kc-14-wallets-are-not-encrypted.md).
 - **kc-25** has since been [fixed](commit-1-a-wallet-dies-faster-than-it-settles.md).

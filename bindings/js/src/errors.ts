@@ -3,6 +3,7 @@ const CODES = [
   "invalid_token",
   "invalid_invoice",
   "invalid_words",
+  "invalid_key",
   "insufficient_funds",
   "id_conflict",
   "no_such_payment",

@@ -8,6 +8,8 @@ export interface Options {
   patience?: number;
   /** Carries every request in place of the global `fetch`, such as through a proxy. */
   fetch?: typeof fetch;
+  /** 64 random hex digits. A wallet that is created or restored with them is encrypted at rest, and opens only with them. */
+  storageKey?: string;
 }
 
 /** A call did what it was asked to, and that is stored. */

@@ -87,9 +87,9 @@ export class Wallet {
     place: unknown,
     options: T.Options,
     mayCreate: boolean,
-    begin: (host: object, urls: string[], patienceMs: number) => Promise<module.Core>,
+    begin: (host: object, urls: string[], patienceMs: number, storageKey: string | undefined) => Promise<module.Core>,
   ): Promise<Wallet> {
-    const { urls, patience = 30, fetch } = fields(options, "urls", "patience", "fetch");
+    const { urls, patience = 30, fetch, storageKey } = fields(options, "urls", "patience", "fetch", "storageKey");
     if (!Array.isArray(urls)) wrong("urls must be a list");
     if (typeof patience !== "number" || !(patience >= 0 && patience <= DAY_SECONDS)) {
       wrong("the patience must be a number of seconds, and a day at most");
@@ -99,9 +99,10 @@ export class Wallet {
     if (place === "") wrong("the storage needs a name");
     const storage = isOwn ? (place as T.WalletStorage) : platform.storage(text(place, "the storage"));
     const [gateways, patienceMs] = [urls.map((url) => text(url, "a URL")), Math.round(1000 * patience)];
+    const key = optional(storageKey, (it) => text(it, "the storage key"));
     await load();
     const host = hostOf(storage, options.fetch);
-    const core = await inTurn(storage, patienceMs, mayCreate, () => begin(host, gateways, patienceMs));
+    const core = await inTurn(storage, patienceMs, mayCreate, () => begin(host, gateways, patienceMs, key));
     return new Wallet(core, storage, patienceMs);
   }
 

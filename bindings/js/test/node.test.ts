@@ -223,3 +223,23 @@ void test("a file that is deleted or damaged is a clear error, and the words res
   writeFileSync(town.path("words"), words);
   assert.equal(await town.run("wallet", "-w", "cli", "restore", "words", "--url", town.url), `cleared: ${left.toString()} sat`);
 });
+
+void test("an encrypted wallet shows no word and no coin, and opens only with its key", async () => {
+  const [options, path] = [{ ...town.options, storageKey: "5a".repeat(32) }, town.path("sealed")];
+  const sealed = await funded("sealed", options);
+  const { token } = expect(await sealed.send("tip", 5), "sent");
+  const [words, left, stored] = [await sealed.words(), await available(sealed), readFileSync(path, "latin1")];
+  await (await funded("unsealed")).close();
+  assert.ok(readFileSync(town.path("unsealed"), "latin1").includes('"secret"'));
+  assert.ok(!stored.includes(words) && !stored.includes('"secret"') && !stored.includes('"seed"'));
+  for (const storageKey of [undefined, "5b".repeat(32), "", "password"]) {
+    await fails(Wallet.open(path, { ...town.options, storageKey }), "invalid_key");
+    await fails(Wallet.restore(path, { ...town.options, storageKey }, words), "invalid_key");
+  }
+  await fails(Wallet.open(town.path("unsealed"), options), "invalid_key");
+  assert.ok(readFileSync(path, "latin1") === stored);
+  const again = await Wallet.open(path, options);
+  assert.deepEqual([await available(again), expect(await again.send("tip", 5), "sent").token], [left, token]);
+  expect(await again.settle("tip"), "back");
+  assert.equal(await available(sealed), await available(again));
+});

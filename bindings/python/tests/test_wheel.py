@@ -108,3 +108,18 @@ def test_the_command_opens_the_folder_and_the_words_restore_it(bank: Bank, tmp_p
 
     restored = tallow.Wallet.restore(str(tmp_path / "ann"), options(bank), words)
     assert (restored.balance().available, restored.send("tip", 21).token) == (79, token)
+
+
+def test_an_encrypted_folder_opens_only_with_its_key(bank: Bank, tmp_path: Path) -> None:
+    def with_key(key: str | None) -> tallow.Options:
+        return tallow.Options(urls=[bank.url], patience=120, storage_key=key)
+
+    ann = tallow.Wallet.create(str(tmp_path), with_key("5a" * 32))
+    assert ann.receive("funds", bank.issue(100)).amount == 100
+    words = ann.words() or ""
+    ann.close()
+    assert words.encode() not in (tmp_path / "wallet.redb").read_bytes()
+    for key in [None, "5b" * 32, "password"]:
+        with pytest.raises(tallow.WalletError.InvalidKey):
+            tallow.Wallet.open(str(tmp_path), with_key(key))
+    assert tallow.Wallet.open(str(tmp_path), with_key("5a" * 32)).balance().available == 100

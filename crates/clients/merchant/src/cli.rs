@@ -11,8 +11,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 use tallow_cashu::{Hex, Point};
-use tallow_wallet::cli::{Line, read_words};
-use tallow_wallet::{Origin, Seed, Settings, generate_words, random, read_text};
+use tallow_wallet::cli::{ENCRYPTED, Line, read_words};
+use tallow_wallet::{Origin, Seed, Settings, StorageKey, generate_words, random, read_text};
 
 /// How long a command waits for the bank.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -26,6 +26,9 @@ pub struct Args {
     /// The merchant's folder, which holds the shops' money
     #[arg(long, default_value = "merchant", global = true)]
     dir: PathBuf,
+    /// A file outside that folder, with the 64 random hex digits under which the shops are encrypted
+    #[arg(long, global = true, value_name = "FILE")]
+    storage_key: Option<PathBuf>,
     #[command(subcommand)]
     action: Action,
 }
@@ -61,6 +64,8 @@ enum Action {
         /// The new folder
         folder: PathBuf,
     },
+    /// Encrypt a folder that was made without --storage-key. Stop its server first
+    Encrypt,
     /// Allow refunds and withdrawals in a restored folder, once you have repeated each `configure --new-key` that it lacks
     Resume,
     /// Print a shop's expired coins as a token, which the bank's operator can redeem for a new one
@@ -79,11 +84,13 @@ pub fn run(args: Args) -> Result<()> {
         "there is no shop in {}; add one with `tallow merchant add-shop`",
         args.dir.display()
     );
+    let key = args.storage_key.as_deref().map(|file| StorageKey::read(file, &dir)).transpose()?;
     let runtime = tokio::runtime::Builder::new_multi_thread().enable_all().build()?;
-    let carry_out = |command| runtime.block_on(async { control::enter(&dir).await?.carry_out(command).await });
+    let carry_out =
+        |command| runtime.block_on(async { control::enter(&dir, key.as_ref()).await?.carry_out(command).await });
     let result = match args.action {
         Action::Serve(options) => {
-            let served = runtime.block_on(serve::run(&dir, options));
+            let served = runtime.block_on(serve::run(&dir, key.as_ref(), options));
             // A request that is still at the bank is sent again after the next start.
             runtime.shutdown_background();
             return served;
@@ -108,6 +115,11 @@ pub fn run(args: Args) -> Result<()> {
             shown
         }
         Action::Expired { name } => carry_out(Command::Expired { name })?,
+        Action::Encrypt => {
+            Merchant::encrypt(&dir, key.as_ref().context("give the key's file with --storage-key")?)?;
+            eprintln!("{ENCRYPTED}");
+            json!({ "encrypted": true })
+        }
         Action::Resume => carry_out(Command::Resume)?,
         Action::Shops => carry_out(Command::Shops)?,
         Action::Gateways(line) => carry_out(Command::Gateways { bank: bank_key(&line)?, line: line.absolute()? })?,

@@ -11,7 +11,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallow_cashu::{Hex, Point};
 use tallow_wallet::cli::Line;
-use tallow_wallet::{Origin, Settings, Shop, random};
+use tallow_wallet::{KeyError, Origin, Settings, Shop, StorageKey, random};
 use url::Url;
 
 #[derive(Serialize, Deserialize)]
@@ -23,6 +23,7 @@ pub enum Command {
     Backup { target: PathBuf },
     Resume,
     Expired { name: String },
+    CheckStorageKey { fingerprint: Hex<32> },
 }
 
 /// Who may have used a new shop's words before.
@@ -59,7 +60,16 @@ pub fn web_url(text: &str) -> Result<Url, &'static str> {
         .ok_or("it is not an http:// or https:// URL")
 }
 
+fn fingerprint_of(key: &StorageKey) -> Hex<32> {
+    Hex(key.alias(b"fingerprint"))
+}
+
 impl Command {
+    /// One that fails unless the folder is encrypted under this key.
+    pub fn check_storage_key(key: &StorageKey) -> Self {
+        Self::CheckStorageKey { fingerprint: fingerprint_of(key) }
+    }
+
     /// Returns what to print. Calls must not overlap.
     pub async fn carry_out(self, merchant: &Merchant) -> Result<Value> {
         match self {
@@ -79,6 +89,11 @@ impl Command {
             Self::Shops => Ok(merchant.shops().iter().map(|it| describe(&it.name, &lock(&it.profile))).collect()),
             Self::Gateways { bank, line } => change_gateways(merchant, bank, line).await,
             Self::Expired { name } => expired(merchant, &name).await,
+            Self::CheckStorageKey { fingerprint } => {
+                let own = merchant.storage_key.as_ref().ok_or(KeyError::NotEncrypted)?;
+                ensure!(fingerprint_of(own) == fingerprint, KeyError::Wrong);
+                Ok(Value::Null)
+            }
             Self::Resume => resume(merchant).await,
             Self::Backup { target } => {
                 merchant.back_up(&target).await.map(|()| json!({ "folder": target.to_string_lossy() }))

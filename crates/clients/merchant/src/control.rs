@@ -9,6 +9,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
+use tallow_wallet::StorageKey;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
@@ -26,7 +27,9 @@ pub enum Access {
 }
 
 /// Waits until the folder is free or served, and makes it the working folder. `path` is absolute.
-pub async fn enter(path: &Path) -> Result<Access> {
+///
+/// A server has the storage key, so a command then needs none. One that is given must still be the folder's.
+pub async fn enter(path: &Path, key: Option<&StorageKey>) -> Result<Access> {
     let began = Instant::now();
     loop {
         let disk = match OsDisk::new(path) {
@@ -35,10 +38,14 @@ pub async fn enter(path: &Path) -> Result<Access> {
         };
         std::env::set_current_dir(path)?;
         if let Some(disk) = disk {
-            return Merchant::open(path, disk).map(Access::Own);
+            return Merchant::open(path, disk, key).map(Access::Own);
         }
         if let Ok(stream) = UnixStream::connect(SOCKET).await {
-            return Ok(Access::Served(stream));
+            let Some(key) = key else { return Ok(Access::Served(stream)) };
+            Access::Served(stream).carry_out(Command::check_storage_key(key)).await?;
+            return Ok(Access::Served(
+                UnixStream::connect(SOCKET).await.context("nothing was done, since the server has gone")?,
+            ));
         }
         ensure!(began.elapsed() < TURN_PATIENCE, "nothing was done, since {} is in use", path.display());
         tokio::time::sleep(Duration::from_millis(20)).await;

@@ -14,7 +14,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use tallow_disk::OsDisk;
-use tallow_wallet::{Error, Settings, Shop, Turn};
+use tallow_wallet::{Error, KeyError, Settings, Shop, StorageKey, Turn, Wallet};
 
 /// The folder that has one for each partition.
 const WALLETS: &str = "wallets";
@@ -25,15 +25,32 @@ const PARTITIONS_PER_BANK: usize = 4;
 
 pub struct Merchant {
     path: PathBuf,
+    pub storage_key: Option<StorageKey>,
     partitions: Mutex<Vec<Partition>>,
     shops: Mutex<BTreeMap<Arc<str>, Arc<ShopHandle>>>,
     is_online: AtomicBool,
     _lock: OsDisk,
 }
 
-fn open_partition(path: &Path) -> Result<Option<(u32, Store)>> {
-    let Some(number) = path.file_name().and_then(|name| name.to_str()?.parse().ok()) else { return Ok(None) };
-    Ok(Store::open(path).with_context(|| format!("cannot open {}", path.display()))?.map(|store| (number, store)))
+fn partition_number(path: &Path) -> Option<u32> {
+    path.file_name()?.to_str()?.parse().ok()
+}
+
+/// Does some work on each partition's folder, while none is open.
+fn for_each_partition(folder: &Path, work: impl Fn(&Path, OsDisk) -> Result<()>) -> Result<()> {
+    for entry in folder.join(WALLETS).read_dir()? {
+        let path = entry?.path();
+        if partition_number(&path).is_some() {
+            let done = OsDisk::new(&path).map_err(Into::into).and_then(|disk| work(&path, disk));
+            done.with_context(|| format!("cannot open {}", path.display()))?;
+        }
+    }
+    Ok(())
+}
+
+fn open_partition(path: &Path, key: Option<&StorageKey>) -> Result<Option<(u32, Store)>> {
+    let Some(number) = partition_number(path) else { return Ok(None) };
+    Ok(Store::open(path, key).with_context(|| format!("cannot open {}", path.display()))?.map(|store| (number, store)))
 }
 
 /// Records that a partition is whole, so that its loss is not taken for a creation that was cut short.
@@ -47,16 +64,34 @@ impl Merchant {
         path.join(WALLETS).is_dir()
     }
 
+    /// Encrypts each partition of a folder that no server has. After a crash, only another run makes the folder usable.
+    pub fn encrypt(path: &Path, key: &StorageKey) -> Result<()> {
+        let _lock = OsDisk::new(path).context("nothing was done; stop any server that has the folder")?;
+        for_each_partition(path, |_, disk| match Wallet::check_key(&disk, Some(key)) {
+            Err(Error::Key(KeyError::NotEncrypted)) => Ok(()),
+            checked => Ok(checked?),
+        })?;
+        for_each_partition(path, |path, disk| {
+            let is_plain = Wallet::check_key(&disk, None).is_ok();
+            drop(disk);
+            // Only a store's opening tells a log that a crash has cut short from that of a copy.
+            is_plain.then(|| Store::open(path, None).map(drop)).transpose()?;
+            Ok(Wallet::encrypt(&OsDisk::new(path)?, key)?)
+        })
+    }
+
     /// Opens the folder that `disk` has locked, or sets it up if it is empty.
-    pub fn open(path: &Path, disk: OsDisk) -> Result<Self> {
+    pub fn open(path: &Path, disk: OsDisk, key: Option<&StorageKey>) -> Result<Self> {
         if !Self::exists(path) {
             let is_empty = path.read_dir()?.all(|entry| entry.is_ok_and(|it| it.file_name() == "lost+found"));
             ensure!(is_empty, "{} holds other files; name a new folder", path.display());
         }
         std::fs::set_permissions(path, Permissions::from_mode(0o700))?;
         OsDisk::new(path.join(WALLETS))?;
+        // Opening a partition changes it, so the key must first fit them all.
+        for_each_partition(path, |_, disk| Ok(Wallet::check_key(&disk, key)?))?;
         let (partitions, shops, is_online) = Default::default();
-        let merchant = Self { path: path.into(), partitions, shops, is_online, _lock: disk };
+        let merchant = Self { path: path.into(), storage_key: key.cloned(), partitions, shops, is_online, _lock: disk };
         let paths = path.join(WALLETS).read_dir()?.map(|entry| Ok(entry?.path())).collect::<Result<Vec<_>>>()?;
         for mark in paths.iter().filter(|path| path.extension().is_some_and(|it| it == MADE)) {
             let database = mark.with_extension("").join(tallow_wallet::FILE);
@@ -68,7 +103,7 @@ impl Merchant {
             );
         }
         std::thread::scope(|scope| {
-            let openings: Vec<_> = paths.iter().map(|path| scope.spawn(|| open_partition(path))).collect();
+            let openings: Vec<_> = paths.iter().map(|path| scope.spawn(|| open_partition(path, key))).collect();
             openings.into_iter().try_for_each(|opening| {
                 let opened = opening.join().expect("a panic ends the process")?;
                 opened.map_or(Ok(()), |(number, store)| merchant.adopt(number, store))
@@ -158,7 +193,8 @@ impl Merchant {
             }
             None => {
                 let number = all.iter().map(|it| it.number + 1).max().unwrap_or(0);
-                self.adopt(number, Store::create(&self.path.join(WALLETS).join(number.to_string()), name, add)?)
+                let path = self.path.join(WALLETS).join(number.to_string());
+                self.adopt(number, Store::create(&path, self.storage_key.as_ref(), name, add)?)
             }
         }
     }

@@ -66,14 +66,14 @@ fn scheme(address: SocketAddr, has_tls: bool, has_proxy: bool, flags: &str) -> R
     Ok(if has_tls { "https" } else { "http" })
 }
 
-pub async fn run(dir: &Path, options: Options) -> Result<()> {
+pub async fn run(dir: &Path, key: Option<&tallow_wallet::StorageKey>, options: Options) -> Result<()> {
     // Each of its many threads would round its share of the heap up to huge pages, which costs a third of the memory.
     #[cfg(target_os = "linux")]
     let _ = rustix::thread::disable_transparent_huge_pages(true);
     let mut signals = StopSignals::catch()?;
     let api_tls = open_tls(options.api_certificate, options.api_private_key)?;
     let public_tls = open_tls(options.certificate, options.private_key)?;
-    let Access::Own(merchant) = control::enter(dir).await? else {
+    let Access::Own(merchant) = control::enter(dir, key).await? else {
         bail!("another server is running on {}", dir.display());
     };
     let (private, public) = (listen::bind(&options.listen).await?, listen::bind(&options.public).await?);

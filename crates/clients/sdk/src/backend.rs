@@ -5,13 +5,13 @@ use serde::Deserialize;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallow_cashu::Point;
-use tallow_wallet::{Answer, Call, Error, Link, Outcome, Save, Settings, Shop, Wallet, attempt_limit};
+use tallow_wallet::{Answer, Call, Error, Link, Outcome, Save, Settings, Shop, StorageKey, Wallet, attempt_limit};
 use web_time::Instant;
 
 /// Once one gateway has named its bank, each of the others gets this long to agree.
 const SPARE_LIMIT: Duration = Duration::from_secs(2);
 
-/// How to reach the bank.
+/// How to reach the bank, and how to open the storage.
 #[derive(Clone, Debug)]
 pub struct Options {
     /// The bank's gateways. The first goes into a new wallet's tokens and invoices.
@@ -20,12 +20,19 @@ pub struct Options {
     pub patience: Duration,
     /// A PEM file of certificates to trust in place of the public web's. A [`Host`](crate::Host) has its own.
     pub ca: Option<PathBuf>,
+    /// A wallet that is created or restored with a key is encrypted at rest, and opens only with that key.
+    pub storage_key: Option<StorageKey>,
 }
 
 impl Options {
     /// These gateways, and the defaults.
     pub fn new(urls: impl IntoIterator<Item = impl Into<String>>) -> Self {
-        Self { urls: urls.into_iter().map(Into::into).collect(), patience: Duration::from_secs(30), ca: None }
+        Self {
+            urls: urls.into_iter().map(Into::into).collect(),
+            patience: Duration::from_secs(30),
+            ca: None,
+            storage_key: None,
+        }
     }
 }
 
@@ -44,7 +51,7 @@ pub trait Backend {
 
     /// Any wallet that an earlier call gave must have been dropped.
     #[doc(hidden)]
-    async fn load(&mut self) -> Result<Option<Wallet>>;
+    async fn load(&mut self, options: &Options) -> Result<Option<Wallet>>;
 
     /// Follows a `load` that found nothing.
     #[doc(hidden)]

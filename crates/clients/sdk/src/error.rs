@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use std::io::{self, ErrorKind};
-use tallow_wallet::Error;
+use tallow_wallet::{Error, KeyError};
 
 /// Why a call failed, with a message for people that repeats no token and no word.
 ///
@@ -22,6 +22,9 @@ pub enum WalletError {
     /// These are not a wallet's words.
     #[error("{0}")]
     InvalidWords(String),
+    /// The storage key is missing, wrong or malformed, or was given for a wallet that is not encrypted.
+    #[error("{0}")]
+    InvalidKey(String),
     /// The balance does not cover the amount and its fees. The id can be used again.
     #[error("{0}")]
     InsufficientFunds(String),
@@ -83,12 +86,19 @@ impl WalletError {
     }
 }
 
+impl From<KeyError> for WalletError {
+    fn from(error: KeyError) -> Self {
+        Self::InvalidKey(error.to_string())
+    }
+}
+
 impl From<Error> for WalletError {
     fn from(error: Error) -> Self {
         let message = error.to_string();
         match error {
             Error::Disk(error) => Self::of_io(&error, message),
             Error::Damaged(_) => Self::StorageDamaged(message),
+            Error::Key(error) => error.into(),
             Error::Missing => {
                 Self::NoWallet("there is no wallet here; create one, or restore one from its words".into())
             }

@@ -19,9 +19,10 @@ impl InFolder {
         Ok(Self { path, patience: options.patience, folder: None })
     }
 
-    fn lock(&mut self) -> Result<&Folder> {
+    fn lock(&mut self, options: &Options) -> Result<&Folder> {
         self.folder = None;
-        Ok(self.folder.insert(Folder::new(&self.path, self.patience, |_| {}).map_err(classify)?))
+        let folder = Folder::new(&self.path, self.patience, |_| {}).map_err(classify)?;
+        Ok(self.folder.insert(folder.with_key(options.storage_key.clone())))
     }
 }
 
@@ -49,11 +50,11 @@ impl Backend for InFolder {
         Ok(stamp.is_some_and(|stamp| stamp.fits(&self.path)) && self.path.join(FILE).exists())
     }
 
-    async fn load(&mut self) -> Result<Option<Wallet>> {
+    async fn load(&mut self, options: &Options) -> Result<Option<Wallet>> {
         if !self.path.try_exists().map_err(|error| classify(error.into()))? {
             return Ok(None);
         }
-        let folder = self.lock()?;
+        let folder = self.lock(options)?;
         let mut wallet = folder.wallet().map_err(classify)?;
         if let Some(wallet) = wallet.as_mut().filter(|_| folder.was_copy()) {
             wallet.with_shop(MAIN, |shop| shop.tell_of_restore(0))?;
@@ -67,7 +68,7 @@ impl Backend for InFolder {
         settings: Settings,
         begin: impl FnOnce(&mut Shop) -> std::result::Result<(), Error>,
     ) -> Result<Wallet> {
-        let folder = self.lock()?;
+        let folder = self.lock(options)?;
         folder.ensure_empty().map_err(|error| WalletError::InvalidArgument(format!("{error:#}")))?;
         folder.create(settings, &Line { urls: options.urls.clone(), ca: options.ca.clone() }, begin).map_err(classify)
     }

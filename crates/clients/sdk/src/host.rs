@@ -4,19 +4,18 @@
 //! transaction. Each such write also replaces the row [`REVISION`] with a random value, and fails unless that row was as the
 //! wallet left it. So the wallet sees when another tab has written, and never adds rows to storage that has been cleared.
 
-use crate::{Backend, Options, Result, WalletError};
+use crate::{Backend, Options, Result, WalletError, row_text};
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 use tallow_cashu::Point;
 use tallow_wallet::failover::retry_after;
-use tallow_wallet::{ClientError, Error, Link, MAIN, Outcome, Row, Save, Settings, Shop, Steering, Wallet};
+use tallow_wallet::{ClientError, Error, Link, MAIN, Outcome, Save, Settings, Shop, Steering, StorageKey, Wallet};
 use tallow_wallet::{is_foreign, public_url, random, seeded};
 use web_time::Instant;
 
 /// The key of the row that changes with every write.
 pub const REVISION: &str = "revision";
-const CHECKSUM_LETTERS: usize = 8;
 
 /// What an app supplies: a map from text to text that holds one wallet, HTTP, and a timer.
 ///
@@ -69,12 +68,8 @@ impl<H: Host> Hosted<H> {
 }
 
 impl<H: Host> Shared<H> {
-    async fn save(&self, wallet: &mut Wallet) -> Result<()> {
-        let as_text = |(key, value): Row| {
-            let (key, json) = (const_hex::encode(key), value.map(|it| String::from_utf8(it).expect("JSON is UTF-8")));
-            let value = json.map(|json| checksum(&key, &json) + &json);
-            (key, value)
-        };
+    async fn save(&self, wallet: &mut Wallet, storage_key: Option<&StorageKey>) -> Result<()> {
+        let as_text = |row| row_text::encode(row, storage_key);
         let mut changes = Vec::from_iter(wallet.take_unsaved().into_iter().map(as_text));
         if changes.is_empty() {
             return Ok(());
@@ -103,6 +98,7 @@ impl<H: Host> Backend for Hosted<H> {
             Some(url) => wrong(ClientError::Url(url.clone())),
             None => Ok(HostLink {
                 shared: self.0.clone(),
+                storage_key: options.storage_key.clone(),
                 urls: options.urls.iter().map(|url| url.trim_end_matches('/').into()).collect(),
                 steering: Steering::new(options.urls.len(), seeded()).into(),
                 created_at: Instant::now(),
@@ -116,44 +112,30 @@ impl<H: Host> Backend for Hosted<H> {
         Ok(stored == *self.0.revision.borrow())
     }
 
-    async fn load(&mut self) -> Result<Option<Wallet>> {
+    async fn load(&mut self, options: &Options) -> Result<Option<Wallet>> {
         let (revision, rows): (Vec<_>, Vec<_>) = self.0.host.rows().await?.into_iter().partition(|it| it.0 == REVISION);
         self.0.revision.replace(revision.first().map(|(_, value)| value.clone()));
-        let damaged = || {
-            WalletError::StorageDamaged(
-                "the wallet's rows are damaged; restore it from its words, under another name".into(),
-            )
-        };
-        let as_bytes = |(key, value): (String, String)| {
-            let (_, json) =
-                value.split_at_checked(CHECKSUM_LETTERS).filter(|(sum, json)| *sum == checksum(&key, json))?;
-            Some((const_hex::decode(key).ok()?, Some(json.into())))
-        };
+        let as_bytes = |row| row_text::decode(row, options.storage_key.as_ref());
         match (revision.is_empty(), rows.is_empty()) {
             (true, true) => Ok(None),
             (false, false) => {
-                let rows = rows.into_iter().map(as_bytes).collect::<Option<_>>().ok_or_else(damaged)?;
+                let rows = rows.into_iter().map(as_bytes).collect::<Result<_>>()?;
                 Ok(Some(Wallet::in_memory(rows, random())?))
             }
-            _ => Err(damaged()),
+            _ => Err(row_text::damaged()),
         }
     }
 
     async fn create(
         &mut self,
-        _: &Options,
+        options: &Options,
         settings: Settings,
         begin: impl FnOnce(&mut Shop) -> std::result::Result<(), Error>,
     ) -> Result<Wallet> {
         let mut wallet = Wallet::in_memory(Vec::new(), random())?;
         wallet.turn(|turn| begin(&mut turn.add_shop(MAIN, settings)?))?;
-        self.0.save(&mut wallet).await.map(|()| wallet)
+        self.0.save(&mut wallet, options.storage_key.as_ref()).await.map(|()| wallet)
     }
-}
-
-/// What a stored value begins with. Neither SQLite nor IndexedDB promises to notice a changed bit.
-fn checksum(key: &str, json: &str) -> String {
-    format!("{:0CHECKSUM_LETTERS$x}", crc32fast::hash([key, json].concat().as_bytes()))
 }
 
 /// Browsers take no user or password in a URL.
@@ -167,6 +149,7 @@ fn is_url(url: &str) -> bool {
 /// Tries one gateway at a time, so a silent one costs an attempt's whole limit.
 pub struct HostLink<H> {
     shared: Rc<Shared<H>>,
+    storage_key: Option<StorageKey>,
     urls: Vec<String>,
     steering: RefCell<Steering>,
     /// The steering's times count from this.
@@ -182,7 +165,10 @@ impl<H> HostLink<H> {
 
 impl<H: Host> Save for HostLink<H> {
     async fn save(&self, wallet: &mut Wallet) -> std::result::Result<(), Error> {
-        self.shared.save(wallet).await.map_err(|error| Error::Disk(std::io::Error::other(error)))
+        self.shared
+            .save(wallet, self.storage_key.as_ref())
+            .await
+            .map_err(|error| Error::Disk(std::io::Error::other(error)))
     }
 }
 

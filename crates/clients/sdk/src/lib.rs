@@ -27,6 +27,7 @@ mod error;
 mod folder;
 mod host;
 mod reports;
+mod row_text;
 #[cfg(feature = "native")]
 mod wallet;
 
@@ -35,6 +36,7 @@ pub use calls::{AsyncWallet, inspect};
 pub use error::WalletError;
 pub use host::{Host, Hosted, REVISION, Reply};
 pub use reports::{Balance, Entry, EntryKind, Inspection, OpenOrder, Outcome, State, Status, TextKind};
+pub use tallow_wallet::{KeyError, StorageKey};
 #[cfg(feature = "native")]
 pub use wallet::Wallet;
 

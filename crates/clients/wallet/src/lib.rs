@@ -20,6 +20,7 @@ pub mod orders;
 mod phrase;
 pub mod secrets;
 mod seed;
+mod storage_key;
 mod versioned;
 mod words;
 
@@ -30,5 +31,6 @@ pub use invoice::{Id, Invoice, InvoiceError, LOCK_SECONDS_MAX, Lock};
 pub use orders::*;
 pub use phrase::read as read_words;
 pub use seed::Seed;
+pub use storage_key::{KeyError, StorageKey};
 pub use tallow_client::*;
 pub use words::{Origin, generate as generate_words, search as search_words};

@@ -6,6 +6,7 @@
 mod browser;
 mod calls;
 mod described;
+mod encryption;
 mod keys;
 #[path = "../payments/link.rs"]
 mod link;

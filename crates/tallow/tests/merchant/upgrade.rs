@@ -3,6 +3,7 @@
 //! `fixtures/write_shop.py` made the archive, and says what each has done. Never remove it.
 
 use crate::calls::with;
+use crate::encryption::{KEY, shows_money, write_keys};
 use crate::money_out::read_token;
 use crate::rig::{Market, Till, text, until};
 use serde_json::{Value, json};
@@ -133,6 +134,30 @@ fn a_shop_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
         assert_eq!(till.balance(), 491, "{survivor:?}");
         assert_no_new_payout(&market);
     }
+}
+
+/// kc-14
+#[test]
+fn a_wallet_and_a_shop_of_0_6_0_can_be_encrypted() {
+    let market = unpack();
+    write_keys(&market);
+    make_original(&market.path("alice"), tallow_wallet::MAIN);
+    make_original(&market.path("merchant/wallets/0"), "cafe");
+    let till = market.till("cafe", &kept_json(&market, "cafe.json"));
+    let folders = [
+        ("wallet", "--wallet=alice", "alice", kept(&market, "alice.words")),
+        ("merchant", "--dir=merchant", "merchant", till.words.clone()),
+    ];
+    for (program, place, folder, words) in folders {
+        assert!(shows_money(&market.path(folder), &words));
+        market.run(&[program, place, KEY, "encrypt"]);
+        assert!(!shows_money(&market.path(folder), &words));
+        market.run(&[program, place, KEY, "gateways", "--url", market.url()]);
+    }
+    let balance: Value = market.run(&["wallet", "--wallet=alice", KEY, "balance", "--json"]).parse().unwrap();
+    assert_eq!(balance["available"], 1003);
+    market.serve_with(&[KEY]);
+    until("the balance that the old server left", || till.balance() == 470);
 }
 
 fn serve(market: &Market, survivor: Survivor) -> Till {

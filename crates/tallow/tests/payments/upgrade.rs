@@ -112,6 +112,24 @@ fn an_ordinary_wallet_carries_on_where_it_was() {
     RELEASES.into_iter().map(Fixture::open).for_each(|fixture| carry_on(&fixture));
 }
 
+/// kc-14
+#[test]
+fn an_old_wallet_is_encrypted_only_once_its_old_files_are_gone() {
+    for fixture in RELEASES.into_iter().map(Fixture::open) {
+        let (user, key) = (fixture.user("ordinary"), fixture.path("storage.key"));
+        fs::write(&key, Hex(random()).to_string()).unwrap();
+        let refusals = ["balance", "encrypt"].map(|command| user.once(&[command, "--storage-key", &key]).remarks);
+        assert!(refusals[0].contains("is not encrypted") && refusals[1].contains("but state.json"), "{refusals:?}");
+        let paths = || user.folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
+        let is_old = |path: &std::path::PathBuf| path.file_name().unwrap().to_str().unwrap().contains(".json");
+        paths().filter(|it| is_old(it) && !it.ends_with("state.json")).for_each(|it| fs::remove_file(it).unwrap());
+        user.ok(&["encrypt", "--storage-key", &key]);
+        assert!(paths().all(|path| !String::from_utf8_lossy(&fs::read(path).unwrap()).contains("secret")));
+        let balance = user.ok(&["balance", "--storage-key", &key]);
+        assert!(balance.starts_with("90 sat\n") && balance.contains("\n7 sat in unsettled payment"), "{balance}");
+    }
+}
+
 fn carry_on(fixture: &Fixture) {
     let (user, bob) = (fixture.user("ordinary"), fixture.user("bob"));
     let balance = user.ok(&["balance"]);

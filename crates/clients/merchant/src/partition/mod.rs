@@ -21,7 +21,7 @@ use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
 use tallow_wallet::cli::Stamp;
-use tallow_wallet::{Answer, Error, Logging, Outcome, Settings, Snapshot, Ticket, Turn, Wallet, random};
+use tallow_wallet::{Answer, Error, Logging, Outcome, Settings, Snapshot, StorageKey, Ticket, Turn, Wallet, random};
 use tokio::sync::oneshot;
 
 /// A turn takes no more messages once it has worked for this long, since all of them wait for its commit.
@@ -55,22 +55,28 @@ pub struct Store {
 }
 
 impl Store {
-    pub fn create(path: &Path, name: &str, add: impl FnOnce(&mut Turn) -> Result<(), Error>) -> Result<Self> {
+    pub fn create(
+        path: &Path,
+        key: Option<&StorageKey>,
+        name: &str,
+        add: impl FnOnce(&mut Turn) -> Result<(), Error>,
+    ) -> Result<Self> {
         let disk = OsDisk::new(path)?;
         let stamp = Stamp::next(None, &disk, path)?;
-        let wallet =
-            Wallet::create(&disk, random(), |turn| add(turn).and_then(|()| stamp.save(&mut turn.shop(name)?)))?;
+        let wallet = Wallet::create_with(&disk, key, random(), |turn| {
+            add(turn).and_then(|()| stamp.save(&mut turn.shop(name)?))
+        })?;
         Ok(Self { wallet, disk, path: path.into() })
     }
 
     /// Returns `None` for a folder whose creation was cut short.
-    pub fn open(path: &Path) -> Result<Option<Self>> {
+    pub fn open(path: &Path, key: Option<&StorageKey>) -> Result<Option<Self>> {
         let disk = OsDisk::new(path)?;
         if !Wallet::exists(&disk)? {
             return Ok(None);
         }
         let own = opening::begin(&disk, path)?;
-        let mut store = Self { wallet: Wallet::open(&disk, random())?, disk, path: path.into() };
+        let mut store = Self { wallet: Wallet::open_with(&disk, key, random())?, disk, path: path.into() };
         store.stamp(|last| last.is_some_and(|it| own.contains(it)))?;
         opening::end(&store.disk)?;
         Ok(Some(store))

@@ -81,7 +81,7 @@ impl<B: Backend> AsyncWallet<B> {
             return Err(WalletError::InvalidArgument("the patience is a day at most".into()));
         }
         backend.link(options)?;
-        backend.load().await
+        backend.load(options).await
     }
 
     async fn make(
@@ -123,7 +123,7 @@ impl<B: Backend> AsyncWallet<B> {
         let mut driver = match kept {
             Some(driver) => driver,
             None => {
-                let wallet = self.backend.load().await?.ok_or_else(WalletError::lost)?;
+                let wallet = self.backend.load(&self.options).await?.ok_or_else(WalletError::lost)?;
                 self.drive(wallet)?
             }
         };

@@ -11,7 +11,7 @@ pub(crate) use stamp::changed_at;
 
 use crate::import::{self, History, Old};
 use crate::orders::{Error, FILE as DATABASE, MAIN, Online, STAMP_FILES, Settings, Shop, Wallet, unchecked};
-use crate::{Origin, Seed};
+use crate::{KeyError, Origin, Seed, StorageKey};
 use anyhow::{Context, Result, bail, ensure};
 use bip39::Mnemonic;
 use std::cell::Cell;
@@ -36,6 +36,7 @@ pub struct Folder {
     path: PathBuf,
     patience: Duration,
     disk: OsDisk,
+    key: Option<StorageKey>,
     /// Tells the user of something that is no error.
     remark: fn(&str),
     was_copy: Cell<bool>,
@@ -65,12 +66,25 @@ impl Folder {
         Self::new(path, patience, remark)
     }
 
+    /// Has its wallet encrypted under this key, if there is one.
+    pub fn with_key(self, key: Option<StorageKey>) -> Self {
+        Self { key, ..self }
+    }
+
     fn lock(path: &Path, patience: Duration, remark: fn(&str)) -> io::Result<Self> {
         let (disk, database) = (OsDisk::new(path)?, File::open(path.join(DATABASE)).ok());
         match database.as_ref().map(File::try_lock) {
             Some(Err(TryLockError::WouldBlock)) => Err(ErrorKind::ResourceBusy.into()),
             Some(Err(TryLockError::Error(error))) => Err(error),
-            _ => Ok(Self { path: path.into(), patience, disk, remark, was_copy: false.into(), _database: database }),
+            _ => Ok(Self {
+                path: path.into(),
+                patience,
+                disk,
+                key: None,
+                remark,
+                was_copy: false.into(),
+                _database: database,
+            }),
         }
     }
 
@@ -142,7 +156,8 @@ impl Folder {
         ensure!(is_backup, "{} holds other files, or a wallet that has been used; name a new folder", path.display());
         if Wallet::exists(&target.disk)? {
             let seed = |wallet: &mut Wallet| wallet.with_shop(MAIN, |shop| Ok(shop.settings().seed.0));
-            let earlier = Wallet::open(&target.disk, random()).and_then(|mut earlier| seed(&mut earlier));
+            let earlier =
+                Wallet::open_with(&target.disk, self.key.as_ref(), random()).and_then(|mut earlier| seed(&mut earlier));
             let earlier = earlier.with_context(|| format!("cannot tell whose backup {} is", path.display()))?;
             ensure!(earlier == seed(&mut wallet)?, "{} is the backup of another wallet", path.display());
         }
@@ -150,6 +165,28 @@ impl Folder {
         wallet.backup(&target.disk)?;
         // The backup has this stamp, and must not fit it if it is put back.
         self.stamp(&mut wallet, |_| Ok(()))
+    }
+
+    /// Encrypts the wallet where it lies. After a crash the wallet is whole, and this can be repeated.
+    pub fn encrypt(self, key: &StorageKey) -> Result<()> {
+        // Opening imports the folder of an old release, and tells a copy that it is one.
+        let is_encrypted = Wallet::check_key(&self.disk, None).is_err();
+        let folder = self.with_key(is_encrypted.then(|| key.clone()));
+        drop(folder.open()?);
+        folder.ensure_no_remains()?;
+        Ok(Wallet::encrypt(&folder.disk, key)?)
+    }
+
+    fn ensure_no_remains(&self) -> Result<()> {
+        let names = import::remains(&self.disk)?;
+        ensure!(
+            names.is_empty(),
+            "{} still has {} files of a release before 0.5.0, which may show its seed and its coins. The wallet no longer \
+             reads them. Delete every *.json and *.json.new but state.json, and run `encrypt` again",
+            self.path.display(),
+            names.len()
+        );
+        Ok(())
     }
 
     /// Saves a new stamp, in one turn with other changes.
@@ -171,11 +208,17 @@ impl Folder {
     /// Opens the folder's wallet, if it has one.
     pub fn wallet(&self) -> Result<Option<Wallet>> {
         let warn = |error| (self.remark)(&format!("warning: {error:#}; the wallet goes on without that file"));
+        Wallet::check_key(&self.disk, self.key.as_ref())?;
         let mut wallet = match (import::read(&self.disk, &self.path, warn)?, Wallet::exists(&self.disk)?) {
+            (Some(_), false) if self.key.is_some() => bail!(Error::Key(KeyError::NotEncrypted)),
             (Some(old), exists) => self.import(old, exists)?,
-            (None, true) => Wallet::open(&self.disk, random())?,
+            (None, true) => Wallet::open_with(&self.disk, self.key.as_ref(), random())?,
             (None, false) => return Ok(None),
         };
+        // An old backup may have been copied over an encrypted folder.
+        if let Some(Err(error)) = self.key.is_some().then(|| self.ensure_no_remains()) {
+            (self.remark)(&format!("warning: {error:#}"));
+        }
         self.stamp(&mut wallet, |shop| {
             if Stamp::of(shop)?.is_some_and(|stamp| stamp.fits(&self.path)) {
                 return Ok(());
@@ -193,7 +236,7 @@ impl Folder {
         let Old { settings, line, rows, gap, is_restored, unreported, history } = old;
         let add = |shop: &mut Shop| shop.import(rows).and_then(|()| scan_unless_scanning(shop, None, gap));
         let wallet = if exists {
-            let mut wallet = Wallet::open(&self.disk, random())?;
+            let mut wallet = Wallet::open_with(&self.disk, self.key.as_ref(), random())?;
             let seed = wallet.with_shop(MAIN, |shop| Ok(shop.settings().seed.0))?;
             let path = self.path.display();
             ensure!(seed == settings.seed.0, "{path} holds two wallets; move its .json files to a folder of their own");
@@ -246,7 +289,7 @@ impl Folder {
         begin: impl FnOnce(&mut Shop) -> Result<(), Error>,
     ) -> Result<Wallet> {
         std::fs::set_permissions(&self.path, Permissions::from_mode(0o700))?;
-        Ok(Wallet::create(&self.disk, random(), |turn| {
+        Ok(Wallet::create_with(&self.disk, self.key.as_ref(), random(), |turn| {
             let shop = &mut turn.add_shop(MAIN, settings)?;
             shop.set_remark(LINE, &line.absolute()?)?;
             self.stamp_in(shop, begin).map(drop)

@@ -54,6 +54,15 @@ pub fn is_leftover(name: &str) -> bool {
     ["line.json", "stamp.json", STATE, "settings.json"].iter().any(|own| name.starts_with(own))
 }
 
+/// The old files that are still in the folder, other than the note that it is retired. They may show its seed and its coins.
+pub fn remains(disk: &dyn Disk) -> Result<Vec<String>> {
+    let is_retired = bytes_of(disk, STATE)?.as_deref() == Some(RETIRED.as_bytes());
+    let mut names = disk.list()?;
+    names.retain(|name| name.contains(".json") && !(is_retired && name == STATE));
+    names.sort();
+    Ok(names)
+}
+
 /// Reads the folder's old wallet, if it has one that is not retired. A damaged file of one deal costs only that deal, and is
 /// passed to `warn`.
 pub fn read(disk: &dyn Disk, path: &Path, warn: impl Fn(anyhow::Error)) -> Result<Option<Old>> {

@@ -5,7 +5,7 @@ use super::news::News;
 use super::shop::{Memory, Settings, Shop};
 use super::{Error, Key, Request, Subject, Ticket};
 use crate::invoice::id_of;
-use crate::{Answer, Outcome};
+use crate::{Answer, Outcome, StorageKey};
 use std::collections::{BTreeMap, BTreeSet};
 use tallow_disk::Disk;
 
@@ -49,20 +49,45 @@ impl Wallet {
         entropy: [u8; 32],
         fill: impl FnOnce(&mut Turn) -> Result<(), Error>,
     ) -> Result<Self, Error> {
+        Self::create_with(disk, None, entropy, fill)
+    }
+
+    /// The same, encrypted if there is a key.
+    pub fn create_with(
+        disk: &dyn Disk,
+        key: Option<&StorageKey>,
+        entropy: [u8; 32],
+        fill: impl FnOnce(&mut Turn) -> Result<(), Error>,
+    ) -> Result<Self, Error> {
         if Self::exists(disk)? {
             return Err(Error::Exists);
         }
-        let mut wallet = Self::new(Database::draft(disk)?, entropy);
+        let mut wallet = Self::new(Database::draft(disk, key)?, entropy);
         wallet.turn(fill)?;
         Database::publish(disk).map(|()| wallet)
     }
 
     /// Opens a wallet. A shop carries on with whatever it was doing once a turn has [named](Turn::shop) it.
     pub fn open(disk: &dyn Disk, entropy: [u8; 32]) -> Result<Self, Error> {
+        Self::open_with(disk, None, entropy)
+    }
+
+    /// The same, with the key that it is encrypted under, if it is.
+    pub fn open_with(disk: &dyn Disk, key: Option<&StorageKey>, entropy: [u8; 32]) -> Result<Self, Error> {
         if !Self::exists(disk)? {
             return Err(Error::Missing);
         }
-        Ok(Self::new(Database::open(disk)?, entropy))
+        Ok(Self::new(Database::open(disk, key)?, entropy))
+    }
+
+    /// Fails if the folder has a wallet that does not open with just this key. It changes nothing.
+    pub fn check_key(disk: &dyn Disk, key: Option<&StorageKey>) -> Result<(), Error> {
+        Database::check_key(disk, key)
+    }
+
+    /// Encrypts the folder's wallet, which must be closed. After a crash the wallet is whole, and this can be repeated.
+    pub fn encrypt(disk: &dyn Disk, key: &StorageKey) -> Result<(), Error> {
+        Database::encrypt(disk, key)
     }
 
     /// Opens a wallet that lives in memory, from all the rows that its owner has stored. Without any, it is a new one.
