@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use tallow::LocalBank;
 use tallow_cashu::token::Token;
 use tallow_cashu::{Hex, RestoreResponse};
-use tallow_wallet::{Client, Output, Swap, random};
+use tallow_wallet::{Client, MAIN, Output, Swap, Wallet, random};
 use tempfile::TempDir;
 
 const RELEASES: [&str; 4] = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"];
@@ -123,10 +123,13 @@ fn an_old_wallet_is_encrypted_only_once_its_old_files_are_gone() {
         let paths = || user.folder.read_dir().unwrap().map(|entry| entry.unwrap().path());
         let is_old = |path: &std::path::PathBuf| path.file_name().unwrap().to_str().unwrap().contains(".json");
         paths().filter(|it| is_old(it) && !it.ends_with("state.json")).for_each(|it| fs::remove_file(it).unwrap());
+        let (coins, history) = (user.coins(), user.ok(&["history"]));
         user.ok(&["encrypt", "--storage-key", &key]);
         assert!(paths().all(|path| !String::from_utf8_lossy(&fs::read(path).unwrap()).contains("secret")));
-        let balance = user.ok(&["balance", "--storage-key", &key]);
-        assert!(balance.starts_with("90 sat\n") && balance.contains("\n7 sat in unsettled payment"), "{balance}");
+        assert_eq!(user.ok(&["history", "--storage-key", &key]), history);
+        let (disk, key) = (tallow_disk::OsDisk::new(&user.folder).unwrap(), fs::read_to_string(key).unwrap().parse());
+        let mut wallet = Wallet::open_with(&disk, Some(&key.unwrap()), random()).unwrap();
+        assert!(!coins.is_empty() && wallet.with_shop(MAIN, |shop| Ok(shop.coins())).unwrap() == coins);
     }
 }
 
