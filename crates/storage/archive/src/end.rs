@@ -49,10 +49,27 @@ impl Archive {
     ///
     /// A leader that has made up for a bucket's loss may have taken fewer objects for the same entries. Its log time shows that.
     fn has_gone_further(&self, tip: &Tip, mut bases: Vec<Base>, scrubs: &[(u64, Timestamp)]) -> Result<bool, Error> {
-        // The last number may be that of an object which has closed the archive since.
-        bases.retain(|base| base.object >= tip.number && base.time >= tip.state.time);
-        let is_later = |(object, time): &(u64, Timestamp)| *object > tip.number && *time >= tip.state.time;
+        // The objects that have closed the archive since may have taken the numbers of those that are missing. No scrub begins at
+        // one of them, and a base that does is anchored to it.
+        let (number, state) = self.before_closings(tip)?;
+        bases.retain(|base| base.object >= number && base.time >= state.time);
+        let is_later = |(object, time): &(u64, Timestamp)| *object > number && *time >= state.time;
         let is_ahead = bases.iter().any(|base| base.object > tip.number) || scrubs.iter().any(is_later);
         Ok(is_ahead || bases.len() > self.anchored(bases)?.len())
+    }
+
+    /// The number and the state of the last object that does more than [close](Self::close) the archive.
+    pub(crate) fn before_closings(&self, tip: &Tip) -> Result<(u64, TipState), Error> {
+        let (mut number, mut state) = (tip.number, tip.state.clone());
+        while state.fence > state.mark.generation() && number > 1 {
+            let is_closed_by_next = |(at, it): &(u64, log::LogObject)| {
+                *at == number - 1
+                    && it.state.fence < state.fence
+                    && state == TipState { fence: state.fence, at_risk: None, ..it.state.clone() }
+            };
+            let Some((at, before)) = self.last_sound(number - 1)?.filter(is_closed_by_next) else { break };
+            (number, state) = (at, before.state);
+        }
+        Ok((number, state))
     }
 }

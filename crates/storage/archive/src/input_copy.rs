@@ -1,7 +1,6 @@
 //! The archive as one more input copy of a recovery.
 
 use crate::end::End;
-use crate::log::{Tip, TipState};
 use crate::reader::PAGE_BYTES;
 use crate::{Archive, Catalogue, Error, Page, Reader};
 use bytes::Bytes;
@@ -45,7 +44,7 @@ struct Contents {
     through: u64,
     /// An object after that one which is missing or damaged.
     lost: Option<u64>,
-    /// The [bound](TipState::loss_bound) that the bank last wrote. The objects with which recoveries close the archive have none.
+    /// The [bound](crate::TipState::loss_bound) that the bank last wrote. The objects with which recoveries close the archive have none.
     banks_bound: Option<u64>,
 }
 
@@ -57,26 +56,11 @@ impl Contents {
             None => Ok(None),
             Some((through, summary)) => {
                 let lost = (summary.history.head() != catalogue.tip.state.mark).then_some(through + 1).or(lost);
-                let banks_bound = state_before_closings(archive, &catalogue.tip)?.loss_bound();
+                let banks_bound = archive.before_closings(&catalogue.tip)?.1.loss_bound();
                 Ok(Some(Self { catalogue, summary, through, lost, banks_bound }))
             }
         }
     }
-}
-
-/// The state of the last object that does more than [close](Archive::close) the archive.
-fn state_before_closings(archive: &Archive, tip: &Tip) -> Result<TipState, Error> {
-    let (mut number, mut state) = (tip.number, tip.state.clone());
-    while state.fence > state.mark.generation() && number > 1 {
-        let is_closed_by_next = |(at, it): &(u64, crate::log::LogObject)| {
-            *at == number - 1
-                && it.state.fence < state.fence
-                && state == TipState { fence: state.fence, at_risk: None, ..it.state.clone() }
-        };
-        let Some((at, before)) = archive.last_sound(number - 1)?.filter(is_closed_by_next) else { break };
-        (number, state) = (at, before.state);
-    }
-    Ok(state)
 }
 
 impl ArchiveInputCopy {

@@ -630,8 +630,11 @@ fn a_log_is_not_whole_if_a_base_a_draft_or_a_scrub_shows_that_it_went_further() 
             assert_eq!(found.damage, [format!("log/000000/000/{:03}", 13 - missing)], "{witness}");
             assert_eq!((bank.is_restorable(), bank.restore(false)), (false, None));
             assert_eq!(bank.restore(true).map(|keys| keys.len()), Some(10 - missing));
-            bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
-            assert!(bank.restore(false).is_none() || (witness, missing) == ("scrub", 1));
+            // Each try at a recovery closes the archive with one more object, which takes a missing one's number (plumb-3).
+            for number in 1..=6 {
+                bank.archive.close(Generation { number, nonce: 0 }).unwrap().unwrap();
+                assert_eq!(bank.restore(false), None, "{witness}, {missing} missing, closed {number} times");
+            }
         }
     }
 }

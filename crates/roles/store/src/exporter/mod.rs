@@ -255,7 +255,9 @@ impl Exporter {
     fn begin_scrubs(&mut self, config: &Config, replica: &Replica, now: Duration) {
         let Some(catalogue) = self.look.as_ref().map(|(look, ..)| &look.catalogue) else { return };
         let turn = catalogue.tip.state.time / self.schedule.turn();
-        let may_begin = self.scrubs.is_empty() && catalogue.tip.state.fence == replica.generation();
+        // A restore would take a scrub that began at a recovery's closing object for a sign that the log's end is missing.
+        let generations = [catalogue.tip.state.fence, catalogue.tip.state.mark.generation()];
+        let may_begin = self.scrubs.is_empty() && generations == [replica.generation(); 2];
         let may_begin = may_begin && replica.history().covers(&catalogue.tip.state.mark);
         if may_begin && self.scrubbed_in.replace(turn) != Some(turn) {
             let subjects = replica.view().placement.ranges.iter().map(|range| Some(range.slots)).chain([None]);
