@@ -35,6 +35,8 @@ pub(crate) struct Excuses {
     /// For each generation that a command has planned.
     planned: BTreeMap<Generation, Planned>,
     pub(super) seals: Seals,
+    /// Where each of those stores stood. A recovery can seal a store again, if it has been given an older disk.
+    pub(super) sealed_heads: BTreeMap<(NodeId, Generation), Mark>,
     /// Each node that an operator has given up by name, with each generation that the same command has planned.
     pub(super) given_up: BTreeSet<(NodeId, Generation)>,
     /// The most that the operator has agreed to lose.
