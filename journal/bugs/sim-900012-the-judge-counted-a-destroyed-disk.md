@@ -8,3 +8,5 @@
 The judge read a store's disk only at its first seal for a generation, so it took the records of the destroyed disk for the source's.
 
 **Fix.** It reads the disk again if the store reports the same seal from an earlier position. A store that has gone on since its seal is judged as before.
+
+**A second reader** (a model) agreed. The judge does not ask why the store went back, so a store that lost synced records by itself after its seal would be read again too. The recovery must then still state the loss.
