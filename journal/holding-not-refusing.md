@@ -77,6 +77,7 @@ So **90% is not shown on real processes,** and no overload of a minute was run t
 | A light client waited 409 ms beside a flood | Its requests were set aside with the flood's, and the flood's overdue had half of the turns | The next tick's work stays new, and the overdue get a third | 314 ms with the first, and under 100 with both |
 | Rude clients got 92,000 503s | Status queries had an eighth, and their lane filled | They get a half, 64 MiB and 55 s | None, with the share alone raised to 1 |
 | Batches of 64 cleared 87% | Setting aside split a batch, whose client left without the half that was served | A batch is not split | 94% |
+| A storm's last payments waited for their clients' time-outs | On noisy hosts the overdue window stayed shut | A short backlog [may always use three quarters of the rate](bugs/load-10-the-storm-has-stragglers.md) | From 6 to 10 s down to 3 to 5 |
 | Waiting queries could fill a thread, by reading | A client that waits with credit is spared | An overdue request, other than a payment, costs its client's credit | Not timed |
 
 ## What is left

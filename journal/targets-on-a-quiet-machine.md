@@ -84,7 +84,7 @@ It was of aa4c359c, on a machine of the same kind, with this entry's changes and
 
 Starved gateways and stores did not finish their minutes in the time that we had, and the other parts were not run. Starved signers' best was nearly three times that of the first run, which we did not explain.
 
-**A minute showed what 14 s had not.** At ten times their limit the links cleared all that they could for about 12 s, and then less and less, until nothing cleared for 8.5 s. That is [load-3](bugs/load-3-connections-outgrow-the-room.md), and it is not traced.
+**A minute showed what 14 s had not.** At ten times their limit the links cleared all that they could for about 12 s, and then less and less, until nothing cleared for 8.5 s. [load-3](bugs/load-3-connections-outgrow-the-room.md#links-that-raise-each-others-limits) has the likely cause, and its fix.
 
 ## A request waited 55 s
 

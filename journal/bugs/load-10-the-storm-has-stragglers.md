@@ -1,10 +1,67 @@
-# load-10: the retry storm took 29 and 54 s on many machines
+# load-10: the retry storm has stragglers
 
-**Found by** two runs of `bench/storm.py`, at ebb3ac4a and 1dd718e5. No answer was wrong. It is open.
+**Found by** two runs of `bench/storm.py` on 28 machines, which took 28.6 and 53.7 s against a target of 20. No answer was wrong. **Two regressions are fixed, and it is still open** for the target.
 
-The target is 20 s, and release 0.5.0 took 17 to 21 on other hosts with more and smaller machines. [The runs](../where-the-time-goes.md#faults-the-storm-and-binary-batches) ended in a long tail of connections and requests that timed out.
-In the second, hosts sent 2% to 13% of their TCP segments again, and one signing machine lost up to two thirds of its time. No listening queue overflowed.
+## Against 0.6.0, on the same hosts
 
-That points to the network. But gateways now hold requests and serve the newest first, so a regression is not ruled out. The next step is to run 0.6.0 and this release by turns on the same hosts.
+These were one run each on 22 machines, before the fixes. One generator's host lost far more packets than the other five.
 
-**No sure test,** since it has shown only on many machines.
+| | Five generators, s | The lossy host, s | 503s | Requests that timed out | New connections |
+|---|--:|--:|--:|--:|--:|
+| 0.6.0 | 33 to 37 | 51 | 941,000 | 21,000 | 234,000 |
+| 0.7.0, before the fixes | 32 to 33 | 84 | 10 | 172,000 | 442,000 |
+
+0.7.0 cleared the bulk sooner, in 23 s against 29. From then on it cleared only the new payments and those that had just timed out, beside idle signers.
+
+## The gateway did not finish its backlog
+
+**Cause.** When a storm's last payments are sent, most connections hold an [overdue](../holding-not-refusing.md) one. Overdue work went only while operations took at most 1.25 times their usual time, or 20 ms.
+The usual time is learnt before the overload. It follows the quickest ticks, and on a busy gateway it seldom rises, since a request that has just arrived counts as a backlog. So on noisy hosts the window
+stayed shut, and the overdue got a thirty-second of the lane. Each waited for its client's time-out of 10 s, and was served when it came again as new. Those time-outs also passed for clients that leave, which shuts the window further.
+
+**Fix.** A backlog of at most 2.5 s of work may always bring the lane up to three quarters of the rate that it had in the overload. Work that clients give up counts towards that, and so does what the window lets through.
+A rate says that the bank has room whatever its hosts do to delay.
+
+The model below is the gateway's test, with clients that time out. Its backlog takes 10 s at best, and answers take 10 ms before the storm and 25 in it. [A patch](../../experiments/queues/README.md#the-end-of-a-backlog) has the first rules that lost.
+
+| Rule | The model, s | In the simulator |
+|---|--:|---|
+| The window alone | 19.8 | Passes |
+| Learn the usual time anew while the window stays shut | 13.2 to 13.7 | Seed 4 of `rude-clients` recovers late: 174 ms against 73. We take it that lanes and gateways learn each other's queues. |
+| Any backlog may go up to 80% of the rate | 11.5 to 11.8, at 85 and 75% | Four of five starved seeds recover late, with p99s of 82 to 638 ms. |
+| 75%, less what is given up | Not run | Seed 21 recovers late. One gateway had taken most of a starved leader, and took that for its own rate. |
+| **That, for a short backlog only** | Not run; its last payments take 2.4 s | `0..56 --load` and 30 more starved seeds pass. |
+
+**Cost.** New payments can be slower for the last seconds of a backlog. A long backlog on noisy hosts still drains slowly until it is short, and so does one that an outage left, whose gateway has measured no rate.
+
+**Test.** `a_storms_last_payments_clear_before_their_clients_time_out_although_the_bank_is_slower_than_before`. Without the fix, a payment gets a 503 after 30 s.
+
+## The generator closed its own good connections
+
+**Cause.** One dial that timed out marked its gateway as down, although hundreds of connections to it were clearing payments. The generator then hedged that gateway's requests, and dialled elsewhere. It closed each such connection as soon as the
+gateway answered again, and dialled once more over the same lossy path. With those moves turned off, one run opened 6,168 connections in place of 9,860.
+
+**Fix.** A failed dial counts against a gateway only if that has cleared nothing since the dial began. Payments are offered, timed and checked as before.
+
+**Test.** `a_dial_that_times_out_counts_only_against_a_gateway_that_has_cleared_nothing_meanwhile`.
+
+## Scaled storms on one machine
+
+Four gateways and two signers shared one core, and the generator's packets passed a relay that lost some. Old and new `fast` builds ran side by side, and changed cores between runs. Builds and tests filled the machine, so only
+a pair can be compared. Each new run had both fixes. The first case had no dial that timed out, so it shows the gateway's fix alone.
+
+| Case | | Before | After |
+|---|---|---|---|
+| 900 payments a second on 3,600 connections, 2% loss, and machines frozen for 15% of the time | Backlog cleared, s | 34.4, 29.9, 24.4 | 30.8, 24.2, 21.0 |
+| | Of that, after the bulk was sent | 7, 10, 6 | 5, 5, 3 |
+| 700 a second on 6,000 connections, 13% loss each way, and at most 10,000 packets a second | Backlog cleared, s | 40.0, 41.8, 42.8 | 28.3, 28.0, 29.3 |
+| | New connections | 12,629, 15,575, 13,064 | 6,164, 6,759, 7,201 |
+| | Requests that timed out | 2,570, 5,067, 4,401 | 215, 337, 192 |
+
+## What is open
+
+- **The bulk alone took 23 s** on those 22 machines, which cleared 105,000 to 120,000 payments a second. To finish in 20 s takes 125,000 from the first second.
+- **A lossy path has stragglers of its own.** TCP doubles its wait at each loss, and a client tries again only after 10 s.
+- **Some requests time out in the middle of a storm,** and each costs a handshake. That was about 2% of them. A gateway takes many such time-outs for clients that leave, and then serves the overdue less.
+
+**No sure test** of the target, since it needs many machines.

@@ -47,6 +47,30 @@ while the link is calm would prevent that, and would slow a cold gateway.
 **Test.** `a_full_link_clears_nine_tenths_of_its_rate` clears 738 of 2,000 without the fix. On its link of 100 payments a second, a payment that came 2 s after the overload was still shed, so the test says nothing of recovery.
 
 **A lasting overload collapses it.** In one run of `bench/starve.py --part link --seconds 60` at aa4c359c, on a quiet machine, three times the limit cleared 98% for a minute. At ten times the rate fell after about 12 s, from 1,900 a second to nothing, with a pause of 8.5 s.
-It cleared 43% in all, and had not recovered 8 s later. This is not traced, and no earlier build was run for a minute. A guess: the fall began as clients began to time out, and a gateway lifts its limit for a link whose pongs stay late.
+It cleared 43% in all, and had not recovered 8 s later. No earlier build was run for a minute.
+
+## Links that raise each other's limits
+
+**Cause.** We printed each link's usual round trip. A lone late pong set it, which was meant for an idle gateway whose signers have moved away. But a busy gateway gets such pongs too: from a signer that it is not using and seldom pings,
+and after it has stalled. It then took the standing queue for the path, and allowed twice that. The other links on the same line found that sending less did not help, and raised theirs. In one trace the usual time
+went from 0.2 ms to 61, 259 and 422 within 10 s, and round trips reached 600 ms. A signer that is silent for 500 ms is down, and its work is sent again over the same line.
+
+**Fix.** Only a gateway that holds no operation takes a lone late pong for the path.
+
+Each row is one run at 30 Mbit/s and ten times the limit, on a busy machine. A stall stops one gateway for 200 ms, and there were five.
+
+| Build | Stalls | Overload, s | Cleared a second | The link's longest queue, KB |
+|---|---|--:|--:|--:|
+| Before | No | 40 | 1,932 | 232 |
+| Before | Yes | 30 | 1,960 | 760 |
+| After | Yes | 30 | 1,933 | 250 |
+| After | Yes | 60 | 1,934, and 1,860 in the worst second | 240 |
+
+So one stall starts the rise, and the fix stops it. **We did not see the stop itself again,** in four runs of the old rule. That it came from this rise is our inference: it began as 24,000 requests timed out and their
+connections were dialled again, which would stall a gateway. The last run had the usual p99 from a second after the overload.
+
+**Test.** `only_a_gateway_without_work_takes_a_lone_late_pong_for_a_longer_path`.
+
+**Still open:** the two short runs above, and a gateway that is idle while others fill its line still takes their queue for the path.
 
 **No sure test:** `bench/starve.py --part link` showed it in two runs of five.
