@@ -52,8 +52,27 @@ One run for each line, in Chromium 156 on a busy AMD EPYC. Times are medians of 
 | Its 32-bit limbs, since WebAssembly has no 128-bit product | 1.21 MB | 23 ms | 111 ms |
 | The same without `wasm-opt -O1`, which we then dropped | 1.22 MB | 25 ms | 105 to 110 ms |
 
-**A page's very first call misses the target of 100 ms,** by a tenth. After `renew`, which an app calls as it starts, the first payment takes 57 ms. The profile of
-a first call is flat. We take most of it to be Chromium compiling each function as it is first called, and the engine building its tables.
+### A page's very first call
+
+**It is not shown to meet the target of 100 ms.** A trace of it counted 723 functions that Chromium compiled on the main thread as each was first called, which took about half of the time. The engine
+also built its table of the generator, with some 1,100 inversions. The rest of the profile is flat.
+
+We made four changes. The machine had ten times more runnable threads than cores, and one build's median moved by 20 ms with that load, so only the runs of one pair may be compared. Each line is one run, with seven first calls.
+
+| Pair | Build | gzip | Warm: median | Opening: median, worst | First call: median, worst |
+|---|---|--:|--:|--:|--:|
+| 1 | Before | 1.24 MB | 25 ms | 109, 144 ms | 118, 130 ms |
+| 1 | libsecp256k1 in place of the engine | 1.12 MB | 25 ms | 109, 129 ms | 107, 125 ms |
+| 2 | The same | 1.12 MB | 24 ms | 97, 116 ms | 100, 115 ms |
+| 2 | And `opt-level = "z"`, which inlines less | 0.98 MB | 27 ms | 99, 103 ms | 96, 105 ms |
+| None | And rows in a map in place of redb's tree, and no outputs blinded ahead | 0.99 MB | 27 ms | 114, 135 ms | 113, 134 ms |
+| 3 | Before, at a load of 230 | 1.24 MB | 21 ms | 88, 124 ms | 97, 109 ms |
+| 3 | All four, at a load of 410 | 0.99 MB | 26 ms | 105, 138 ms | 107, 123 ms |
+
+Only the smaller module is certain, and the first change's trace: 668 functions in 47 ms, against 723 in 63 ms. The last two changes have no measured gain. redb's commits were 7% of a first call's profile, and the benchmark's payments have
+no change, so they blind nothing ahead. Three alternating runs on a quiet machine are still to be made.
+
+A section of compilation hints, which would compile on other threads, changed nothing: Chromium 156 reads it only behind a flag. A worker would free the main thread, but not shorten the computing that the target counts.
 
 ## Wrong guesses
 
@@ -70,4 +89,4 @@ a first call is flat. We take most of it to be Chromium compiling each function 
 ## What is left
 
 The commands share the driver, the folder, the delivery of payment requests and the wording. They still turn an order's standing into a report by themselves, and ask for a new
-wallet's bank by their own code. A host tries one gateway at a time, and does not hedge. The simulator's market does not use the first pass. With a trial change by which every other life of a wallet did, its first 200 seeds passed. The words are stored unencrypted. No phone, and no browser but Chromium, has run any of this.
+wallet's bank by their own code. A host tries one gateway at a time, and does not hedge. The simulator's market does not use the first pass. With a trial change by which every other life of a wallet did, its first 200 seeds passed. The words are stored unencrypted unless the app gives a [storage key](bugs/kc-14-wallets-are-not-encrypted.md). No phone, and no browser but Chromium, has run any of this.
