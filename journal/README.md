@@ -210,6 +210,7 @@ Each bug has [a file of its own](bugs), and the designs that lost are in [experi
 - [What a gateway and a sale cost](what-a-gateway-and-a-sale-cost.md): an extra packet in overload, each feature's time, and what did not help the merchant
 - [Cheaper arithmetic](cheaper-arithmetic.md): the order of a product's steps, and telling squares without taking roots
 - [What stores, sequencers and the transport cost](back-end.md), and what sets p99 near the ceiling
+- [A profile-guided build](guided-build.md), and two other changes to the build
 - [Waits near the ceiling](waits-near-the-ceiling.md): twenty settings of scheduling, and flushes that rest
 - [What age costs a store](cost-of-age.md): reads, merges, bytes, and a zone's return
 - [Fetching the allocator's next block ahead](fetching-free-blocks.md), and [a profile-guided build](guided-build.md)

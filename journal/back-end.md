@@ -92,8 +92,8 @@ With one coin 7% was idle, and each gateway's one thread was running or waiting 
 
 ## A profile-guided build
 
-A prototype had gained 2 to 6% from one. We wrote [a script](guided-build.md), and **did not measure it**: its first build had not ended after nine minutes, when our time on the quiet machine ran out.
-A plain release build took 485 s beside it. Two such builds are too long for CI, and counts could lead the compiler to turn a constant-time choice into a branch, so it stays an experiment.
+A prototype had gained 2 to 6% from one. We wrote a script, and **did not measure it**: its first build had not ended after nine minutes, when our time on the quiet machine ran out.
+A plain release build took 485 s beside it. Two such builds are too long for CI, and counts could lead the compiler to turn a constant-time choice into a branch, so it stayed an experiment. It was [timed later](guided-build.md), and gains about 5%.
 
 ## Wrong guesses
 

@@ -95,6 +95,22 @@ In one run each, the median wait was 2.2 ms with none and 2.3 with all at 100 on
 - **Longer gathering** saves 2% of the bank's time with wallet-shaped payments and 6% with uneven ones. It is [a patch](../experiments/waits/README.md) and not in the bank, since the simulator's `--load` seed 19 failed with it:
   after an overload of starved signers p99 was 56 ms, just over twice the 28 before. With none of these changes that seed had 59 and 31, so the trial is close to its limit anyway. We did not trace why the later p99 is higher.
 
+## Longer gathering, timed again
+
+We later gave that patch release builds of `adb2ad5f`, in four rounds of 5 s on the same kind of machine. A third build also let gateways wake six times in a request's time, not ten, and nap for up to 3 ms, not 2.
+
+| Traffic | Variant | Median, ms | p99, ms | CPU, µs a payment | Sequencers | Gateways |
+|---|---|---|---|---|---|---|
+| Wallet, 19,000 a second | None | 12, 22, 15, 12 | 23, 42, 31, 23 | 350, 364, 333, 358 | 47, 33, 40, 47 | 51, 47, 48, 52 |
+| | Longer gathering | 20, 22, 17, 12 | 34, 38, 36, 23 | 348, 354, 338, 316 | 25, 25, 27, 29 | 46, 48, 48, 49 |
+| | And longer naps | 15, 20, 19, 16 | 34, 34, 35, 30 | 321, 340, 324, 317 | 28, 25, 24, 27 | 41, 40, 39, 41 |
+| Uneven, 13,000 | None | 22, 28, 23, 20 | 46, 59, 47, 40 | 525, 510, 517, 513 | 64, 52, 65, 72 | 67, 65, 67, 66 |
+| | Longer gathering | 22, 33, 25, 23 | 43, 63, 48, 46 | 488, 523, 502, 494 | 46, 39, 40, 44 | 64, 69, 64, 65 |
+| | And longer naps | 22, 32, 23, 24 | 45, 60, 46, 46 | 480, 506, 472, 488 | 42, 40, 44, 43 | 56, 61, 57, 58 |
+
+Gathering saves about 3% of the bank's time, and the naps 3% more. **Neither lowers p99**, even with uneven traffic at its limit: the pause costs as much as the freed time gives back. So both stay out.
+At 5,000 one-coin payments a second all three had a median of 2.5 to 2.8 ms. We did not search for their rates within 50 ms, and did not trace the simulator's seed.
+
 ## One signer on more cores
 
 These are wallet-shaped payments in binary batches of 32, in one overload of 4 s each. The rest of the bank had 8 other cores, and the generator shared the larger signer's.

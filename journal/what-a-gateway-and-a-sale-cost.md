@@ -31,7 +31,7 @@ The rest has no hot spot. With the peak's mix over HTTP/2, the kernel has 30%, c
 | Fewer response headers | Encoding them is 2% over HTTP/2, and each of the four has a use |
 | Size a response exactly, so that none is copied | 1% |
 | One thread for each gateway again | 2% of a bank at the ceiling. But the second thread is why status queries can use all cores. |
-| [A profile-guided build](guided-build.md) | 2 to 6% in a prototype. Its counts name functions by hashes that change with the compiler and the dependencies, and Cargo needs a flag with their path. So plain `cargo build --release` could not stay right, and it is still not timed. |
+| [A profile-guided build](guided-build.md) | 2 to 6% in a prototype. Its counts name functions by hashes that change with the compiler and the dependencies, and Cargo needs a flag with their path. So plain `cargo build --release` could not stay right. It was timed later, and is a separate command. |
 
 ## The other features
 
