@@ -1,7 +1,9 @@
 """Wallets live through the rotation of keysets."""
 
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from functools import partial
+from typing import TypeVar
 
 import pytest
 
@@ -9,6 +11,8 @@ from bank import Bank, running_bank
 from conftest import Wallets
 from marks import KnownBugError, known_bug
 from wallets import STOCK_WALLETS, CashuTs, CdkCli, Nutshell, Wallet, WalletError
+
+T = TypeVar("T")
 
 EPOCH_SECONDS = 15
 # The previous keyset keeps issuing for a tenth of an epoch. Twice that is safely past it.
@@ -36,6 +40,17 @@ def wait_for_an_unannounced_keyset(bank: Bank) -> None:
         wait_until_retired(bank)
 
 
+def despite_a_late_swap(bank: Bank, command: Callable[[], T]) -> T:
+    """Runs a command again if its keyset ended while it ran. A busy machine can hold it up for the whole overlap."""
+    before = bank.active_keyset()
+    try:
+        return command()
+    except WalletError as error:
+        if "keyset is inactive" not in str(error) or bank.active_keyset() == before:
+            raise
+    return command()
+
+
 def assert_can_spend(wallets: Wallets, wallet: Wallet, amount: int) -> None:
     assert wallet.balance() == amount
     payee = wallets.empty(CashuTs)
@@ -48,8 +63,9 @@ def test_pays_and_restores_across_rotations(bank: Bank, wallets: Wallets, kind: 
     payer, payee = wallets.funded(kind, 1024), wallets.empty(kind)
 
     def pay_100_with_change() -> None:
-        payee.receive(payer.send(111))
-        payer.receive(payee.send(11))
+        for sender, receiver, amount in [(payer, payee, 111), (payee, payer, 11)]:
+            token = despite_a_late_swap(bank, partial(sender.send, amount))
+            despite_a_late_swap(bank, partial(receiver.receive, token))
 
     pay_100_with_change()
     # In the overlap, where a wallet may still ask for outputs of the previous keyset.
@@ -69,10 +85,14 @@ def test_pays_and_restores_across_rotations(bank: Bank, wallets: Wallets, kind: 
 @pytest.mark.parametrize("kind", STOCK_WALLETS)
 def test_a_dormant_wallet_receives_a_token_of_the_next_keyset(bank: Bank, wallets: Wallets, kind: type[Wallet]) -> None:
     # Starting with an epoch leaves the wallet the whole of it to fall asleep in.
-    wait_until_retired(bank)
-    last_seen = bank.active_keyset()
-    dormant = wallets.funded(kind, 100)
-    assert bank.active_keyset() == last_seen, "funding took the rest of the epoch"
+    for _ in range(5):
+        wait_until_retired(bank)
+        last_seen = bank.active_keyset()
+        dormant = wallets.funded(kind, 100)
+        if bank.active_keyset() == last_seen:
+            break
+    else:
+        pytest.fail("funding always took the rest of the epoch")
 
     wait_until_retired(bank)
     dormant.receive(bank.issue(37))

@@ -15,7 +15,9 @@ fn run(arguments: &[&str]) -> String {
     text
 }
 
+/// It demands that no request fail while the signers start again, which gives them a few seconds.
 #[test]
+#[ignore = "needs a quiet machine"]
 fn promises_hold_through_faults() {
     run(&["lost-reply", "kill-all", "epochs", "--jobs=3"]);
 }

@@ -43,6 +43,7 @@ pub struct Bank {
     program: PathBuf,
     scratch: TempDir,
     _turn: Turn,
+    made_at: Instant,
 }
 
 /// A spend that has cleared.
@@ -65,7 +66,7 @@ impl Bank {
 
     /// Runs the bank with `program` in place of `tallow`.
     pub fn start_with(program: PathBuf, scratch: TempDir, flags: &[&str]) -> Self {
-        let mut bank = Self { local: None, program, scratch, _turn: Turn::take() };
+        let mut bank = Self { local: None, program, scratch, _turn: Turn::take(), made_at: Instant::now() };
         bank.restart(flags);
         bank
     }
@@ -126,8 +127,20 @@ impl Bank {
         serde_json::from_slice(&tallow(self.dir(), &["status", "--json"]).stdout).unwrap_or_default()
     }
 
+    /// A restored bank counts all the time since its backup as an outage, and wants an operator's word for more than a minute.
+    /// A slow test can take that long, and then gives the word. The bank refuses it if its clocks are wrong.
+    #[track_caller]
     pub fn await_health(&self) {
-        self.run(&["status", "--wait=2min"]);
+        let mut said = String::new();
+        let is_healthy = within(PATIENCE, || {
+            let Output { status, stdout, stderr } = tallow(self.dir(), &["status", "--wait=20s"]);
+            said = String::from_utf8([stdout, stderr].concat()).unwrap();
+            if said.contains("no independent clock has confirmed") && self.made_at.elapsed() >= Duration::from_mins(1) {
+                tallow(self.dir(), &["confirm-time", &tallow_time::format_millis(std::time::SystemTime::now())]);
+            }
+            status.success()
+        });
+        assert!(is_healthy, "waited in vain for health:\n{said}");
     }
 
     /// Applies the plan, and waits until `tallow dev` has started and stopped nodes to match.

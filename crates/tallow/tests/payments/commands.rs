@@ -117,17 +117,26 @@ fn an_uncollected_token_is_taken_back_and_expired_coins_are_not_money() {
 fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
     let town = Town::start(&["--epoch=4s", "--spendable=30s", "--retry-window=1h"]);
     let url = link::proxy_without(&town.url, "/v1/restore");
+    let client = tallow_wallet::Client::new(std::slice::from_ref(&town.url), None).unwrap();
+    let has_lasting_coins = |user: &User| {
+        let (coins, listed) = (user.coins(), client.keysets().into_result().unwrap());
+        let soon = tallow_wallet::unix_now() + 600;
+        coins.iter().all(|coin| listed.iter().any(|it| it.id == coin.id && it.final_expiry > Some(soon)))
+    };
+    let (funded, await_funds) = std::sync::mpsc::channel::<()>();
     // One user waits in a single command, and the other runs many short ones.
     std::thread::scope(|scope| {
         for patience in ["42s", "1s"] {
-            let (town, url) = (&town, &url);
+            let (town, url, has_lasting_coins, funded) = (&town, &url, &has_lasting_coins, funded.clone());
             scope.spawn(move || {
                 let (user, copy) = (User::new(town.path(patience)), User::new(town.path(&format!("{patience}-copy"))));
                 std::fs::write(town.path(&format!("{patience}.words")), user.init(url)).unwrap();
                 user.ok(&["receive", &town.issue(100)]);
                 copy_folder(&user, &copy);
+                drop(funded);
                 let began = Instant::now();
-                while began.elapsed() < Duration::from_secs(42) {
+                while began.elapsed() < Duration::from_secs(42) || !has_lasting_coins(&copy) {
+                    assert!(began.elapsed() < Duration::from_secs(300), "the coins were not refreshed");
                     assert_eq!(copy.once(&["balance", "--patience", patience]).status, 4);
                 }
                 // No lost copy can have used the newest keyset, so a sale need not wait for the scan.
@@ -138,6 +147,13 @@ fn no_coin_expires_behind_a_scan_that_the_bank_does_not_answer() {
                 assert_eq!(copy.run(&["rescan", "--gap=20"]), "cleared: 105 sat");
             });
         }
+        // The coins of the last refresh must outlast the checks, however long those take.
+        drop(funded);
+        _ = await_funds.recv();
+        std::thread::sleep(Duration::from_secs(20));
+        let plan = town.path("bank/bank.toml");
+        std::fs::write(&plan, std::fs::read_to_string(&plan).unwrap().replace("\"30s\"", "\"1h\"")).unwrap();
+        town.operate(&["apply", "--overwrite"]);
     });
 }
 
