@@ -70,7 +70,9 @@ pub fn verification(bank: &Bank) -> Value {
 #[test]
 fn a_bank_gains_an_archive_under_load_and_gives_it_up_only_when_told_to() {
     let (place, bank) = (Place::new(), Bank::start(&[]));
-    assert!(bank.status()["archive"].is_null() && bank.run(&["status"]).contains("There is no archive"));
+    assert!(
+        bank.led_status()["archive"].is_null() && bank.run(&["status", "--wait=2min"]).contains("There is no archive")
+    );
     let section = format!("\n[archive]\nurl = {:?}\n", place.url());
     let pids = || Vec::from_iter(bank.nodes().iter().map(|node| node.pid));
     let before = pids();
@@ -79,7 +81,7 @@ fn a_bank_gains_an_archive_under_load_and_gives_it_up_only_when_told_to() {
         assert!(bank.run(&["apply"]).contains("archive to file://"));
     });
     bank.await_health();
-    assert_eq!((&bank.status()["archive"]["complete"], pids()), (&true.into(), before));
+    assert_eq!((&bank.led_status()["archive"]["complete"], pids()), (&true.into(), before));
     assert_eq!(verification(&bank)["sound"], true);
 
     bank.edit_plan(|plan| plan.replace(&section, ""));
@@ -87,7 +89,7 @@ fn a_bank_gains_an_archive_under_load_and_gives_it_up_only_when_told_to() {
     bank.edit_plan(|plan| plan.replace("[bank]\n", "[bank]\narchive = 'none'\n"));
     bank.run(&["apply"]);
     bank.await_health();
-    assert!(bank.status()["archive"].is_null());
+    assert!(bank.led_status()["archive"].is_null());
     assert_eq!(report(bank.dir(), text(&quote(&bank, 8)["request"]), "p"), 0);
 }
 
@@ -107,7 +109,7 @@ fn while_the_archive_is_down_payments_clear_and_the_core_system_waits() {
         [matches!(core.payouts(0), Outcome::Cleared(_)), matches!(core.deposit(request, "p"), Outcome::Cleared(_))]
     };
     assert_eq!(answers(Duration::from_secs(4)), [false; 2], "the core system heard of what is not archived");
-    let status = bank.status();
+    let status = bank.led_status();
     assert!(status["alarms"].to_string().contains("there is no folder"), "{status}");
     assert!(status["archive"]["value_behind"].as_u64() >= Some(24), "{status}");
     place.set_mounted(true);
@@ -138,7 +140,7 @@ fn bases_keep_the_archive_bounded_and_verifying_finds_damage() {
     bank.under_load(&bank.gateways(), || {
         until("the start of the log to be pruned", || !place.objects("log")[0].ends_with("000/000/001"));
     });
-    assert!(place.objects("bases").len() <= 4 * bank.status()["ranges"].as_u64().unwrap() as usize);
+    assert!(place.objects("bases").len() <= 4 * bank.led_status()["ranges"].as_u64().unwrap() as usize);
     let mut bank = bank;
     bank.stop();
     assert_eq!(verification(&bank)["sound"], true, "{}", verification(&bank));

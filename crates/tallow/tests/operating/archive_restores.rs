@@ -88,7 +88,7 @@ fn is_kept(client: &Client, Cleared(request, ..): &Cleared) -> bool {
 
 /// Returns how long before the loss the oldest lost payment had cleared. A busy machine can make that any length.
 pub fn a_region_is_lost_under_load(mut rig: Rig) -> Duration {
-    let may_lose = rig.status()["archive"]["at_risk"] != 0;
+    let may_lose = rig.led_status()["archive"]["at_risk"] != 0;
     let (melted, quote) = (rig.issue(64), quote(&rig, 32));
     melt(&rig, &melted, "Alice");
     assert_eq!(report(rig.dir(), text(&quote["request"]), "p"), 0);

@@ -13,7 +13,7 @@ pub fn limited_bank(place: &Place, at_risk: u64) -> Bank {
     let bank = Bank::start(&["--no-restart"]);
     bank.edit_plan(|plan| format!("{plan}\n[archive]\nurl = {:?}\nat_risk = {at_risk}\n", place.url()));
     bank.run(&["apply"]);
-    assert_eq!(bank.status()["archive"]["at_risk"], at_risk);
+    assert_eq!(bank.led_status()["archive"]["at_risk"], at_risk);
     bank
 }
 
@@ -96,7 +96,7 @@ fn payments_stop_at_the_limit_and_go_on_in_another_bucket_if_the_first_is_gone()
     place.set_mounted(false);
     let paid = Paid::new(&bank.client(), within);
     assert_eq!(verdict(&bank.client(), &beyond, Duration::from_secs(5)), None);
-    assert!(bank.status()["alarms"].to_string().contains("payments past `at_risk` wait"), "{}", bank.status());
+    assert!(bank.led_status()["alarms"].to_string().contains("payments past `at_risk` wait"), "{}", bank.status());
     bank.edit_plan(|plan| plan.replace(&place.url(), &other.url()));
     // lever-10: nobody has made the new folder.
     bank.run(&["bundles", "--without=archive"]);

@@ -127,6 +127,17 @@ impl Bank {
         serde_json::from_slice(&tallow(self.dir(), &["status", "--json"]).stdout).unwrap_or_default()
     }
 
+    /// The first status that names a leader, since a busy machine can cause an election at any time.
+    #[track_caller]
+    pub fn led_status(&self) -> serde_json::Value {
+        let mut status = serde_json::Value::Null;
+        until("a leader", || {
+            status = self.status();
+            status["leader"].is_string()
+        });
+        status
+    }
+
     /// A restored bank counts all the time since its backup as an outage, and wants an operator's word for more than a minute.
     /// A slow test can take that long, and then gives the word. The bank refuses it if its clocks are wrong.
     #[track_caller]

@@ -21,7 +21,7 @@ fn a_dev_bank_issues_clears_reports_and_audits() {
     Paid::new(&bank.client(), token.coins).still_stands(&bank.gateways());
     bank.run(&["audit"]);
     bank.await_health();
-    assert_eq!(bank.status()["outstanding"], 1_099_511_627_777_u64);
+    assert_eq!(bank.led_status()["outstanding"], 1_099_511_627_777_u64);
 
     let keys = std::fs::read_to_string(bank.dir().join("vault/keys.json")).unwrap();
     let secrets: Vec<_> = keys.split('"').filter(|part| part.len() == 64).collect();

@@ -14,7 +14,7 @@ pub fn node<'a>(status: &'a Value, name: &str) -> &'a Value {
 }
 
 fn owns_all(bank: &Bank, store: &str) -> bool {
-    node(&bank.status(), store)["detail"].as_str().is_some_and(|detail| detail.starts_with("100.0% of keys"))
+    node(&bank.led_status(), store)["detail"].as_str().is_some_and(|detail| detail.starts_with("100.0% of keys"))
 }
 
 /// Runs a node's own command, as its machine would.
@@ -33,7 +33,7 @@ fn apply_leaves_a_healed_zone_alone_until_its_store_is_back() {
     bank.end("a-store", Signal::KILL);
     until("the spare to take over", || owns_all(&bank, "a-store-spare-1"));
     assert!(bank.run(&["changes"]).contains("began to restore the copies of a-store"));
-    assert!(bank.status()["warnings"].to_string().contains("zone a has no spare store"));
+    assert!(bank.led_status()["warnings"].to_string().contains("zone a has no spare store"));
     bank.run(&["audit"]);
     let (_server, url) = crate::page::serve(&bank);
     let client = Client::new(&[url], None).unwrap();

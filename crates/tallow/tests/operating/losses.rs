@@ -243,7 +243,7 @@ fn every_report_names_the_lost_payouts_and_says_that_the_amount_does_not_cover_t
         let (last, allowed) = (named[1], if flags.is_empty() { began..=micros() } else { 3..=3 });
         assert!(named.iter().all(|it| allowed.contains(it)) && named[1..] == [last; 3], "{named:?}");
         let lost = json!([{ "first": kept + 1, "last": last, "is_exact": acknowledged == 0 }]);
-        assert_eq!([&money(&bank)["lost_payouts"], &bank.status()["lost_payouts"]], [&lost; 2]);
+        assert_eq!([&money(&bank)["lost_payouts"], &bank.led_status()["lost_payouts"]], [&lost; 2]);
         // Of the numbers that are named, the list has exactly those that are not lost.
         let doubtful = bank.run(&["treasury", "doubtful", "--after=3"]);
         let numbers = doubtful.lines().map(|line| line.parse::<Value>().unwrap()["number"].take());
@@ -290,7 +290,7 @@ fn a_payout_that_lost_history_led_the_reader_past_is_kept_for_it() {
 
     let doubtful = lines(&["treasury", "doubtful", &format!("--after={last}")]);
     assert_eq!(Vec::from_iter(doubtful.iter().map(|it| (&it["number"], &it["amount"]))), [(&json!(1), &json!(10))]);
-    assert_eq!([&money(&bank)["doubtful_payouts"], &bank.status()["doubtful_payouts"]], [1; 2]);
+    assert_eq!([&money(&bank)["doubtful_payouts"], &bank.led_status()["doubtful_payouts"]], [1; 2]);
 }
 
 mod page {

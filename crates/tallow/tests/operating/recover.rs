@@ -216,7 +216,7 @@ fn a_spend_that_no_mark_on_disk_covers_yet_is_not_called_safe() {
     // These disks stand for those that no mark had reached before the kill. The laggard keeps its marker.
     let unmarked = rig.back_up("store signer");
     rig.await_health();
-    let leader = rig.status()["leader"].as_str().unwrap().to_owned();
+    let leader = rig.led_status()["leader"].as_str().unwrap().to_owned();
     let mut holders: Vec<_> = rig.pick("sequencer").into_iter().map(|node| node.name).collect();
     let laggard = holders.remove(usize::from(holders[0] == leader));
     rig.signal(&laggard, Signal::STOP);

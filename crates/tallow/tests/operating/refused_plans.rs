@@ -136,7 +136,7 @@ fn a_real_bank_without_an_archive_runs_with_an_alarm_until_it_gets_one_for_good(
         bank.run(remedy);
     }
     Paid::new(&bank.client(), bank.issue(1));
-    assert!(bank.status()["alarms"].to_string().contains("has no archive"));
+    assert!(bank.led_status()["alarms"].to_string().contains("has no archive"));
     assert!(!tallow(bank.dir(), &["status"]).status.success());
 
     bank.edit_plan(|plan| plan.replace("archive = 'none'", "") + &format!("[archive]\nurl = {:?}\n", place.url()));

@@ -108,7 +108,7 @@ fn a_recovery_lets_a_rebooted_sequencer_back_while_a_zone_is_down() {
 fn status_names_the_restarts_that_would_stop_the_bank_until_a_silent_voter_is_demoted() {
     let bank = Bank::start(&["--no-restart"]);
     let paid = Paid::new(&bank.client(), bank.issue(5));
-    assert!(bank.status()["restart_risk"].is_null());
+    assert!(bank.led_status()["restart_risk"].is_null());
     let warns = |text: &str| until(text, || bank.status()["restart_risk"].to_string().contains(text));
     bank.end("c-signer", Signal::KILL);
     warns("would add 5 s, to wait for c-signer");

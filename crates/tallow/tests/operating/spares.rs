@@ -8,7 +8,7 @@ use crate::rig::Rig;
 const FLAGS: &[&str] = &["--no-restart", "--sequencers=2"];
 
 fn sequencers(bank: &Bank) -> usize {
-    bank.status()["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "sequencer").count()
+    bank.led_status()["nodes"].as_array().unwrap().iter().filter(|node| node["role"] == "sequencer").count()
 }
 
 fn await_voters(rig: &Rig, name: &str, count: f64) {

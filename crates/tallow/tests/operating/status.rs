@@ -42,7 +42,7 @@ fn a_frozen_bank_is_not_green_even_after_a_restart() {
     paid.still_stands(&bank.gateways());
 
     bank.run(&["rotate", "seed"]);
-    assert!(bank.status()["stoppages"].to_string().contains("every coin is in a frozen epoch"));
+    assert!(bank.led_status()["stoppages"].to_string().contains("every coin is in a frozen epoch"));
     bank.run(&["unfreeze", "1"]);
     bank.await_health();
     until("the gateway to be ready", || page(&bank.node("a-gateway"), "/ready").is_some());

@@ -91,7 +91,7 @@ fn a_pause_outlasts_a_restart_and_stops_no_payment_and_no_retry() {
 
     bank.restart(&[]);
     bank.await_health();
-    assert_eq!(bank.status()["paused"], json!(["deposits"]));
+    assert_eq!(bank.led_status()["paused"], json!(["deposits"]));
     is_held_up(&bank, &format!("treasury deposit {second} p2"), "paused deposits");
     run(&bank, &format!("treasury deposit {first} p1"));
     run(&bank, "resume deposits");
@@ -149,7 +149,7 @@ fn without_its_archive_a_bank_is_paused_in_full_and_says_what_a_statement_waits_
         let statement = scope.spawn(|| command(&["statement"]));
         (command(&["pause", "deposits", "payouts"]), statement.join().unwrap())
     });
-    assert_eq!(bank.status()["paused"], serde_json::json!(["deposits", "payouts"]), "{pause:?}");
+    assert_eq!(bank.led_status()["paused"], serde_json::json!(["deposits", "payouts"]), "{pause:?}");
     assert!(String::from_utf8_lossy(&statement.stderr).contains("waiting for the archive"), "{statement:?}");
 }
 

@@ -208,7 +208,7 @@ fn a_cancelled_deposit_stays_so_if_its_report_is_sent_again_first() {
             answer => panic!("a cancelled deposit was minted: {answer:?}"),
         });
     }
-    assert_eq!(rig.status()["mints_held"], true);
+    assert_eq!(rig.led_status()["mints_held"], true);
     until("the alarm", || rig.status().to_string().contains("a mint was turned away"));
     cancel_all(&rig);
     (0..2).for_each(|_| _ = rig.run(&["resume-mints"]));
@@ -270,17 +270,17 @@ fn a_loss_that_is_accepted_on_the_running_bank_holds_mints() {
     cancel(&bank, &cancelled).into_result().unwrap();
 
     // close-1: a colleague accepts more from another copy of `admin/`. The generation stays, but the hold is another.
-    let (noted, first) = (bank.dir().join("admin/mint-hold.json"), bank.status()["mint_hold"].take());
+    let (noted, first) = (bank.dir().join("admin/mint-hold.json"), bank.led_status()["mint_hold"].take());
     let ours = std::fs::read(&noted).unwrap();
     bank.run(&["recover", "--accept-loss=200"]);
     std::fs::write(&noted, ours).unwrap();
-    let second = bank.status()["mint_hold"].take();
+    let second = bank.led_status()["mint_hold"].take();
     fail(bank.dir(), &["resume-mints"], text(&second));
     fail(bank.dir(), &["resume-mints", "--hold", text(&first)], text(&second));
-    assert_eq!(bank.status()["mints_held"], true);
+    assert_eq!(bank.led_status()["mints_held"], true);
     bank.run(&["resume-mints", "--hold", text(&second)]);
     bank.run(&["resume-mints"]);
-    assert_eq!((&bank.status()["mints_held"], try_mint(&bank, &cancelled)), (&json!(false), Err(20002)));
+    assert_eq!((&bank.led_status()["mints_held"], try_mint(&bank, &cancelled)), (&json!(false), Err(20002)));
 }
 
 #[test]
@@ -299,7 +299,7 @@ fn a_recovery_that_loses_nothing_raises_an_accepted_loss_as_a_running_bank_does(
     });
     said = rig.run(&["recover", "--disks-are-current", "--accept-loss=200"]);
     assert!(said.contains("Payments clear again") && said.contains("is raised from 100 to 200"), "{said}");
-    assert_eq!(rig.status()["mints_held"], true);
+    assert_eq!(rig.led_status()["mints_held"], true);
 }
 
 /// ledger-3
@@ -467,7 +467,7 @@ fn reports_and_cancellations_that_are_sent_again_are_counted_once() {
         assert_eq!([&books["deposits_owed"], &books["deposits_cancelled"]], [1200, 100], "the books are wrong");
     }
     quotes[100..].iter().for_each(|quote| try_mint(&rig, quote).unwrap());
-    assert_eq!([&money(&rig)["deposits_owed"], &rig.status()["overdrawn"]], [1000, 0]);
+    assert_eq!([&money(&rig)["deposits_owed"], &rig.led_status()["overdrawn"]], [1000, 0]);
 }
 
 /// treasury-known-edge-13
@@ -558,7 +558,7 @@ fn the_deposits_of_an_uncommitted_tail_take_no_number_that_was_given_out() {
     // The leader is not always left with a deposit that no follower has.
     for _ in 0..30 {
         let mut rig = Rig::new(&[]);
-        let leader = text(&rig.status()["leader"]).to_owned();
+        let leader = text(&rig.led_status()["leader"]).to_owned();
         let followers = rig.pick("sequencer").into_iter().map(|node| node.name).filter(|name| *name != leader);
         let (followers, late) = (followers.collect::<Vec<_>>().join(" "), quote(&rig, 2));
         let (folder, client) = (BankFolder::new(rig.dir()).unwrap(), rig.client().with_patience(Duration::ZERO));
