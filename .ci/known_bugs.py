@@ -14,7 +14,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 PYTEST = ROOT / "interop/.tools/python/bin/pytest"
-PAGE = "README.md"
+PAGES = ("README.md", "docs/known-issues.md")
 ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
 PYTHON_MARK = re.compile(rf'@known_bug\("(?P<ids>{ID}(?:, {ID})*)"\)\ndef (?P<test>\w+)')
 RUST_MARK = re.compile(
@@ -71,7 +71,7 @@ def run_program(program: str, folder: Path, marks: list[Mark]) -> tuple[list[str
     for section in ran.stdout.split("\n---- ")[1:]:
         mark = by_name[paths[section.split()[0]]]
         if "test did not panic as expected" in section:
-            advice = f"no longer shows. If it is fixed, take the mark off and remove it from {PAGE}"
+            advice = f"no longer shows. If it is fixed, take the mark off and remove it from the known issues"
         else:
             advice = "was not reached. The test failed for another reason than the marked one"
         report += f"{mark.file}: {mark.test}: {', '.join(mark.ids)} {advice}.\n"
@@ -95,9 +95,9 @@ def run_in_python(marks: list[Mark]) -> bool:
     return not tests or subprocess.run([PYTEST, *tests], cwd=ROOT, check=False).returncode == 0
 
 
-def compare_with_page(marks: list[Mark]) -> Iterator[str]:
+def compare_with_page(page: str, marks: list[Mark]) -> Iterator[str]:
     """Each row of the known issues links to a file in the journal, which names the marked tests of those bugs."""
-    section = (ROOT / PAGE).read_text().split("\n## Known issues\n")[1].split("\n## ")[0]
+    section = (ROOT / page).read_text().split("# Known issues\n")[1].replace("(../journal/", "(journal/")
     causes: dict[str, str] = {}
     for row in re.findall(r"(?m)^\| (?!If you \|).*", section):
         links = re.findall(rf"\[({ID}(?:, {ID})*)\]\((journal/[^)#]+)", row)
@@ -108,13 +108,13 @@ def compare_with_page(marks: list[Mark]) -> Iterator[str]:
             causes |= {bug: causes.get(bug, "") + text for bug in ids}
             is_tested = any(bug in mark.ids for mark in marks for bug in ids)
             if not is_tested and not re.search("No sure test|No test yet", text):
-                yield f"{names} is in {PAGE}, but has no marked test, and {file} does not say why."
+                yield f"{names} is in {page}, but has no marked test, and {file} does not say why."
     for mark in marks:
         for bug in mark.ids:
             if bug not in causes:
-                yield f"{bug} has a test in {mark.file}, but is not in {PAGE}."
+                yield f"{bug} has a test in {mark.file}, but is not in {page}."
             elif mark.test not in causes[bug]:
-                yield f"No file that {PAGE} links to {bug} names its test, `{mark.test}`."
+                yield f"No file that {page} links to {bug} names its test, `{mark.test}`."
 
 
 def main() -> None:
@@ -139,7 +139,7 @@ def main() -> None:
         ]
         sys.exit(0 if all(passed) else 1)
     else:
-        sys.exit("\n".join(compare_with_page(marks)) or None)
+        sys.exit("\n".join(fault for page in PAGES for fault in compare_with_page(page, marks)) or None)
 
 
 if __name__ == "__main__":

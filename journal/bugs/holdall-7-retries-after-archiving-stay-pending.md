@@ -30,3 +30,5 @@ signed them, so the 36 that went into that swap can be neither restored nor rede
 
 These are open. A repeated payment request under a second id is called an id with other terms. A lock's time is shown in
 seconds since 1970. A restored payee says that a token which it took for another order went to "a spend that no invoice names". Python takes `True` for an amount of 1.
+
+**No test yet** for these.
