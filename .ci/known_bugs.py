@@ -71,7 +71,7 @@ def run_program(program: str, folder: Path, marks: list[Mark]) -> tuple[list[str
     for section in ran.stdout.split("\n---- ")[1:]:
         mark = by_name[paths[section.split()[0]]]
         if "test did not panic as expected" in section:
-            advice = f"no longer shows. If it is fixed, take the mark off and remove it from the known issues"
+            advice = "no longer shows. If it is fixed, take the mark off and remove it from the known issues"
         else:
             advice = "was not reached. The test failed for another reason than the marked one"
         report += f"{mark.file}: {mark.test}: {', '.join(mark.ids)} {advice}.\n"
