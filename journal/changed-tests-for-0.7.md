@@ -182,3 +182,35 @@ The new test of [crypt-2](bugs/crypt-2-a-log-without-its-end-passed-for-whole.md
 
 **Pruning had one narrow hazard.** A plan outlived its step, and was dropped only for a flaw or an incomplete archive. If the bucket was put back by more than `base_every` meanwhile, the plan could remove every base and all of the log of that older archive.
 A plan is now dropped once a base that it keeps is gone, or less of the log may be removed. The reader read that fix and its test, `a_pruning_that_is_under_way_removes_nothing_…`.
+
+## The fourth round: tests that failed on a busy machine
+
+Another model, which wrote none of them, read the changes from adb2ad5f to 370ec2db in `crates/tallow/tests`, `crates/checks`, the archive's tests and `.ci`. It ran none of them, and skipped those that are only added.
+
+**No changed test was found to hide a wrong answer or a loss.** Five changes are looser about timing or the need for an operator.
+
+### Looser
+
+| Change | What now passes |
+|---|---|
+| `await_health` runs `confirm-time` itself, once the test is a minute old and the bank asks for it. | A bank that doubts its time without cause, in any test that slow. Every caller gets this, though only restored banks need it. Tests that demand the doubt, and those of a power cut with no operator, do not rest on it. |
+| Assertions on `status` wait up to two minutes for a leader. | A leaderless spell at those points, and an alarm or a pause that shows only after it. The values that they demand are the same. |
+| `Rig::start` waits up to 30 s for sequencers and stores to open their data. | A `recover` that misjudges a node which is still opening, since no such test now races the two. The ten seconds after a power cut still include that wait. |
+| `zone-then-one` waits for the returned sequencer to vote before the next blow. | A second blow that falls while the voters change. The promise covers one more machine, and the bound on waits is the same. |
+| The tests of a lost region under load | Failed payments before the loss, which are now repeated. Before, those ended a payer, and 20 swaps had to be kept. The bound of one second moved to a test for a quiet machine, which CI runs with all three kinds of archive. The busy ones now demand every payment that was archived. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+|---|---|
+| `a_log_is_not_whole_if_a_base_a_draft_or_a_scrub_…` closes the archive six times. | Stricter. The third round's excuse for one missing object is gone. |
+| The observer reads a store's disk again if it is sealed at a lower position. | It demands less only of a disk that went back, whose later records no longer exist. |
+| `promises_hold_through_faults` is ignored by `cargo test`. | As strict. CI runs it alone, with the same scenarios. |
+| `the_newest_keysets_clear_while_…` counts only bases, and plants a scrub's notes. | As strict for bases, and the notes are a new fault. |
+| `an_order_whose_keyset_is_archived_…` repeats a status of 4. | As strict. No try may print a token, and the last must give 3. |
+| `no_coin_expires_behind_a_scan_…` lengthens new keysets after 20 s. | The first coins still expire within the test, and the balances are the same. It may see fewer refreshes. |
+| The redemptions' tests have lasting keysets, change one by `rotate seed`, and repeat a set-up swap whose keyset ended. | As strict, and two gained assertions. The copy's search no longer meets a keyset that ended by the schedule. |
+| `leave_unfinished_issue`, the choice of ports, and waiting for a node's end | They change only the set-up. |
+| The new test of an old wallet's encryption compares coins and history, in place of a balance. | As strict about what is kept. It no longer shows that the encrypted wallet can reach a bank. |
+| CI seeds the property tests from the source. | As many cases. A second run of one commit no longer finds new ones. |
+| `known_bugs.py` checks two pages. Mutants and the observer follow new names. | Stricter, and the same. |
