@@ -50,7 +50,7 @@ If A's own store was pooled again, A met only the new holder. The old output the
 **Cost.** In a bank that has had a recovery, refusing a spent coin takes a third read. Other spends and retries make none.
 
 **Tests.** `each_displaced_spend_gets_its_first_answer_and_a_new_one_is_refused`, `a_store_that_is_behind_hides_no_displaced_spend`,
-`a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin` and `a_coin_that_release_0_6_counted_is_counted_alike_in_any_order_of_later_recoveries`. No test pools these on real processes.
+`a_spend_that_release_0_6_displaced_is_known_when_a_third_holds_its_coin` and `a_coin_that_release_0_6_counted_is_counted_alike_in_any_order_of_later_recoveries`. No test in this repository pools these on real processes.
 
 ## The limit: three spends that release 0.6.0 pooled
 
@@ -60,5 +60,8 @@ The records differ only in hashes. Telling whether the first covers A means find
 
 The count has the same limit. The hashes of (A, B) and (A, C) show three spends, and those of (A, B) and (D, C) show four. Without A's id they look alike.
 
-The retry is answered once B's store is pooled again, and a restore gives A's outputs in any case. Nobody has tried to beat this proof.
+The retry is answered once B's store is pooled again, and a restore gives A's outputs in any case.
 Its test is `the_first_of_three_spends_that_release_0_6_pooled_is_known`, which is expected to fail.
+
+**A second model tried to beat this proof, by reading, and could not.** It tried to rebuild B's id from the records of B's outputs, but their keys are hashes, and 0.6.0 wrote no tags.
+The proof needs B to be a swap whose every coin was displaced, and whose sender never retries. Otherwise B's id is in a melt's records, on another of its coins or in its retry, and a scan of every spend id could find it. The bank makes no such search.

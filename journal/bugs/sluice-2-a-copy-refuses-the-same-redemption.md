@@ -29,13 +29,19 @@ A redemption that the search finds has taken the holder's coins already, so show
 
 **Tests.** The last steps of `a_folder_without_the_record_gives_the_same_token_for_the_same_order_alone` and of `a_payer_is_not_shown_the_token_that_its_payee_was_given`. Both failed before.
 
-## The limit: the record is lost, and so is the key or the keyset
+## Still open: the record is lost, and so is the key or the keyset
 
-A copy without the record exits with 3 in two cases, and its message names both.
+A copy without the record exits with 3 in two cases, and its message names both. These were the arguments that neither can be fixed.
 
 - **It lacks the key that made the new coins,** as when `treasury/` was lost and replaced. The token and the order are then all that it has. Whoever could find the coins from those alone could spend them, as their payer could by guessing the order.
   Paying anew is no way out: the bank's records are the same whether or not the holder got the first token.
 - **The new coins' keyset is archived,** which by default is over two years later. Its outputs' records are deleted, and [the promises](../../docs/promises.md#further-promises) end there for a retry and a restore alike.
   The old coins' records keep only a hash of the whole redemption. A copy could guess which coins went together and test that hash, but a token of 100 spent coins has 2^100 such sets.
 
-Nobody has tried to beat these. **No test yet** is marked for them.
+**A second model beat both arguments,** so these cases are open bugs. Neither design below has been built.
+
+- **The key.** A new `treasury/` has more than the token and the order: it has the present key, which the payer lacks. The secrets could come from a key that no rotation replaces, kept in the vault, or by signers that use it only for the present treasury key.
+- **The keyset.** On real processes, the bank answered a redemption's retry with its first signatures after the new keyset was archived, and a wrong guess with 11001. So a copy could try the whole token under each archived keyset.
+  Nor need it guess among 2^100 sets, since coins that went together have the same spend id on record. It would need calls for that grouping, and for an archived keyset's public keys.
+
+**No test yet** is marked for them.
