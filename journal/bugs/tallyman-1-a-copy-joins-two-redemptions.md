@@ -1,4 +1,4 @@
-# audit-1: a copy of `treasury/` takes two redemptions for one
+# tallyman-1: a copy of `treasury/` takes two redemptions for one
 
 **Found by** a model that tested real processes. It is open.
 
