@@ -2,6 +2,7 @@
 
 mod types;
 
+use std::fmt;
 use std::sync::Mutex;
 use std::time::Duration;
 use tallow_sdk::{Balance, Entry, Inspection, Outcome, WalletError};
@@ -10,6 +11,7 @@ uniffi::setup_scaffolding!();
 
 /// How to reach the bank, and how to open the folder.
 #[derive(uniffi::Record)]
+#[uniffi::export(Display)]
 pub struct Options {
     /// The bank's gateways. The first goes into a new wallet's tokens and invoices.
     pub urls: Vec<String>,
@@ -22,6 +24,19 @@ pub struct Options {
     /// 64 random hex digits. A wallet that is created or restored with them is encrypted at rest, and opens only with them.
     #[uniffi(default = None)]
     pub storage_key: Option<String>,
+}
+
+/// The text that UniFFI would make has the storage key in it.
+impl fmt::Display for Options {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { urls, patience, ca, storage_key } = self;
+        let key = if storage_key.is_some() { "<hidden>" } else { "None" };
+        write!(
+            f,
+            "Options(urls={urls:?}, patience={patience}, ca={}, storage_key={key})",
+            ca.as_deref().unwrap_or("None")
+        )
+    }
 }
 
 impl Options {
