@@ -8,12 +8,14 @@ use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::PathBuf;
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
-use tallow_cashu::{BlindedMessage, Digest, Hex, Proof, SwapResponse};
-use tallow_client::{Failure, Keyset, Output, Swap};
+use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapResponse, lock};
+use tallow_client::{Answer, Call, Failure, Keyset, Output, Swap, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
 /// A redemption that may have been sent.
@@ -50,7 +52,52 @@ pub fn digest(value: &impl Serialize) -> Result<Digest> {
     Ok(Hex(Sha256::digest(serde_json::to_vec(value)?).into()))
 }
 
+/// What can be spent only once: a secret, and the keyset within which that holds.
+pub type CoinName = (Option<KeysetId>, String);
+
+/// One secret under two keysets is two coins, unless it is a lock that names no coin. That is spent once in all.
+pub fn name(input: &Proof) -> CoinName {
+    let may_have_twins = lock::is_condition(&input.secret) && !lock::is_bound(&input.secret);
+    ((!may_have_twins).then_some(input.id), input.secret.clone())
+}
+
+/// Those of these coins that are spent, or whose twins are.
+pub fn spent_among(treasury: &Treasury, names: &BTreeSet<CoinName>) -> Result<BTreeSet<CoinName>, Failure> {
+    let (names, mut spent) = (Vec::from_iter(names), BTreeSet::new());
+    for names in names.chunk_by(|one, next| one.0 == next.0).flat_map(|it| it.chunks(ARRAY_ITEMS_MAX)) {
+        let ys = names.iter().map(|(_, secret)| serial(secret)).collect();
+        let request = StatusRequest { ys, keyset: names[0].0, receipts: false };
+        let states = treasury.ask(|core| core.client.status(&request))?;
+        spent.extend(names.iter().zip(states).filter(|(_, state)| state.is_some()).map(|(&name, _)| name.clone()));
+    }
+    Ok(spent)
+}
+
+/// A refusal of a read must not pass for a refusal of the coins.
+fn as_doubt(failure: Failure) -> Failure {
+    Failure::Unknown(failure.to_string())
+}
+
 impl Attempt {
+    /// What the wanted inputs bought. It is absent unless the attempt has cleared, and each input has an output of its own.
+    pub fn part(&self, is_wanted: impl Fn(&Proof, &BlindedMessage) -> bool) -> Option<Self> {
+        fn pick<T: Clone>(items: &[T], wanted: &[bool]) -> Vec<T> {
+            items.iter().zip(wanted).filter(|(_, is_wanted)| **is_wanted).map(|(item, _)| item.clone()).collect()
+        }
+        let (Minting { request, secrets, keyset }, reply) = (self.minting.as_ref()?, self.reply.as_ref()?);
+        let wanted = Vec::from_iter(self.inputs.iter().zip(&self.outputs).map(|(old, new)| is_wanted(old, new)));
+        self.inputs.iter().map(|it| it.amount).eq(self.outputs.iter().map(|it| it.amount)).then(|| Self {
+            inputs: pick(&self.inputs, &wanted),
+            outputs: pick(&self.outputs, &wanted),
+            minting: Some(Minting {
+                request: request.clone(),
+                secrets: pick(secrets, &wanted),
+                keyset: keyset.clone(),
+            }),
+            reply: Some(SwapResponse { signatures: pick(&reply.signatures, &wanted) }),
+        })
+    }
+
     /// The new coins, if it has cleared and the treasury made its outputs.
     pub fn coins(&self) -> Result<Vec<Coin>, Failure> {
         let (Some(minting), Some(reply)) = (&self.minting, &self.reply) else { return Ok(Vec::new()) };
@@ -106,7 +153,9 @@ impl<'a> Attempts<'a> {
     pub fn send(&self, attempt: &mut Attempt) -> Result<(), Failure> {
         match (self.treasury.ask(|core| core.redeem(&attempt.inputs, &attempt.outputs)), &attempt.reply) {
             (Err(Failure::Refused(refused)), Some(_)) => {
-                eprintln!("warning: the bank has lost a redemption, and cannot record it again: {refused}");
+                if !self.record_lost_part(attempt)? {
+                    eprintln!("warning: the bank has lost a redemption, and cannot record it again: {refused}");
+                }
                 Ok(())
             }
             (answer, Some(_)) => answer.map(drop),
@@ -116,6 +165,42 @@ impl<'a> Attempts<'a> {
                 let unsaved = |error| Failure::Unknown(format!("it is redeemed, but that cannot be noted: {error:#}"));
                 self.save(attempt).map_err(unsaved)
             }
+        }
+    }
+
+    /// Whether the bank has cleared exactly this redemption. This redeems no coin that is unspent.
+    pub fn is_on_record(&self, attempt: &Attempt) -> Result<bool, Failure> {
+        let names = BTreeSet::from_iter(attempt.inputs.iter().map(name));
+        Ok(!names.is_empty()
+            && spent_among(self.treasury, &names).map_err(as_doubt)? == names
+            && self.clears(attempt)?)
+    }
+
+    /// Sends the part of a refused repeat that the bank lacks, and says whether the bank now has all of it.
+    ///
+    /// A search cannot tell which coins were sent together, so what it saved may be several redemptions. The bank refuses
+    /// them as a whole if it still has one of them.
+    fn record_lost_part(&self, attempt: &Attempt) -> Result<bool, Failure> {
+        if attempt.minting.is_none() {
+            return Ok(false);
+        }
+        let spent = spent_among(self.treasury, &attempt.inputs.iter().map(name).collect()).map_err(as_doubt)?;
+        let call = Call::Restore(RestoreRequest { outputs: attempt.outputs.clone() });
+        let signed = match self.treasury.ask(|core| core.client.perform(&call)) {
+            Ok(Answer::Restore(reply)) => BTreeSet::from_iter(reply.outputs.iter().map(|it| it.b)),
+            Ok(_) | Err(Failure::Refused(_)) => BTreeSet::new(),
+            Err(doubt) => return Err(doubt),
+        };
+        match attempt.part(|input, output| !(spent.contains(&name(input)) && signed.contains(&output.b))) {
+            Some(lost) if lost.inputs.len() < attempt.inputs.len() => Ok(lost.inputs.is_empty() || self.clears(&lost)?),
+            _ => Ok(false),
+        }
+    }
+
+    fn clears(&self, attempt: &Attempt) -> Result<bool, Failure> {
+        match self.treasury.ask(|core| core.redeem(&attempt.inputs, &attempt.outputs)) {
+            Err(Failure::Refused(_)) => Ok(false),
+            answer => answer.map(|_| true),
         }
     }
 }

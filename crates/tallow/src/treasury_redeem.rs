@@ -4,7 +4,7 @@
 //! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none.
 
 use crate::terminal::print;
-use crate::treasury_attempts::{Attempt, Attempts, Request, digest};
+use crate::treasury_attempts::{Attempt, Attempts, CoinName, Request, digest, name, spent_among};
 use crate::treasury_mark::Treasury;
 use crate::treasury_minting::Minter;
 use anyhow::{Context, Result, ensure};
@@ -15,8 +15,8 @@ use tallow_cashu::amount::show;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::Redemption;
-use tallow_cashu::{BlindedMessage, Code, KeysetId, Proof, Refusal, StatusRequest, lock};
-use tallow_client::{Failure, Swap, read_text, serial, unix_now};
+use tallow_cashu::{BlindedMessage, Code, Proof, Refusal};
+use tallow_client::{Failure, Swap, read_text, unix_now};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::order_id;
 
@@ -24,17 +24,17 @@ const REPEATED: &str = "was redeemed before, and its token is the same";
 const SPENT: &str = "is spent, or was redeemed with another token or another --order. If another copy of treasury/ redeemed \
                      it, under a key that this one lacks or into a keyset that is now archived, only that copy has the result";
 
-/// What can be spent only once: a secret, and the keyset within which that holds.
-type CoinName = (Option<KeysetId>, String);
-
-/// One secret under two keysets is two coins, unless it is a lock that names no coin. That is spent once in all.
-fn name(input: &Proof) -> CoinName {
-    let may_have_twins = lock::is_condition(&input.secret) && !lock::is_bound(&input.secret);
-    ((!may_have_twins).then_some(input.id), input.secret.clone())
-}
-
 fn has_any(attempt: &Attempt, names: &BTreeSet<CoinName>) -> bool {
     attempt.inputs.iter().any(|input| names.contains(&name(input)))
+}
+
+/// What a token may be shown of an attempt for its request: all, or else the part that it opens if that was redeemed alone.
+fn open_part(attempts: &Attempts, attempt: Attempt, shut: &BTreeSet<CoinName>) -> Result<Option<Attempt>> {
+    if !has_any(&attempt, shut) {
+        return Ok(Some(attempt));
+    }
+    let Some(part) = attempt.part(|input, _| !shut.contains(&name(input))) else { return Ok(None) };
+    Ok(attempts.is_on_record(&part)?.then_some(part))
 }
 
 /// Whether a coin has a lock that its witness does not open now.
@@ -150,7 +150,8 @@ impl Desk<'_> {
         left_out.push((sorted.spent.clone(), SPENT.into()));
         let unknown = left_out.iter().flat_map(|(coins, _)| coins).filter(|it| !taken.contains(&name(&it.to_input())));
         let found = self.search(&minter, &request, &Vec::from_iter(unknown.cloned()))?;
-        for attempt in found.into_iter().filter(|attempt| !has_any(attempt, &shut)) {
+        for attempt in found {
+            let Some(attempt) = open_part(&attempts, attempt, &shut)? else { continue };
             attempts.save(&attempt)?;
             self.tell(&attempt.coins()?, REPEATED);
             let found = BTreeSet::from_iter(attempt.inputs.iter().map(name));
@@ -185,7 +186,7 @@ impl Desk<'_> {
     /// attempts that have cleared and overlap it. The bank may have lost their records, but their holders have been paid.
     ///
     /// Another request's attempt is never this holder's, even if this token has all its coins, as their payer's does. Nor is
-    /// one with a coin that is `shut` to this token.
+    /// a redemption with a coin that is `shut` to this token.
     fn finish_earlier(
         &self,
         attempts: &Attempts,
@@ -197,8 +198,9 @@ impl Desk<'_> {
         let cleared = earlier.iter().filter(|attempt| attempt.reply.is_some());
         let mut taken = BTreeSet::from_iter(cleared.flat_map(|attempt| &attempt.inputs).map(name));
         let mut own = Vec::new();
-        let is_own = |it: &Attempt| it.minting.as_ref().is_some_and(|it| it.request == *request) && !has_any(it, shut);
-        for mut attempt in earlier.into_iter().filter(is_own) {
+        let is_own = |it: &Attempt| it.minting.as_ref().is_some_and(|it| it.request == *request);
+        for attempt in earlier.into_iter().filter(is_own) {
+            let Some(mut attempt) = open_part(attempts, attempt, shut)? else { continue };
             let is_repeat = attempt.reply.is_some();
             if !is_repeat && has_any(&attempt, &taken) {
                 continue;
@@ -241,15 +243,10 @@ impl Desk<'_> {
 
     /// Each coin, and whether it or a twin of it is spent.
     fn with_states(&self, coins: &[Coin]) -> Result<Vec<(Coin, bool)>> {
-        let scope = |coin: &Coin| name(&coin.to_input()).0;
-        let (mut coins, mut states) = (coins.to_vec(), Vec::new());
-        coins.sort_by_cached_key(scope);
-        for coins in coins.chunk_by(|one, next| scope(one) == scope(next)).flat_map(|it| it.chunks(ARRAY_ITEMS_MAX)) {
-            let ys = coins.iter().map(|coin| serial(&coin.secret)).collect();
-            let request = StatusRequest { ys, keyset: scope(&coins[0]), receipts: false };
-            states.extend(self.treasury.ask(|core| core.client.status(&request))?.iter().map(Option::is_some));
-        }
-        Ok(coins.into_iter().zip(states).collect())
+        let spent = spent_among(self.treasury, &coins.iter().map(|coin| name(&coin.to_input())).collect())?;
+        let mut coins = coins.to_vec();
+        coins.sort_by_cached_key(|coin| name(&coin.to_input()).0);
+        Ok(coins.into_iter().map(|coin| (coin.clone(), spent.contains(&name(&coin.to_input())))).collect())
     }
 
     fn tell(&self, coins: &[Coin], fate: &str) {

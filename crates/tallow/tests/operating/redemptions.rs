@@ -6,7 +6,7 @@ use crate::rig::Rig;
 use crate::treasury::money;
 use crate::treasury_losses::{accept, restore};
 use rustix::process::Signal;
-use serde_json::json;
+use serde_json::{Value, json};
 use tallow_cashu::StatusRequest;
 use tallow_cashu::token::{Coin, Token};
 use tallow_wallet::{Swap, random, serial};
@@ -34,12 +34,32 @@ fn swap_of(bank: &Bank, coins: &[Coin]) -> String {
     json!(Swap::exchange(coins, keyset.info.id, coins.iter().map(|it| it.amount).sum(), random).request()).to_string()
 }
 
-/// ember-2
+/// Makes one record of all that the treasury has, as a copy of its folder does when it finds a token's steps at the bank.
+fn join_records(bank: &Bank) {
+    let folder = bank.dir().join("treasury/redeemed");
+    let paths = Vec::from_iter(std::fs::read_dir(&folder).unwrap().map(|it| it.unwrap().path()));
+    let records = paths.iter().map(|path| std::fs::read_to_string(path).unwrap().parse::<Value>().unwrap());
+    let joined = records.reduce(|mut joined, next| {
+        for list in ["/inputs", "/outputs", "/minting/secrets", "/reply/signatures"] {
+            let more = next.pointer(list).unwrap().as_array().unwrap();
+            joined.pointer_mut(list).unwrap().as_array_mut().unwrap().extend_from_slice(more);
+        }
+        joined
+    });
+    paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+    std::fs::write(folder.join("joined.json"), joined.unwrap().to_string()).unwrap();
+}
+
+/// ember-2, tallyman-1
 #[test]
 fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
-    let (mut rig, tokens) = with_short_coins("15s", [1, 2]);
+    let (mut rig, tokens) = with_short_coins("15s", [1, 2, 4, 8]);
     await_expiry(&rig, &tokens);
+    // One record has two steps, of which the loss takes only the second.
+    rig.run(&["treasury", "redeem", "--order=1", &tokens[2].to_string()]);
     let backup = rig.back_up("all");
+    rig.run(&["treasury", "redeem", "--order=1", &tokens[3].to_string()]);
+    join_records(&rig);
     let requests = [tokens[0].to_string(), swap_of(&rig, &tokens[1].coins)];
     let redeem_all = |bank: &Bank| requests.each_ref().map(|it| bank.run(&["treasury", "redeem", "--order=1", it]));
     let first = redeem_all(&rig);
@@ -56,7 +76,7 @@ fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
     assert!(states.iter().all(Option::is_some), "a coin that was paid for is unspent");
     assert_eq!(redeem_all(&rig), first);
     let books = money(&rig);
-    assert_eq!([&books["redeemed"], &books["outstanding"]], [3, 3]);
+    assert_eq!([&books["redeemed"], &books["outstanding"]], [15, 15]);
 }
 
 /// ember-5

@@ -227,11 +227,12 @@ fn amounts(reply: &Reply) -> Vec<u128> {
 /// ember-1
 #[test]
 fn a_payer_is_not_shown_the_token_that_its_payee_was_given() {
-    let secrets = [locked_secret(), "paid".into(), "kept".into()];
+    let lock = |nonce: u8| Condition::to_key(Hex(payee().public())).to_secret(&[nonce; 32]).unwrap();
+    let secrets = [locked_secret(), "paid".into(), "kept".into(), "early".into(), lock(8), "beside".into(), lock(9)];
     let (bank, token) = Ageing::start("--retry-window=1h", |town| token_with(town, secrets));
     bank.await_end(true);
     let redeem = |coins: &[Coin]| bank.redeem(&Token { coins: coins.into(), ..token.clone() }.to_string());
-    let [locked, paid, kept] = token.coins.clone().try_into().unwrap();
+    let [locked, paid, kept, early, late, beside, along] = token.coins.clone().try_into().unwrap();
     for coin in [signed(&locked), paid.clone()] {
         assert_eq!(amounts(&redeem(&[coin])), [1]);
     }
@@ -257,6 +258,26 @@ fn a_payer_is_not_shown_the_token_that_its_payee_was_given() {
         let again = signed_by(&[&stranger, &payee()]);
         assert_eq!((again.status, &again.out), (0, &first), "{again:?}");
     }
+
+    // Without a witness, a plain coin's result is shown only if that coin was redeemed alone (tallyman-1).
+    let (bare, whole) = ([early.clone(), late.clone()], [early, signed(&late)]);
+    let step = redeem(&bare);
+    assert_eq!([&step, &redeem(&whole)].map(amounts), [vec![1], vec![1, 1]]);
+    assert_eq!(amounts(&redeem(&[beside.clone(), signed(&along)])), [2]);
+    let forget = || std::fs::remove_dir_all(bank.town.path("bank/treasury/redeemed")).unwrap();
+    let check_bare_tokens = || {
+        let (again, payers) = (redeem(&bare), redeem(&[beside.clone(), along.clone()]));
+        assert_eq!([(again.status, &*again.out), (payers.status, &*payers.out)], [(0, &*step.out), (3, "")]);
+    };
+    check_bare_tokens();
+    forget();
+    check_bare_tokens();
+    forget();
+    // The first run saves both steps as one, which the second sends again.
+    for again in [(); 2].map(|()| redeem(&whole)) {
+        assert!(amounts(&again) == [2] && !again.remarks.contains("warning"), "{again:?}");
+    }
+    check_bare_tokens();
 }
 
 /// ember-4
