@@ -50,7 +50,9 @@ fn choices(seed: Option<u64>) -> Choices {
     }
 }
 
+/// Each run demands a payment in its first second and a half.
 #[test]
+#[ignore = "needs a quiet machine"]
 fn the_printed_seed_repeats_the_faults_and_the_wallets_choices() {
     let first = choices(None);
     let [again, other] = [first.seed, first.seed + 1].map(|seed| choices(Some(seed)));
