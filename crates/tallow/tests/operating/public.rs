@@ -60,8 +60,13 @@ fn a_certificate_that_wallets_refuse_is_an_alarm() {
     fs::write(bank.dir().join("public.pem"), params.self_signed(&key).unwrap().pem()).unwrap();
     fs::write(bank.dir().join("public.key"), key.serialize_pem()).unwrap();
     bank.restart(&[]);
-    let status = crate::bank::tallow(bank.dir(), &["status"]);
-    assert!(!status.status.success() && String::from_utf8_lossy(&status.stdout).contains("CA:FALSE"), "{status:?}");
+    // `status` gives the handshake a second, and takes silence for an address that is out of the operator's reach.
+    until("the alarm", || {
+        let status = crate::bank::tallow(bank.dir(), &["status"]);
+        let is_named = String::from_utf8_lossy(&status.stdout).contains("CA:FALSE");
+        assert!(!is_named || !status.status.success(), "{status:?}");
+        is_named
+    });
 }
 
 /// spec-20. A gateway plays the payee, so any answer to the post shows that its certificate was accepted.
