@@ -123,6 +123,21 @@ impl Bank {
         while self.archive.prune(&self.archive.catalogue().unwrap(), &mut pruning).unwrap() {}
     }
 
+    /// The index and the pieces that a removed base has left for a later pruning, but for pieces that another base lists.
+    fn leftovers(&self) -> Vec<String> {
+        let mut used = Vec::new();
+        for base in self.archive.catalogue().unwrap().bases {
+            used.push(format!("/index/{base}/"));
+            for PieceId { writer, number } in self.archive.index(&base).unwrap().unwrap().pieces.iter().map(|it| it.id)
+            {
+                used.extend([1, 2].map(|copy| format!("/rows-{copy}/{writer}/000000/000/{number:03}")));
+            }
+        }
+        let is_part = |name: &String| name.contains("/index/") || name.contains("/rows-");
+        let is_left = |name: &String| is_part(name) && !used.iter().any(|it| name.contains(it));
+        self.bucket.names().into_iter().filter(is_left).collect()
+    }
+
     /// The objects that are the two copies of the first piece which has this in its name.
     fn copies(&self, part: &str) -> [String; 2] {
         ["/rows-1/", "/rows-2/"].map(|folder| self.name(&format!("{folder}{part}")))
@@ -677,8 +692,6 @@ fn a_bucket_that_lists_nothing_fails_the_probe() {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig { rng_seed: prop::test_runner::RngSeed::Fixed(1), ..ProptestConfig::default() })]
-
     /// Whatever is damaged, a reader that misses a record says so, and so does verifying.
     #[test]
     fn no_record_is_missed_in_silence(
@@ -693,7 +706,11 @@ proptest! {
         }
         prop_assert_eq!(bank.archive.summary(&bank.tip).unwrap(), Some(bank.summary.clone()));
         prop_assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
-        victims.iter().enumerate().for_each(|(at, victim)| bank.bucket.damage(victim.get(&bank.bucket.names()).as_str(), 25 + at));
+        let (names, leftovers) = (bank.bucket.names(), bank.leftovers());
+        let mut victims = Vec::from_iter(victims.iter().map(|victim| victim.get(&names)));
+        victims.iter().enumerate().for_each(|(at, victim)| bank.bucket.damage(victim, 25 + at));
+        // Damage to what no base uses must make no difference.
+        victims.retain(|victim| !leftovers.contains(victim));
         let (keys, damage) = bank.read(None);
         prop_assert!(keys == bank.keys || damage > 0 && !bank.is_restorable());
         prop_assert!(bank.restore(false).map_or(!victims.is_empty(), |keys| keys == bank.keys));
