@@ -214,3 +214,18 @@ Another model, which wrote none of them, read the changes from adb2ad5f to 370ec
 | The new test of an old wallet's encryption compares coins and history, in place of a balance. | As strict about what is kept. It no longer shows that the encrypted wallet can reach a bank. |
 | CI seeds the property tests from the source. | As many cases. A second run of one commit no longer finds new ones. |
 | `known_bugs.py` checks two pages. Mutants and the observer follow new names. | Stricter, and the same. |
+
+### After that reading
+
+Their author, a model, lists these. **They await a second reader.** [The journal of CI](a-steady-ci.md#looking-for-rare-failures) has the failures.
+
+| Change | What now passes |
+|---|---|
+| `no_record_is_missed_in_silence` has no seed of its own, and knows the leftovers of a removed base. | No alarm for damage to an index or a piece that no listed base uses. An alarm for that now fails, and so does a restore that it stops. Any other damage must still be reported. |
+| `a_certificate_that_wallets_refuse_is_an_alarm` repeats `status` until it names the certificate. | Earlier runs that are green, as when the handshake takes over a second. The run that names it must fail. |
+| `the_printed_seed_repeats_…` is ignored by `cargo test`. | Nothing new. CI runs it unchanged, on a quiet machine. |
+| In `interop`, a stock wallet's payment across rotations is made again after "keyset is inactive". | A swap that misses the overlap, if the active keyset changed during that very command. One that begins in the overlap gets no second try. |
+| In `interop`, the dormant wallet's test may fund a new wallet, up to five times. | It changes only the set-up. |
+
+The six new mutants of the archive were applied one at a time to a debug build, and the test that each names failed: `DigestJudgesGuess`, `DigestsGoWithPieces`, `ParentsStand`, `DraftsProtect`, `EachRangeWaits` and `RestIsNeverAbsent`.
+None of the looser checks that the earlier rounds list was put back.
