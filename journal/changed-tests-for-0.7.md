@@ -217,7 +217,7 @@ Another model, which wrote none of them, read the changes from adb2ad5f to 370ec
 
 ### After that reading
 
-Their author, a model, lists these. **They await a second reader.** [The journal of CI](a-steady-ci.md#looking-for-rare-failures) has the failures.
+Their author, a model, lists these. [The journal of CI](a-steady-ci.md#looking-for-rare-failures) has the failures.
 
 | Change | What now passes |
 |---|---|
@@ -229,3 +229,8 @@ Their author, a model, lists these. **They await a second reader.** [The journal
 
 The six new mutants of the archive were applied one at a time to a debug build, and the test that each names failed: `DigestJudgesGuess`, `DigestsGoWithPieces`, `ParentsStand`, `DraftsProtect`, `EachRangeWaits` and `RestIsNeverAbsent`.
 None of the looser checks that the earlier rounds list was put back.
+
+**The fourth round's reader then read these five, and ran none.** The table is right, and none hides a wrong answer or a loss.
+The archive's property test demands the same of every record, meets new cases, and rightly drops the alarm for objects that no base uses. The chaos test and the dormant wallet's are as strict.
+Two are looser: `status` may miss the bad certificate for up to two minutes, and a stock wallet's swap may miss an overlap that is too short.
+The two tests of redemption that [tallyman-1](bugs/tallyman-1-a-copy-joins-two-redemptions.md) extended keep every assertion, with sums for their new coins.
