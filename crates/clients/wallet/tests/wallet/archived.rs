@@ -183,3 +183,23 @@ fn a_failed_look_does_not_pass_a_collected_token_of_an_archived_keyset_for_an_ex
     assert!(matches!(ending, Ending::Taken { back: 0, .. }), "{ending:?}");
     assert_eq!(payer.wallet.balance().expired, 979);
 }
+
+/// Nobody can tell whether such a swap is what spent the coins (pupil-2).
+#[test]
+fn a_swap_that_cleared_unheard_is_untraced_once_the_keyset_of_its_outputs_is_archived() {
+    for is_payer in [true, false] {
+        let (bank, payer, payee, id, token) = paid(None);
+        let mut app = app(bank, if is_payer { payer } else { payee });
+        let call = |shop: &mut Shop| {
+            if is_payer {
+                shop.settle(Key::Out(id)).map(|()| Key::Out(id))
+            } else {
+                shop.receive(&token, For::Anything)
+            }
+        };
+        app.link().lost.set("/v1/swap");
+        assert_eq!(make_call(&mut app, call), Standing::Working);
+        archive(&app);
+        assert_eq!(make_call(&mut app, call), Standing::Ended(Ending::Unproven), "{is_payer}: {}", app.doubt());
+    }
+}
