@@ -1,6 +1,6 @@
 # load-10: the retry storm has stragglers
 
-**Found by** two runs of `bench/storm.py` on 28 machines, which took 28.6 and 53.7 s against a target of 20. No answer was wrong. **Two regressions are fixed, and it is still open** for the target.
+**Found by** two runs of `bench/storm.py` on 28 machines, which took 28.6 and 53.7 s against a target of 20. No answer was wrong. **Two regressions are fixed, and it is still open:** [the last runs](#after-the-fixes-on-many-machines) took 52 to 70 s, against 47 to 57 for 0.6.0.
 
 ## Against 0.6.0, on the same hosts
 
@@ -57,6 +57,23 @@ a pair can be compared. Each new run had both fixes. The first case had no dial 
 | 700 a second on 6,000 connections, 13% loss each way, and at most 10,000 packets a second | Backlog cleared, s | 40.0, 41.8, 42.8 | 28.3, 28.0, 29.3 |
 | | New connections | 12,629, 15,575, 13,064 | 6,164, 6,759, 7,201 |
 | | Requests that timed out | 2,570, 5,067, 4,401 | 215, 337, 192 |
+
+## After the fixes, on many machines
+
+These are release builds of b3388f6f and f9ea6dea, each with its own generator, by turns on 22 new hosts with IFMA. No answer was wrong, and the runs took 36 core-hours.
+Each cell gives one generator's host: the seconds until its backlog cleared, and the percent of its TCP segments that it sent again.
+
+| Run | Six hosts, quickest first | 503s | Dials that timed out | Requests that timed out |
+|---|---|--:|--:|--:|
+| 0.7.0 | 18 (3), 19 (2), 23 (4), 32 (9), 37 (8), **66** (19) | 0 | 61,000 | 61,000 |
+| 0.6.0 | 23 (4), 25 (4), 27 (4), 35 (9), 37 (9), **47** (11) | 136,000 | 15,000 | 15,000 |
+| 0.7.0 | 28 (9), 29 (8), 29 (9), 29 (6), 35 (11), **70** (23) | 0 | 80,000 | 59,000 |
+| 0.6.0 | 27 (4), 28 (5), 29 (6), 31 (7), 35 (7), **57** (14) | 404,000 | 15,000 | 36,000 |
+| 0.7.0 | 21 (5), 27 (8), 28 (9), 43 (11), 51 (17), **52** (17) | 0 | 123,000 | 68,000 |
+| 0.6.0 | 26 (5), 32 (8), 32 (8), 36 (8), 36 (9), **54** (11) | 289,000 | 20,000 | 31,000 |
+
+The fixes hold where the network does: two hosts met the 20 s. **But on a host that loses many packets, 0.7.0 is still the slower.** It has four to six times the dials that time out, and its worst host sends more again.
+So its generator probably dials harder into a path that is already full. We did not run one generator against both banks, which would tell the generator's share from the bank's.
 
 ## What is open
 
