@@ -75,7 +75,9 @@ impl Merchant {
             let is_plain = Wallet::check_key(&disk, None).is_ok();
             drop(disk);
             // Only a store's opening tells a log that a crash has cut short from that of a copy.
-            is_plain.then(|| Store::open(path, None).map(drop)).transpose()?;
+            let store = Store::open(path, (!is_plain).then_some(key))?;
+            // An encrypted backup may have been copied in beside a plain log, which closing deletes.
+            store.map(Store::close).transpose()?;
             Ok(Wallet::encrypt(&OsDisk::new(path)?, key)?)
         })
     }

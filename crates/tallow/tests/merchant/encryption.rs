@@ -107,6 +107,8 @@ fn an_encrypted_shop_survives_a_kill_and_its_backup_is_encrypted() {
     for folder in ["merchant", "backup"] {
         assert!([&cafe, &kiosk].iter().all(|till| !shows_money(&market.path(folder), &till.words)), "{folder}");
     }
+    // The sales are in an encrypted log, which this must not lose.
+    market.merchant(&["encrypt", KEY]);
     market.serve_with(&[KEY]);
     assert_eq!([cafe.balance(), kiosk.balance()], [21; 2]);
     assert_eq!(market.merchant(&["shops", "--dir=backup", KEY]).as_array().unwrap().len(), 2);
@@ -133,7 +135,10 @@ fn a_killed_servers_folder_is_encrypted_though_an_earlier_attempt_got_halfway() 
     fails(&market, &["merchant", "encrypt", OTHER_KEY], "another storage key");
     assert!(files(&market.path("merchant")) == before);
 
+    // A plain log is left where an encrypted backup is copied over a killed server's folder (pupil-3).
+    fs::write(market.path("merchant/wallets/0/wallet.log.0"), r#"{"secret":"plain"}"#).unwrap();
     market.merchant(&["encrypt", KEY]);
+    assert!(!shows_money(&market.path("merchant"), &cafe.words), "a plain log is left");
     assert_eq!(market.merchant(&["resume", KEY])["shops"].to_string(), "[]", "it was taken for a copy");
     market.serve_with(&[KEY]);
     for till in [cafe, kiosk] {

@@ -82,6 +82,11 @@ impl Store {
         Ok(Some(store))
     }
 
+    /// Leaves the whole wallet in its database, and deletes any log.
+    pub fn close(self) -> Result<(), Error> {
+        self.wallet.close(&self.disk)
+    }
+
     /// Replaces the folder's stamp. If the last does not fit, the folder is a copy, and its shops are told so.
     /// They are held too, unless `was_own` vouches for that stamp.
     fn stamp(&mut self, was_own: impl Fn(Option<&Stamp>) -> bool) -> Result<(), Error> {
@@ -209,7 +214,7 @@ impl Driver {
                     Message::Watch(watcher) => self.watchers.offer(&mut self.store.wallet, watcher)?,
                     Message::GoOnline => self.go_online()?,
                     Message::Errand(errand) => errand(&mut self.store)?,
-                    Message::Stop(closing) => return self.store.wallet.close(&self.store.disk).map(|()| closing),
+                    Message::Stop(closing) => return self.store.close().map(|()| closing),
                     _ => unreachable!("a turn takes the others"),
                 }
             }
