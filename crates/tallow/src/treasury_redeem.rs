@@ -229,12 +229,16 @@ impl Desk<'_> {
     }
 
     fn begin(&self, attempts: &Attempts, minter: &Minter, coins: &[Coin]) -> Result<Attempt> {
-        let keyset = self.treasury.ask(|core| core.client.active_keyset())?;
+        let active = || self.treasury.ask(|core| core.client.active_keyset());
+        let keyset = active()?;
         let mut attempt = minter.attempt(coins, &keyset);
         attempts.save(&attempt)?;
         match attempts.send(&mut attempt) {
-            // Only the outputs are refused, and the next run makes others.
+            // Only the outputs are refused. Others are made now if their keyset is listed, or else by the next run.
             Err(Failure::Refused(refused)) if refused.is(Code::KeysetInactive) => {
+                if active()?.info.id != keyset.info.id {
+                    return self.begin(attempts, minter, coins);
+                }
                 Err(Failure::Unknown("the active keyset has just changed".into()).into())
             }
             sent => Ok(sent.map(|()| attempt)?),
