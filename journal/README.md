@@ -226,6 +226,7 @@ Each bug has [a file of its own](bugs), and the designs that lost are in [experi
 - [A shorter and steadier CI](a-steady-ci.md)
 - [A second reading of the tests that changed](changed-tests-for-0.7.md)
 - [The rewritten manual, against the promises](manual-check-0.7.md)
+- [The last check of the promises, on real processes](last-check-of-0.7.md)
 
 ## Measurements that have left the manual
 
