@@ -452,3 +452,46 @@ virtual machine without AVX-512 IFMA. The two commits took turns, and their rang
 | One-coin | 82.3 (78.7) | 86.9 (73.7) |
 | Wallet-shaped | 25.8 (25.3) | 25.9 (23.7) |
 | Invoices | 17.9 (17.2) | 19.5 (16.9) |
+
+## Release 0.5.0 against 0.4.0
+
+All twelve processes ran on 8 cores of an AMD Zen 3 virtual machine, which lacks AVX-512 IFMA, and the generator on the other 24, over loopback.
+Rates are thousands a second: the median of three runs, with the worst in brackets.
+
+The first two columns are rates that held with p99 within 50 ms, timed from when each request was due. Commits `d7ca816a` and `56e3d096` took turns, each run on a new bank, and only 0.5.0 had an archive.
+A run that failed lowered the rate by 6%, and an easy pass raised it. [The journal](rate-within-50-ms.md#the-comparison) lists every run.
+
+| | 0.4.0 | 0.5.0 | Times 0.4.0's single requests | Target | Run, s | Ceiling | At the floor |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| One-coin, HTTP/1.1 | 41.0 (38.7) | 61.7 (58.2) | 1.5, in doubt | 1.5 | 60 | 84.7 (81.6) | 170 |
+| Over HTTP/2 | 53.4 (50.4) | 67.4 (63.6) | 1.3 | 1.5 | 6 | 99.2 (90.5) | 200 |
+| In binary batches of 64 | | 67.1 (63.3) | 1.6 | 2.5 | 6 | 134 (121) | 200 |
+| Wallet-shaped | 14.0 (13.2) | 17.2 (16.2) | 1.2 | 1.3 | 60 | 25.0 (23.4) | 39 |
+| In binary batches of 32 | | 13.9 (13.1) | 1.0 | 1.5 | 6 | 29.6 (28.5) | 40 |
+| Invoices | 6.4 (6.0) | 13.3 (12.5) | 2.1 | 2 | 60 | 19.3 (17.1) | 35 |
+| Stock wallets' locks | 6.8 (6.4) | 11.7 (11.1) | 1.7 | 2 | 6 | 19.5 (19.0) | 35 |
+| Status of five coins | 65.3 (61.6) | 85.6 (80.7) | 1.3 | 2 | 6 | 108 (106) | 730 |
+
+**Only invoices are shown to meet their target.** In the first row neither release reached its limit, and 0.4.0 was further from it, so the true gain is probably nearer the 1.2 of their ceilings.
+Other tenants slowed the host during the runs of 6 s. A *ceiling* is what commit `6da1c039` cleared in 4 s of overload. The [*floor*](rate-within-50-ms.md#the-floors) counts only cryptography, bare sockets and storage.
+
+With one-coin payments, the median wait is 2.5 ms (2.5) at 100 a second and 4.7 (5.0) at 20,000. In 0.4.0 it is 2.4 (2.4) and 4.7 (5.6).
+
+## Release 0.5.0 on more cores
+
+| Cores | 8 | 16 | 24 |
+|---|--:|--:|--:|
+| Ceiling of wallet-shaped payments over HTTP/2, at `56e3d096` | 26.0 (21.2) | 42.0 (41.6) | 56.5 (55.0) |
+
+Three times the cores clear 2.2 times as much, since each does less as the machine fills. The generator had 8 cores, and was not the limit: its busiest thread stayed under 70%, and the bank kept 22 of its 24 busy.
+
+## Release 0.5.0 against 0.1.0 and cdk-mintd
+
+These ran on the same kind of machine, at another time. Tallow's rates are within 50 ms, in runs of 10 s. cdk-mintd has SQLite and no replicas, and is credited with all that it clears, however late.
+
+| Payments a second | One-coin | Wallet-shaped |
+|---|--:|--:|
+| Tallow 0.1.0, commit `9f0ed4e` | 12,000 (11,300) | 2,200, in two runs |
+| cdk-mintd 0.18.3 | 609 (536) | 291 (275) |
+
+So 0.5.0 clears 5 and 8 times as many as 0.1.0, and about 100 and 60 times as many as cdk-mintd. Release 0.1.0 is [much faster with IFMA](#against-cdk-mintd).

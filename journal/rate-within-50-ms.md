@@ -96,7 +96,7 @@ Rows without locks ran as `tallow load soak`, which checks signatures on the oth
 | Stock wallets' locks | 6 | 6.4: 38, 6.8: 43, 6.8: 18 | 11.1: 35, 11.7: 28, 12.4: 23 |
 | One coin over HTTP/2 | 6 | 50.4: 32, 53.4: 45, 53.4: 44 | 63.6: 30, 67.4: 35, 71.4: 47 |
 
-[The manual](../docs/performance.md#against-release-040) gives the median and the lowest of the runs that passed. Read them with these faults in mind.
+[The summary](past-measurements.md#release-050-against-040) gives the median and the lowest of the runs that passed. Read them with these faults in mind.
 
 - **The one-coin ratio of 1.50 does not show its target.** Neither side failed a run, and 0.4.0 had more room. Their first rates, like those of wallets, invoices and HTTP/2, came from searches with builds that had no link-time optimisation,
   beside a compiler, and three steps of 6% did not make up for that. Earlier runs of 4 s had 0.4.0 within 50 ms at 49 and 58 on a quiet host. A longer comparison should go on until each side has failed once.

@@ -1,7 +1,91 @@
 # The speed of 0.7.0
 
-We timed release builds of two commits against release 0.6.0, which is `f9ea6dea`: first [`91898059`](#the-earlier-commit), and then `361843d4`, after the work on
-[arithmetic](cheaper-arithmetic.md) and on [waits](waits-near-the-ceiling.md). Each is called 0.7.0 in its own section. Later commits were not timed.
+We timed release builds of three commits against release 0.6.0, which is `f9ea6dea`: first [`91898059`](#the-earlier-commit), then [`361843d4`](#the-later-commit), after the work on
+[arithmetic](cheaper-arithmetic.md) and on [waits](waits-near-the-ceiling.md), and last [`b3388f6f`](#the-release). Each is called 0.7.0 in its own section. The few fixes that came after the last were not timed.
+
+## The release
+
+**Every rate misses the target of 1.5 times.** [The manual](../docs/performance.md#on-eight-cores) has the table. Status queries reach 1.49, with pairs of 1.65, 1.49 and 1.43, and uneven traffic 1.27. The other ranges overlap.
+No change since `361843d4` was meant to make a request cheaper.
+
+The search was mended first: no try counts twice, and both releases run until both have their results. The machine was of the same kind, without IFMA, but its host was slower and less steady.
+A wallet-shaped payment's arithmetic took 189 to 241 µs at the ceiling in 0.6.0, where it had taken 185 to 198. So most rates of both releases are lower than in the next section.
+
+- **The wallet-shaped search was stopped at its time limit,** after 39 tries. Release 0.6.0 then had two results of the three that we wanted, since its staircase followed the host up for eight tries and down for eight.
+- The host withheld up to 11% of the time from the last status run of 0.7.0, up to 5% from tries of uneven traffic, and up to 10% from tries of invoices.
+- The one-coin search ended while 0.7.0 was still rising, since the host had just got faster. By the highest rate that passed, the ratios are 1.15 for one coin, 1.04 for wallets, 1.26 for invoices and 1.26 for uneven traffic.
+- With uneven traffic, 0.6.0 had a p99 near 50 ms at any rate from 7,100 to 9,500, so small differences in its waits move that ratio far.
+
+```sh
+run() { python3 bench/capacity.py old=../start/target/release/tallow new=target/release/tallow --dev="--archive=file://{dir}" --seconds 5 "$@"; }
+run --traffic "--shape wallet --polls 100" --first-rate 230000 --traffic "--shape wallet" --first-rate 38000
+run --traffic "--shape one-coin" --rate 100 --seconds 3
+run --within 50 --traffic "--shape wallet" --first-rate 20000
+run --within 50 --traffic "--shape uneven" --first-rate 12000
+run --within 50 --traffic "--shape one-coin" --first-rate 75000
+run --within 50 --traffic "--shape invoice" --first-rate 16000
+```
+
+### The release's runs
+
+Each try is its rate in thousands a second, bold if it passed, with its p99 in ms and its CPU in µs a payment. An *early* try was ended because its median was over 50 ms.
+
+| Traffic | Release | Tries, in order |
+|---|---|---|
+| Wallet-shaped | 0.6.0 | 20.0 (early, 367); 17.4 (56.6, 394); **15.1** (38.1, 431); **15.9** (32.0, 407); **16.7** (43.3, 394); **17.5** (46.6, 381); **18.4** (34.3, 358); **19.3** (43.0, 355); **20.3** (41.7, 341); **21.3** (46.6, 338); 22.3 (80.9, 332); 21.3 (162.8, 356); 20.3 (61.7, 364); 19.3 (early, 393); 18.4 (early, 406); 17.5 (99.8, 407); 16.7 (68.6, 416); 15.9 (68.6, 430); **15.1** (33.3, 428); **15.9** (42.0, 419) |
+| Wallet-shaped | 0.7.0 | 20.0 (72.7, 352); **17.4** (38.1, 380); **18.3** (33.8, 351); 19.2 (50.4, 357); **18.3** (42.5, 359); **19.2** (34.3, 348); **20.1** (28.0, 323); **21.1** (30.1, 320); **22.2** (42.2, 310); 23.3 (67.1, 303); 22.2 (53.2, 321); **21.1** (48.4, 346); 22.2 (110.6, 337); 21.1 (early, 346); 20.1 (86.0, 355); 19.2 (80.4, 366); 18.3 (61.4, 363); **17.4** (39.4, 379); **18.3** (49.9, 366) |
+| Uneven | 0.6.0 | 12.0 (82.9, 593); 10.4 (63.5, 655); **9.1** (49.7, 729); 9.5 (50.2, 702); 9.1 (50.7, 734); 8.6 (50.4, 786); 8.2 (71.2, 746); 7.8 (53.0, 829); 7.5 (50.4, 866); **7.1** (47.6, 895); **7.5** (49.4, 872); **7.8** (48.6, 833); 8.2 (51.5, 806) |
+| Uneven | 0.7.0 | 12.0 (58.4, 565); **10.4** (45.1, 620); **11.0** (47.9, 589); **11.5** (49.7, 560); 12.1 (55.6, 559); 11.5 (73.2, 581); 11.0 (69.6, 590); 10.4 (57.9, 621); 9.9 (52.5, 646); **9.5** (49.2, 680); **9.9** (47.1, 639); 10.4 (53.0, 617); **9.9** (49.7, 640) |
+| One-coin | 0.6.0 | 75.0 (early, 98); 65.2 (72.2, 104); **56.7** (47.9, 116); 59.5 (53.8, 112); **56.7** (42.2, 114); **59.5** (42.0, 107); **62.5** (36.9, 103); **65.6** (37.6, 99); **68.9** (39.7, 95); 72.4 (63.7, 99) |
+| One-coin | 0.7.0 | 75.0 (early, 97); **65.2** (49.7, 104); 68.5 (57.3, 100); **65.2** (41.2, 101); **68.5** (46.6, 98); 71.9 (51.7, 95); **68.5** (22.3, 94); **71.9** (31.9, 93); **75.5** (37.4, 90); **79.3** (36.1, 88) |
+| Invoices | 0.6.0 | 16.0 (54.8, 448); **13.9** (42.5, 494); **14.6** (36.1, 459); 15.3 (early, 496); 14.6 (early, 496); 13.9 (early, 469); 13.3 (early, 449); 12.6 (early, 566); **12.0** (44.3, 558); 12.6 (50.9, 535); **12.0** (41.0, 557); **12.6** (41.7, 527); **13.3** (41.2, 500); **13.9** (33.5, 468); 14.6 (early, 497) |
+| Invoices | 0.7.0 | **16.0** (32.1, 427); **18.4** (49.7, 395); 21.2 (early, 388); 20.2 (early, 475); 19.2 (early, 471); 18.3 (early, 396); 17.4 (early, 413); 16.6 (early, 441); 15.8 (62.7, 442); 15.0 (69.6, 474); **14.3** (48.9, 474); 15.0 (50.4, 446); **14.3** (36.1, 456); **15.0** (29.8, 419); 15.8 (early, 463) |
+
+| Ceiling | Release | Thousands a second | CPU, µs | Curve | Signer | Gateway | Store | Sequencer |
+|---|---|---|---|---|---|---|---|---|
+| Status | 0.6.0 | 106.0, 103.3, 94.6 | 56, 60, 64 | 6.1, 7.0, 7.3 | 9.9, 11.2, 12.3 | 28.6, 27.8, 29.6 | 4.1, 4.6, 5.0 | 7.4, 9.4, 9.7 |
+| | 0.7.0 | 174.6, 154.3, 135.4 | 44, 48, 51 | 3.8, 4.1, 4.3 | 6.6, 7.4, 8.1 | 27.8, 30.2, 31.1 | 3.0, 3.4, 3.8 | 3.0, 3.4, 3.9 |
+| Wallet-shaped | 0.6.0 | 26.8, 21.8, 20.4 | 293, 350, 367 | 189, 230, 241 | 18, 24, 26 | 33, 41, 45 | 30, 32, 29 | 23, 24, 26 |
+| | 0.7.0 | 25.4, 20.5, 21.2 | 305, 362, 350 | 192, 226, 223 | 24, 29, 28 | 42, 49, 49 | 27, 33, 26 | 20, 25, 24 |
+
+With wallet-shaped payments, gateways and signers' main threads cost 9 to 29% more than in 0.6.0 in every pair. A quiet bank's median was 2.6, 3.0 and 3.0 ms, against 3.2, 3.0 and 3.2.
+
+**The merchant's server cleared 3,006, 2,893 and 2,993 sales a second** of 5,000 offered to 1,000 shops, at 1,202 to 1,244 µs each. That is 22% below [the figure of `361843d4`](#sales).
+The slower host may explain it, but the wallet's storage has also changed since, and the two commits were not timed in turns.
+
+### One signer, and the bare engine
+
+These are `fc5e0764` on a quieter host, in three rounds of 4 s. The rest of the bank had 8 other cores, and the generator, whose busiest thread used 5% of a core, shared the larger signer's.
+The engine's row is one copy of the `speed` example on each core, cut to five passes with batches of 256.
+
+| Thousands a second | 8 cores | 24 cores |
+|---|---|---|
+| One signer: wallet-shaped payments in binary batches of 32 | 35.4, 39.7, 40.6 | 66.3, 63.4, 67.6 |
+| Its main thread's share of a core | 51, 51, 50% | 91, 90, 90% |
+| The engine: coins signed and audited | 334, 332, 340 | 905, 925, 894 |
+| A whole bank: wallet-shaped payments over HTTP/2 | 29.4, 31.1, 30.2 | 73.5, 72.5, 68.4 |
+
+### What stands in the way
+
+The floor is an estimate for AVX2: the fewest field products at the processor's best rate, one read and one write of a socket, and the hashes and records. Nothing can reach it, since it takes tables and inversions to be free.
+
+| µs a request | Floor | Today | Times the floor |
+|---|--:|--:|--:|
+| One-coin, at its rate within 50 ms | 21 | 100 | 5 |
+| Wallet-shaped, at the ceiling | 70 | 350 | 5 |
+| Invoice, at its rate within 50 ms | 80 | 460 | 6 |
+| Status, at the ceiling | 10 | 48 | 5 |
+
+| Obstacle | The measurement |
+|---|---|
+| Arithmetic is 64% of a wallet-shaped payment. | The ceilings above. If all else were free, the ceiling would rise 1.6 times. |
+| A gateway is 62% of a status query, and most of that is the kernel's. | The ceilings above, and [its profile](what-a-gateway-and-a-sale-cost.md#a-gateway) |
+| Our own code has no hot spot. | Outside the engine, no function of ours has over 1.4% of a release build's time, with status queries, one coin or five. |
+| Time that is saved by larger batches is spent in waiting for them. | [Longer gathering and naps](waits-near-the-ceiling.md#longer-gathering-timed-again) each save 3%, and leave p99 as it was. |
+| The compiler has little left. | [A profile-guided build](guided-build.md) saves about 5%, and newer instructions or another setting of the allocator at most 2%. |
+| One signer's main thread is full. | It is 90% busy while the signer uses 15 of its 24 cores. |
+
+The changes that were kept have their own gains in the pages on [requests](cheaper-requests.md), [arithmetic](cheaper-arithmetic.md), [the back end](back-end.md), [the allocator](fetching-free-blocks.md) and [waits](waits-near-the-ceiling.md).
 
 ## The later commit
 
