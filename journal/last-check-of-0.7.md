@@ -100,6 +100,19 @@ This is from reading the tests, which were not run here.
 | A wallet | Opened, with work under way | Only the two wallets beside the killed bank | Opened, with work under way |
 | A shop | There was none. | **Missing** | Opened, with work under way |
 
+A shop of 0.5.0 was then tried once, by a script. It had three paid orders, an open one, an uncollected refund and a withdrawal, and its server was killed. With 0.7.0 every answer was the same, but for the new field `excess`.
+The refund and the withdrawal were repeated without a second payment, the open order was paid, and the whole balance was withdrawn. No test keeps that so.
+
+## Fresh seeds
+
+The engineers ran these, not the independent tester. They are of b3388f6f, but for the last 2,000 of the bank, which are of the release. The bank's code is the same in both.
+
+| Seeds | Count | Failed |
+|---|--:|---|
+| `7100000..7100100` with each of the 30 disasters | 3,000 | None |
+| `7200000..7205000` | 5,000 | [7201216](bugs/sim-7201216-a-claim-is-held-as-time-is-regained.md) and [7202768](bugs/sim-7202768-a-keyset-stays-unknown-after-a-loss.md), which are open |
+| `7300000..7300200 --market` | 200 | None |
+
 ## Not checked
 
 - Overload, real distances, wrong clocks, and any bound in milliseconds.
