@@ -1,6 +1,6 @@
 # The last check of 0.7.0
 
-A model that wrote none of the code tested the real programs against the brief and the manual, in two rounds.
+A model that wrote none of the code tested the real programs against the requirements and the manual, in two rounds.
 The first ran on adb2ad5f and on builds with the next fixes. The second ran on **b3388f6f**, in the profile `fast`.
 
 The first round found two losses, which are fixed. **The second saw no wrong answer, no coin honoured twice and no lost spend.** It found one small delay, and it broke the promises of service while its machine was starved.
@@ -10,7 +10,7 @@ The later changes to the product are not covered, such as 86ddaadb in `treasury 
 
 | From | Promise | How it was checked |
 |---|---|---|
-| The brief | A coin is honoured once. A retry gets the same bytes. Spent stays spent. An error is no answer, and a refusal is final. No value is created. | Every answer in every record |
+| The requirements | A coin is honoured once. A retry gets the same bytes. Spent stays spent. An error is no answer, and a refusal is final. No value is created. | Every answer in every record |
 | [Promises](../docs/promises.md) | No coin is burned, and an output is paid for once. Proofs and receipts verify. Locks, twins, sales and expiry hold. A subscriber hears of a spend. | The same |
 | [Treasury](../docs/treasury.md) | A deposit is minted or cancelled once, and one payment funds one request. Each deposit and melt is in its feed once, under a number that never changes. Pages are signed. Mints wait during a hold. | The same |
 | The same | An expired, unspent coin is redeemed once, only by the treasury, also after its keyset is archived. One token and order always give one result, and no other order gets it. | Rival calls and commands, from two copies of `treasury/`, with kills and lost replies |
