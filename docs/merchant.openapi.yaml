@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallow merchant
-  version: 0.7.0
+  version: 0.8.0
   description: |
     The API of `tallow merchant serve`, which merchant.md explains. Paths under `/shops` are on the shops' port, and the others on
     the public one. Amounts count the unit's smallest part, such as cents. Times are seconds since 1970, by the bank's clock.

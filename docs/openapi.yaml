@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Tallow
-  version: 0.7.0
+  version: 0.8.0
   description: >-
     A clearing bank for anonymous digital cash. It speaks Cashu, with spend ids, receipts and treasury notes added.
     protocol.md gives the limits, the error codes and the hashes, and treasury.md how money goes in and out.

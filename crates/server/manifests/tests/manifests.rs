@@ -108,5 +108,5 @@ fn a_plan_that_has_not_been_applied_gets_no_secrets_but_a_new_image_needs_no_app
     ] {
         assert!(matches!(all(old, new), Err(Error::StaleBundle(_))), "{new}");
     }
-    assert!(all("tallow:0.7.0", "tallow:next").unwrap().contains("tallow:next"));
+    assert!(all("tallow:0.8.0", "tallow:next").unwrap().contains("tallow:next"));
 }

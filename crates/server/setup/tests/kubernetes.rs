@@ -42,7 +42,7 @@ fn what_cannot_run_on_kubernetes_is_named() {
         ("replicas = 4", "name = 'a-store'", "name = 'a-store'", "is taken"),
         ("\"tallow\" ", "'Tallow'", "namespace", "not a namespace"),
         ("\"tallow\" ", "'default'", "namespace", "for this bank alone"),
-        ("tallow:0.7.0", "tallow 0.7.0", "image", "not an image"),
+        ("tallow:0.8.0", "tallow 0.8.0", "image", "not an image"),
         ("# zone_label = \"", "zone_label = \"a/", "zone_label", "key of a label"),
         ("# operators = [", "operators = ['all', ", "operators", "not a network"),
         ("# secret_provider", "secret_provider", "[kubernetes]", "goes with"),
@@ -97,8 +97,8 @@ fn a_sequencers_disk_must_hold_its_log_budget() {
 
 #[test]
 fn an_image_must_have_a_name_that_can_be_pulled() {
-    let old = "registry.example/tallow:0.7.0";
-    for image in ["registry.example/Tallow:0.7.0", "Bank/tallow", "tallow:", "tallow:1+2", "https://a.example/b", "a@b"]
+    let old = "registry.example/tallow:0.8.0";
+    for image in ["registry.example/Tallow:0.8.0", "Bank/tallow", "tallow:", "tallow:1+2", "https://a.example/b", "a@b"]
     {
         refuses(KUBERNETES_EXAMPLE, old, image, "image", "not an image");
     }

@@ -112,7 +112,7 @@ impl Checker<'_> {
             image: checked(
                 &table.image,
                 is_image,
-                "an image such as \"registry.example/tallow:0.7.0\", whose repository is in lower case",
+                "an image such as \"registry.example/tallow:0.8.0\", whose repository is in lower case",
             ),
             zone_label: (table.zone_label.as_ref())
                 .map_or("topology.kubernetes.io/zone".into(), |it| checked(it, is_label_key, "the key of a label")),
