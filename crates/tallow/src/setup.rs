@@ -55,10 +55,6 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     let plan = Plan::read(file)?;
     plan.refuse_hazards(file)?;
     let folder = BankFolder::new(std::path::absolute(file)?.parent().unwrap_or(file))?;
-    // A plan that is kept apart from its bank looks like that of a new one.
-    if let (Err(error), false) = (plan.demand_at_risk(file), folder.has_bank()) {
-        eprintln!("warning: {error}");
-    }
     terms::check(&plan, file, folder.known_view().as_ref())?;
     folder.roster().iter().try_for_each(|roster| roster.refuse_dev(&plan, file))?;
     let schedule = plan.terms.schedule;
@@ -80,7 +76,7 @@ pub fn check(file: &Path, traffic: &Traffic) -> Result<()> {
     traffic.print_needs(&plan)?;
     let operator = Operator { is_dry_run: true, ..Operator::with_plan(folder, plan) };
     apply::check(&operator)?;
-    Ok(operator.plan.demand_archive(file)?)
+    Ok(operator.plan.demand_choices(file)?)
 }
 
 pub fn targets(folder: &BankFolder) -> Result<()> {

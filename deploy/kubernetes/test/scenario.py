@@ -364,7 +364,7 @@ class Scenario:
             reports = []
             while not is_over.is_set():
                 flags = f"--rate 100 --shape wallet --retries 0.1 --rivals 0.05 --threads 1 --duration {seconds}s"
-                run(*f"../load/tallow load run --dir ../load {flags} --json {seconds}.json".split())
+                run(*f"../load/tallow load run --dir ../load --real-money {flags} --json {seconds}.json".split())
                 reports.append(json.loads(Path(f"{seconds}.json").read_text()))
             return reports
 

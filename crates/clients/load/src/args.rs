@@ -25,6 +25,16 @@ impl Args {
             Mode::Merge { .. } => None,
         }
     }
+
+    /// Whether the run may be funded with money that a real bank will owe.
+    pub fn may_issue_real_money(&self) -> bool {
+        match &self.mode {
+            Mode::Run(load) | Mode::Soak(load) | Mode::Search { load, .. } | Mode::Storm { load, .. } => {
+                load.real_money
+            }
+            Mode::Flood(_) | Mode::Merge { .. } => false,
+        }
+    }
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -66,6 +76,9 @@ pub(crate) struct Load {
     /// A bank's folder. Gives the treasury key that funds the run, and the gateways unless --url names them.
     #[arg(long)]
     pub dir: Option<PathBuf>,
+    /// Let --dir name a bank without `dev = true`. Its books will owe the run's money until those coins expire.
+    #[arg(long, requires = "dir")]
+    pub real_money: bool,
     /// A gateway. Repeat it, or separate several with commas.
     #[arg(long = "url", value_name = "URL", value_delimiter = ',', required_unless_present = "dir")]
     pub urls: Vec<String>,

@@ -69,8 +69,7 @@ impl BankFolder {
             return Err(Error::file(&self.path, "it already holds a bank; `tallow apply` changes that one"));
         }
         plan.refuse_hazards(&self.plan_path())?;
-        plan.demand_archive(&self.plan_path())?;
-        plan.demand_at_risk(&self.plan_path())?;
+        plan.demand_choices(&self.plan_path())?;
         plan.archive.iter().try_for_each(PlannedArchive::create_folder)?;
         let staged = self.path.join(STAGED);
         if !PARTS.iter().any(|part| staged.join(part).exists()) {

@@ -91,5 +91,5 @@ fn writing_out_a_default_changes_no_plan() {
 fn the_pages_example_is_a_plan_for_a_real_bank() {
     let plan = Plan::parse(PAGE.split("```").nth(1).unwrap().strip_prefix("toml").unwrap()).unwrap();
     let file = "bank.toml".as_ref();
-    plan.demand_archive(file).and(plan.demand_at_risk(file)).and(plan.refuse_hazards(file)).unwrap();
+    plan.demand_choices(file).and(plan.refuse_hazards(file)).unwrap();
 }

@@ -50,7 +50,7 @@ pub fn run(options: Options) -> Result<()> {
     let (mut checked, view) = Checked::with_bank(&operator)?;
     refuse_strangers(&operator, &checked)?;
     let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
-    plan.demand_archive(&folder.plan_path())?;
+    plan.demand_choices(&folder.plan_path())?;
     let settings = settings(plan, &view, &archive);
     if !options.overwrite {
         drift::refuse(&settings, &checked.vault.roster.agreed)?;

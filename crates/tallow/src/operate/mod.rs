@@ -197,6 +197,11 @@ pub fn load(args: &tallow_load::Args) -> Result<()> {
     let bank = |path| -> Result<_> {
         let folder = BankFolder::new(path)?;
         let plan = folder.plan()?;
+        anyhow::ensure!(
+            plan.dev || args.may_issue_real_money(),
+            "this bank lacks `dev = true`, so the coins that fund the load would be real money, which nobody collects. \
+             A flood needs a bank for trials, and any other load needs that or --real-money"
+        );
         Ok(tallow_load::OwnBank {
             gateways: plan.urls,
             authority: plan.public_authority,

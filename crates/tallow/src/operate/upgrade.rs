@@ -38,7 +38,7 @@ pub fn run(Options { bank, program: path, patience }: Options) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
     let Operator { folder, plan, .. } = &operator;
     ensure!(folder.role() != Role::Auditor, "auditor/ is not enough for this, which takes operator/ or admin/");
-    plan.demand_archive(&folder.plan_path())?;
+    plan.demand_choices(&folder.plan_path())?;
     let _turn = folder.lock_bundles()?;
     let view = unless_switched(operator.run(ReadView));
     let view = view.map_err(|error| if error.is::<VersionConflict>() { anyhow!(OTHER_RELEASE) } else { error })?;

@@ -46,7 +46,7 @@ fn moves_of_running_nodes_and_a_forgotten_archive() {
     let archive = TempDir::new().unwrap();
     let bank = Bank::start(&[&format!("--archive=file://{}", archive.path().display())]);
     // A dev bank's sequencers may move.
-    let sound = plan_of(&bank).replace("dev = true", "");
+    let sound = plan_of(&bank).replace("dev = true", "").replace("[archive]", "[archive]\nat_risk = 'unlimited'");
     let moved = |name: &str| {
         let ([port], address) = (free_ports(), bank.node(name).address);
         sound.replace(&format!("port = {}", address.rsplit(':').next().unwrap()), &format!("port = {port}"))
@@ -111,16 +111,27 @@ fn a_new_real_bank_needs_an_archive_and_must_say_what_is_at_risk() {
         write(&plan);
         ["check", "init"].iter().for_each(|command| fail(folder.path(), &[command], "needs an [archive]"));
     }
-    let with_limit = |line| example.replace("at_risk = \"unlimited\"", line);
+    let with_limit = |line| example.replace("at_risk = 0", line);
     for wrong in ["at_risk = 'none'", "at_risk = -1", "at_risk = 1.5", "at_risk = '5'"] {
         write(&with_limit(wrong));
         fail(folder.path(), &["init"], "a whole amount in the smallest unit, or \"unlimited\"");
     }
     write(&with_limit(""));
-    fail(folder.path(), &["init"], "`at_risk = AMOUNT`");
+    ["check", "init"].iter().for_each(|command| fail(folder.path(), &[command], "`at_risk = AMOUNT`"));
+    for unclear in ["[epochs]\nspendable = '24m'", "heal_after = '1h 10M'\n[epochs]"] {
+        write(&example.replace("[epochs]", unclear));
+        ["check", "init"].iter().for_each(|command| fail(folder.path(), &[command], "minutes or months"));
+    }
     assert!(!folder.path().join("vault").exists());
     write(&with_limit("at_risk = 5"));
     succeed(folder.path(), &["init"]);
+}
+
+#[test]
+fn the_example_plans_lose_nothing_with_their_region() {
+    for example in [tallow_setup::EXAMPLE, tallow_setup::KUBERNETES_EXAMPLE] {
+        assert_eq!(example.parse::<toml::Table>().unwrap()["archive"]["at_risk"].as_integer(), Some(0));
+    }
 }
 
 /// Earlier releases made such banks.
@@ -140,6 +151,13 @@ fn a_real_bank_without_an_archive_runs_with_an_alarm_until_it_gets_one_for_good(
     assert!(!tallow(bank.dir(), &["status"]).status.success());
 
     bank.edit_plan(|plan| plan.replace("archive = 'none'", "") + &format!("[archive]\nurl = {:?}\n", place.url()));
+    for command in [&["apply"][..], &["check"], &["upgrade", TALLOW]] {
+        fail(bank.dir(), command, "`at_risk = AMOUNT`");
+    }
+    let load = ["load", "run", "--dir=.", "--rate=10", "--duration=1s", "--threads=1"];
+    fail(bank.dir(), &load, "--real-money");
+    bank.run(&[&load[..], &["--real-money"]].concat());
+    bank.edit_plan(|plan| plan.to_owned() + "at_risk = 'unlimited'\n");
     bank.run(&["apply"]);
     bank.await_health();
     bank.edit_plan(|_| unarchived);

@@ -26,7 +26,7 @@ pub struct PlannedArchive {
     /// Within how long every object is read.
     pub scrub_seconds: u64,
     /// The most that unarchived payments may be worth. With it the bank restarts by itself after a power cut, and at zero it loses
-    /// nothing with its region. But payments then stop while the bucket is down, so a new bank must choose. See journal/at-risk.md.
+    /// nothing with its region. But payments then stop while the bucket is down, so a real bank must choose. See journal/at-risk.md.
     pub at_risk: Option<u64>,
     /// Whether the file has an `at_risk`. Without one there is no limit, as with "unlimited".
     pub states_at_risk: bool,
@@ -86,12 +86,19 @@ impl Plan {
         if self.dev || self.archive.is_some() { Ok(()) } else { Err(Error::file(path, cause)) }
     }
 
-    /// Refuses a plan for a new real bank that does not say how much may be unarchived. `path` is its file.
-    pub fn demand_at_risk(&self, path: &Path) -> Result<(), Error> {
-        let cause = "a new bank must say under [archive] what it may lose with its region: `at_risk = AMOUNT` stops payments \
-                     once that much is unarchived, and `at_risk = \"unlimited\"` clears them however long the bucket is down";
-        let is_silent = !self.dev && self.archive.as_ref().is_some_and(|it| !it.states_at_risk);
-        if is_silent { Err(Error::file(path, cause)) } else { Ok(()) }
+    /// Refuses a plan for a real bank that leaves a costly choice to a guess: its archive, what may be unarchived, or whether
+    /// a duration is in minutes or months. `path` is its file. Like [`Self::demand_archive`], this is apart from [`Self::read`].
+    pub fn demand_choices(&self, path: &Path) -> Result<(), Error> {
+        self.demand_archive(path)?;
+        let cause = "a bank must say under [archive] what it may lose with its region. `at_risk = 0` loses nothing, \
+                     `at_risk = AMOUNT` stops payments once that much is unarchived, and `at_risk = \"unlimited\"` clears \
+                     them however long the bucket is down";
+        match &self.archive {
+            _ if self.dev => Ok(()),
+            Some(archive) if !archive.states_at_risk => Err(Error::file(path, cause)),
+            _ if self.unclear.is_empty() => Ok(()),
+            _ => Err(Error::Plan { path: path.to_owned(), mistakes: Vec::from_iter(self.unclear.iter().cloned()) }),
+        }
     }
 }
 

@@ -52,6 +52,8 @@ pub struct Plan {
     pub nodes: Vec<PlannedNode>,
     /// Mistakes that earlier releases accepted, so that a running bank may have them.
     pub hazards: BTreeSet<Mistake>,
+    /// Durations whose unit could be minutes or months. [`Self::demand_choices`] refuses them.
+    pub unclear: BTreeSet<Mistake>,
 }
 
 /// How long a store is silent before others take its ranges.
@@ -145,7 +147,7 @@ impl Plan {
 
     /// Checks a file's text. Past its syntax, every mistake is reported at once.
     pub fn parse(text: &str) -> Result<Self, Vec<Mistake>> {
-        let mut checker = Checker { text, mistakes: Vec::new(), hazards: BTreeSet::new() };
+        let mut checker = Checker { text, mistakes: Vec::new(), hazards: BTreeSet::new(), unclear: BTreeSet::new() };
         let plan = checker.file().map(|file| checker.plan(&file));
         checker.mistakes.sort();
         checker.mistakes.dedup();
@@ -180,6 +182,7 @@ struct Checker<'a> {
     text: &'a str,
     mistakes: Vec<Mistake>,
     hazards: BTreeSet<Mistake>,
+    unclear: BTreeSet<Mistake>,
 }
 
 impl Checker<'_> {
@@ -242,6 +245,7 @@ impl Checker<'_> {
             kubernetes,
             nodes,
             hazards: std::mem::take(&mut self.hazards),
+            unclear: std::mem::take(&mut self.unclear),
         };
         if self.mistakes.is_empty() {
             self.fits_kubernetes(file, &plan);
@@ -309,6 +313,10 @@ impl Checker<'_> {
 
     fn seconds(&mut self, given: &Option<Spanned<String>>) -> Option<u64> {
         let given = given.as_ref()?;
+        if given.get_ref().split(|it: char| !it.is_alphabetic()).any(|unit| unit.eq_ignore_ascii_case("m")) {
+            let cause = format!("{:?} could be minutes or months, so write `min` or `months`", given.get_ref());
+            self.unclear.insert(Mistake { line: self.line(&given.span()), cause });
+        }
         let cause = match tallow_time::parse_duration(given.get_ref()) {
             Ok(time) if time.subsec_nanos() == 0 && (1..=Schedule::SECONDS_MAX).contains(&time.as_secs()) => {
                 return Some(time.as_secs());
