@@ -17,6 +17,11 @@ pub fn main() -> ExitCode {
     let arguments: Vec<_> = std::env::args_os().skip(1).map(|each| each.to_string_lossy().into_owned()).collect();
     let has_secret = holds_secret(&without_order(&arguments).map(without_folder).collect::<Vec<_>>().join(" "));
     let parsed = Cli::command().try_get_matches().and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
+    let is_answered = parsed.as_ref().is_err_and(|error| error.kind() == ErrorKind::DisplayHelp);
+    if !is_answered && asks_for_help(&arguments) {
+        _ = write!(std::io::stderr(), "{}", help_for(&arguments));
+        return EXIT_USAGE.into();
+    }
     let (cli, matches) = match parsed {
         Ok(parsed) => parsed,
         Err(error) => return report_usage(&error, has_secret, arguments.iter().any(|each| each == "wallet")),
@@ -26,7 +31,7 @@ pub fn main() -> ExitCode {
     let treasury_command = matches.subcommand_matches("treasury").and_then(|it| it.subcommand_name());
     let is_setting = matches.subcommand_matches("merchant").and_then(|it| it.subcommand_name()) == Some("configure");
     if has_secret
-        && !matches!(treasury_command, Some("deposit" | "redeem"))
+        && !matches!(treasury_command, Some("deposit" | "redeem" | "reject"))
         && !is_setting
         && !matches!(wallet_command, Some("receive" | "pay" | "settle" | "invoice" | "withdraw"))
     {
@@ -39,13 +44,26 @@ pub fn main() -> ExitCode {
     crate::logs::finish();
     ended.unwrap_or_else(|error| {
         let text = hide_given(&format!("{error:#}"), if has_secret { &arguments } else { &[] });
-        // `eprintln!` panics if standard error is closed, which would change the status.
-        _ = writeln!(std::io::stderr(), "error: {text}");
+        eprintln!("error: {text}");
         match error.downcast_ref() {
             Some(Failure::Unknown(_)) => EXIT_NOT_KNOWN_YET.into(),
             _ => ExitCode::FAILURE,
         }
     })
+}
+
+/// Some commands take other people's text, which may begin with a dash. Whoever types `--help` there must move no money, and a
+/// stranger's `--help` must not pass for success. So those two words are never a value, and get help with [`EXIT_USAGE`].
+fn asks_for_help(arguments: &[String]) -> bool {
+    arguments.iter().take_while(|each| *each != "--").any(|each| each == "-h" || each == "--help")
+}
+
+/// The help of the subcommand that the arguments name.
+fn help_for(arguments: &[String]) -> impl std::fmt::Display {
+    let mut tallow = Cli::command();
+    tallow.build();
+    let named = arguments.iter().fold(&tallow, |command, each| command.find_subcommand(each).unwrap_or(command));
+    named.clone().render_long_help()
 }
 
 /// The id of an order is the caller's own, and may be as long and as mixed as a piece of a token.

@@ -1,5 +1,13 @@
 //! The `tallow` command. The library half exists so that tests and tools can run a [`LocalBank`].
 
+/// Stands in for the standard macro, which panics if standard error is closed or full. That would change the exit status of a
+/// command that has moved money.
+macro_rules! eprintln {
+    ($($text:tt)*) => {{
+        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($text)*) + "\n").as_bytes());
+    }};
+}
+
 mod cli;
 mod demo;
 mod dev;

@@ -1,5 +1,6 @@
 //! `tallow treasury`. It reaches the bank through its public API, as a core system does.
 
+use crate::terminal::in_doubt;
 use crate::treasury_mark::Treasury;
 use crate::treasury_payouts::{Payouts, print_item};
 use anyhow::{Context, Result, bail, ensure};
@@ -199,9 +200,9 @@ fn cancel(treasury: &Treasury, folder: &BankFolder, request: DepositRequest, aga
     let path = cancellation_path(folder, request);
     let again = again || path.try_exists()?;
     treasury.ask(|core| if again { core.cancel_again(request) } else { core.cancel(request) })?;
-    write_atomically(&path, &[]).map_err(|error| {
-        Failure::Unknown(format!("it is cancelled, but that cannot be noted: {:#}", anyhow::Error::new(error))).into()
-    })
+    write_atomically(&path, &[])
+        .map_err(anyhow::Error::new)
+        .map_err(in_doubt("it is cancelled, but that cannot be noted"))
 }
 
 /// Stops at the end of the feed as the first page gives it, since a busy bank's feed has no other end.

@@ -1,6 +1,6 @@
 //! The commands of `tallow treasury` that read and reject payouts.
 
-use crate::terminal::print;
+use crate::terminal::{in_doubt, print};
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, bail};
 use serde::Serialize;
@@ -101,11 +101,10 @@ impl<'a> Payouts<'a> {
         let paths = [self.quote_path(&quote), numbered];
         let noted = paths.iter().try_for_each(|path| write_atomically(path, quote.to_string().as_bytes()));
         let item = json!({ "number": number, "amount": quote.amount, "quote": quote, "request": request });
-        // Any other failure would say that nothing was done, and the core system might then pay the payout too.
         noted
             .map_err(anyhow::Error::new)
             .and_then(|()| print_item(&item))
-            .map_err(|error| Failure::Unknown(format!("it is rejected, but that cannot be noted: {error:#}")).into())
+            .map_err(in_doubt("it is rejected, but that cannot be noted"))
     }
 
     /// The one payout that has had this number. Rejecting another's would give back money that has been paid.

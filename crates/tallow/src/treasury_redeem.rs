@@ -3,23 +3,24 @@
 //! The bank judges each redemption, and lets a coin be redeemed once. This command only sorts a token's coins, so that one
 //! which cannot be redeemed does not hold up the rest, and makes the outputs for a holder who brings none.
 
-use crate::terminal::print;
+use crate::terminal::{in_doubt, print};
 use crate::treasury_attempts::{Attempt, Attempts, CoinName, Request, digest, name, spent_among};
 use crate::treasury_mark::Treasury;
 use crate::treasury_minting::Minter;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::path::Path;
 use tallow_cashu::amount::show;
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::treasury::Redemption;
+use tallow_cashu::treasury::{ExpiredKeyset, Redemption};
 use tallow_cashu::{BlindedMessage, Code, Proof, Refusal};
 use tallow_client::{Failure, Swap, read_text, unix_now};
 use tallow_setup::BankFolder;
 use tallow_wallet::cli::order_id;
 
+const MAYBE: &str = "it may be redeemed, so run this again";
 const REPEATED: &str = "was redeemed before, and its token is the same";
 const SPENT: &str = "is spent, or was redeemed with another token or another --order. If another copy of treasury/ redeemed \
                      it, under a key that this one lacks or into a keyset that is now archived, only that copy has the result";
@@ -46,6 +47,9 @@ fn refusal(code: Code, detail: &'static str) -> anyhow::Error {
     Failure::Refused(Refusal::new(code, detail).into()).into()
 }
 
+/// The lines to print, or why this request has redeemed nothing. Every other error leaves that in doubt.
+type Verdict = Result<Vec<String>>;
+
 /// The coins of a token, by what can be done with them.
 #[derive(Default)]
 struct Sorted {
@@ -56,19 +60,36 @@ struct Sorted {
     locked: Vec<Coin>,
 }
 
+impl Sorted {
+    /// Says why a token of this many coins, of which none was redeemed, gets nothing back.
+    fn demand_coins_to_return(&self, count: usize) -> Result<()> {
+        ensure!(self.unexpired.len() < count, "no coin of this token has expired, so it can be spent");
+        ensure!(self.locked.is_empty(), "nothing was redeemed");
+        if self.unexpired.is_empty() {
+            let code = if self.spent.is_empty() { Code::KeysetRevoked } else { Code::AlreadySpent };
+            return Err(refusal(code, "no coin of this token can be redeemed"));
+        }
+        Ok(())
+    }
+}
+
 /// Redeems what `text` holds, which is a token or the JSON of a swap.
 pub fn run(treasury: &Treasury, folder: &BankFolder, text: &str, is_file: bool, order: Option<&str>) -> Result<()> {
     let text = if is_file { read_text(Path::new(text))? } else { text.into() };
     let desk = Desk { treasury, folder, unit: folder.plan()?.unit };
-    if text.trim_start().starts_with('{') {
+    let verdict = if text.trim_start().starts_with('{') {
         // The parser's error could quote a secret.
         let request = serde_json::from_str(&text).ok().context("this JSON is no swap with inputs and outputs")?;
         let Redemption { inputs, outputs, .. } = request;
-        return desk.redeem_swap(inputs, outputs);
-    }
-    let token = tallow_wallet::find_token(&text)?;
-    // A token's payer can bring the very same bytes as its payee who retries, so only the operator's id tells them apart.
-    desk.redeem_token(token, order_id::choose(order.unwrap_or_else(|| order_id::demand("treasury redeem")))?)
+        desk.redeem_swap(inputs, outputs)
+    } else {
+        let token = tallow_wallet::find_token(&text)?;
+        // A token's payer can bring the very same bytes as its payee who retries, so only the operator's id tells them apart.
+        let order = order_id::choose(order.unwrap_or_else(|| order_id::demand("treasury redeem")))?;
+        let (token, expired) = desk.read_token(token)?;
+        desk.redeem_token(token, &expired, order)
+    };
+    verdict.map_err(in_doubt(MAYBE))??.into_iter().try_for_each(print).map_err(in_doubt(MAYBE))
 }
 
 struct Desk<'a> {
@@ -78,7 +99,14 @@ struct Desk<'a> {
 }
 
 impl Desk<'_> {
-    fn redeem_swap(&self, inputs: Vec<Proof>, outputs: Vec<BlindedMessage>) -> Result<()> {
+    fn redeem_swap(&self, inputs: Vec<Proof>, outputs: Vec<BlindedMessage>) -> Result<Verdict> {
+        // The bank would answer an unexpired coin with a 503 until its expiry.
+        let listed = self.treasury.ask(|core| core.client.keysets())?;
+        let expired = self.treasury.ask(|core| core.expired_keysets())?;
+        let is_live = |id| listed.iter().any(|it| it.id == id) && !expired.iter().any(|it| it.id == id);
+        if inputs.iter().any(|input| is_live(input.id)) {
+            return Ok(Err(anyhow!("a coin of this swap has not expired, so it can be spent")));
+        }
         let attempts = Attempts::open(self.treasury, self.folder)?;
         let names = BTreeSet::from_iter(inputs.iter().map(name));
         let points =
@@ -86,16 +114,24 @@ impl Desk<'_> {
         // The bank may have lost the record of a redemption whose holder has been paid.
         let earlier = attempts.find(|it| it.reply.is_some() && has_any(it, &names))?;
         if earlier.iter().any(|it| points(&it.outputs) != points(&outputs)) {
-            return Err(refusal(Code::AlreadySpent, "an input was redeemed to other outputs"));
+            return Ok(Err(refusal(Code::AlreadySpent, "an input was redeemed to other outputs")));
         }
         let same = earlier.into_iter().find(|it| it.inputs == inputs && it.outputs == outputs);
         let mut attempt = same.unwrap_or(Attempt { inputs, outputs, minting: None, reply: None });
-        attempts.send(&mut attempt)?;
-        drop(attempts);
-        print(serde_json::to_string(&attempt.reply)?)
+        Ok(match attempts.send(&mut attempt) {
+            Ok(()) => Ok(vec![serde_json::to_string(&attempt.reply)?]),
+            // The bank has one code for a forgery and for a lock that stays shut.
+            Err(Failure::Refused(refused))
+                if refused.is(Code::ProofInvalid) && attempt.inputs.iter().any(is_locked) =>
+            {
+                Err(anyhow!("a coin of this swap is locked, and has no witness that opens it now"))
+            }
+            Err(failure) => Err(failure.into()),
+        })
     }
 
-    fn redeem_token(&self, mut token: Token, order: String) -> Result<()> {
+    /// The token with each coin once, and the keysets that have expired.
+    fn read_token(&self, mut token: Token) -> Result<(Token, Vec<ExpiredKeyset>)> {
         // In this order, a keyset that expires between the calls is in one list at least.
         let listed = self.treasury.ask(|core| core.client.keysets())?;
         let expired = self.treasury.ask(|core| core.expired_keysets())?;
@@ -107,6 +143,11 @@ impl Desk<'_> {
         token.coins.retain(|coin| names.insert(name(&coin.to_input())));
         let total = token.coins.iter().try_fold(0u64, |sum, coin| sum.checked_add(coin.amount));
         total.context("the coins add up to more than 64 bits; give fewer at a time")?;
+        Ok((token, expired))
+    }
+
+    fn redeem_token(&self, token: Token, expired: &[ExpiredKeyset], order: String) -> Result<Verdict> {
+        let names = BTreeSet::from_iter(token.coins.iter().map(|coin| name(&coin.to_input())));
         // A holder's wallet can sign a lock anew each time, so a witness is no part of the request. In its place, a result
         // is shown only to a token that opens each coin which paid for it.
         let bare = token.coins.iter().map(|coin| Proof { witness: None, ..coin.to_input() });
@@ -162,24 +203,18 @@ impl Desk<'_> {
         left_out.iter().for_each(|(coins, fate)| self.tell(coins, fate));
 
         if own.is_empty() {
-            refused.map_or(Ok(()), Err)?;
-            ensure!(
-                sorted.unexpired.len() < token.coins.len(),
-                "no coin of this token has expired, so it can be spent"
-            );
-            ensure!(sorted.locked.is_empty(), "nothing was redeemed");
-            if sorted.unexpired.is_empty() {
-                let code = if sorted.spent.is_empty() { Code::KeysetRevoked } else { Code::AlreadySpent };
-                return Err(refusal(code, "no coin of this token can be redeemed"));
+            let verdict = refused.map_or_else(|| sorted.demand_coins_to_return(token.coins.len()), Err);
+            if let Err(refused) = verdict {
+                return Ok(Err(refused));
             }
         }
         own.sort_by_cached_key(|attempt| attempt.inputs.first().map(name));
         let new = own.iter().map(Attempt::coins).collect::<Result<Vec<_>, _>>()?;
         // A wallet would refuse the whole of the old token, so its good coins come back apart.
         self.tell(&sorted.unexpired, "has not expired, and is the last token, unchanged");
-        new.into_iter().chain([sorted.unexpired]).filter(|coins| !coins.is_empty()).try_for_each(|coins| {
-            print(Token { mint: self.treasury.url().into(), unit: self.unit.clone(), memo: None, coins })
-        })
+        let line =
+            |coins| Token { mint: self.treasury.url().into(), unit: self.unit.clone(), memo: None, coins }.to_string();
+        Ok(Ok(new.into_iter().chain([sorted.unexpired]).filter(|coins| !coins.is_empty()).map(line).collect()))
     }
 
     /// Sends again each saved attempt for this request, and returns those that have cleared. Also returns the coins of all

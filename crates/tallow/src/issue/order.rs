@@ -5,7 +5,7 @@
 
 use super::intent::{Attempt, Intent, explain};
 use super::{AGAIN, Issued, has_expired, keep, read, take_turn, unnamed};
-use crate::terminal::print;
+use crate::terminal::{in_doubt, print};
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
@@ -68,14 +68,15 @@ pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitC
         let lost: u64 = issued.unspent(&treasury)?.iter().map(|coin| coin.amount).sum();
         if lost > 0 {
             eprintln!(
-                "refused for good: this order's token has expired, with {} not collected. Whoever has it can still have that redeemed",
+                "refused for good: this order's token has expired, with {} not collected. It is printed only for `treasury redeem`",
                 show(lost, &unit)
             );
+            print(issued.into_token(&treasury)).map_err(in_doubt(AGAIN))?;
             return Ok(EXIT_REFUSED.into());
         }
         eprintln!("this order's token has expired, and was collected or redeemed");
     }
-    print(issued.into_token(&treasury)).map(|()| ExitCode::SUCCESS)
+    print(issued.into_token(&treasury)).map(|()| ExitCode::SUCCESS).map_err(in_doubt(AGAIN))
 }
 
 /// `None` if the name belongs to a swap that this folder cannot repeat.
@@ -97,6 +98,6 @@ fn finish(intent: &Intent, begun: Option<Record>, path: &Path, folder: &BankFold
         if is_anothers { Ok(()) } else { save(Progress::Begun(swap.clone(), keyset.clone())) }
     };
     let Some(made) = intent.finish(begun, note)? else { return Ok(None) };
-    let issued = keep(made, folder)?;
-    save(Progress::Done(issued.clone())).map(|()| Some(issued))
+    let kept = keep(made, folder).and_then(|issued| save(Progress::Done(issued.clone())).map(|()| Some(issued)));
+    kept.map_err(in_doubt(AGAIN))
 }

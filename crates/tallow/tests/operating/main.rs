@@ -18,6 +18,7 @@ mod front;
 mod gateway_memory;
 mod healing;
 mod health;
+mod help;
 mod interrupted_changes;
 mod issue_orders;
 mod keys;

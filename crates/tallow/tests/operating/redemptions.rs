@@ -1,12 +1,14 @@
-//! Redemptions of expired coins, across a loss.
+//! Redemptions of expired coins, across a loss or a failed output.
 
-use crate::bank::{Bank, exchange, read_token, tallow, until};
+use crate::bank::{Bank, TALLOW, exchange, read_token, tallow, until};
 use crate::pooling::{await_alarms, recover};
 use crate::rig::Rig;
 use crate::treasury::money;
 use crate::treasury_losses::{accept, restore};
 use rustix::process::Signal;
 use serde_json::{Value, json};
+use std::fs::File;
+use std::process::Command;
 use tallow_cashu::StatusRequest;
 use tallow_cashu::token::{Coin, Token};
 use tallow_wallet::{Swap, random, serial};
@@ -48,6 +50,40 @@ fn join_records(bank: &Bank) {
     });
     paths.iter().for_each(|path| std::fs::remove_file(path).unwrap());
     std::fs::write(folder.join("joined.json"), joined.unwrap().to_string()).unwrap();
+}
+
+/// The exit status of a command whose output and remarks both go to a full disk.
+fn status_unheard(bank: &Bank, arguments: &[&str]) -> Option<i32> {
+    let full = || File::create("/dev/full").unwrap();
+    Command::new(TALLOW).current_dir(bank.dir()).args(arguments).stdout(full()).stderr(full()).status().unwrap().code()
+}
+
+/// A core system tells the holder that a token is bad on status 1, and that it is spent on 3 (bursar-7, bursar-13).
+#[test]
+fn the_status_of_a_redemption_or_an_issue_is_true_of_the_money() {
+    let (rig, tokens) = with_short_coins("15s", [1, 2]);
+    let lasting = swap_of(&rig, &rig.issue(4));
+    assert_eq!(tallow(rig.dir(), &["treasury", "redeem", &lasting]).status.code(), Some(1));
+    await_expiry(&rig, &tokens);
+    let (token, swap) = (tokens[0].to_string(), swap_of(&rig, &tokens[1].coins));
+    let redeem = |request| ["treasury", "redeem", "--order=1", request];
+    for command in [&redeem(&token)[..], &redeem(&swap), &["issue", "8", "--order=1"]] {
+        assert_eq!(status_unheard(&rig, command), Some(4), "{}", command[1]);
+        assert!(!rig.run(command).is_empty());
+    }
+    let books = money(&rig);
+    assert_eq!([&books["redeemed"], &books["outstanding"]], [3, 15]);
+}
+
+/// The treasury has the only copy of a token that went astray (bursar-11).
+#[test]
+fn an_issued_token_that_expired_uncollected_is_printed_for_its_redemption() {
+    let order = ["issue", "1", "--order=astray"];
+    let rig = Rig::new(&["--epoch=5s", "--spendable=15s", "--retry-window=1h"]);
+    let token = rig.run(&order);
+    await_expiry(&rig, &[read_token(&rig.client(), &token)]);
+    let repeat = tallow(rig.dir(), &order);
+    assert_eq!((repeat.status.code(), repeat.stdout), (Some(3), token.into_bytes()));
 }
 
 /// ember-2, tallyman-1

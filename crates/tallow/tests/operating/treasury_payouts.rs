@@ -61,6 +61,15 @@ fn acknowledged_payouts_stay_in_the_feed_with_their_times() {
     assert_eq!(figures(&bank, ["payouts_owed", "paid_out"]), [4, 3]);
 }
 
+/// A quote holds its destination in hex, which here spells a seed word twelve times (bursar-15).
+#[test]
+fn a_payouts_quote_is_not_taken_for_seed_words() {
+    let bank = Bank::start(&[]);
+    let [request, _] = melt(&bank, &bank.issue(5), "ЭЭЭЭЭЭЭЭЭЭЭЭ");
+    bank.run(&["treasury", "reject", "1", "--quote", text(&request["quote"])]);
+    assert_eq!(figures(&bank, ["payouts_rejected"]), [5]);
+}
+
 /// payout-1
 #[test]
 fn a_rejected_payout_goes_back_once_to_whoever_melted() {
