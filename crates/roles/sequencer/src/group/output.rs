@@ -6,7 +6,7 @@ use super::{Group, wire};
 use crate::job::{Job, Work};
 use crate::log::{self, Log, Promises, Spares, Tail, Trust};
 use crate::{Context, Error};
-use raft::eraftpb::Entry;
+use raft::eraftpb::{Entry, Message};
 use std::time::Duration;
 use tallow_protocol::message::peer::{self, LogEntry, Payload, Step};
 use tallow_protocol::{ChainHash, Position, Term};
@@ -167,6 +167,7 @@ impl Group {
             self.advance_hold()?;
             self.commit_as_local_follower();
             self.apply()?;
+            self.reach_generation()?;
             if matches!(self.rejoining.phase, Phase::CatchingUp(floor) if self.log().last() >= floor) {
                 tracing::info!(position = self.log().last().position, "caught up");
                 (self.rejoining.phase, self.rejoining.lost) = (Phase::CaughtUp, None);
@@ -195,7 +196,7 @@ impl Group {
         }
         ready.take_entries().into_iter().for_each(|entry| self.take_entry(entry));
         for message in ready.take_messages() {
-            let mut message = Outgoing::new(message, self.log());
+            let mut message = self.outgoing(message);
             if let Step::Heartbeat { unheard_millis, .. } = &mut message.step {
                 *unheard_millis = self.unheard_for().as_millis().try_into().unwrap_or(u16::MAX);
             }
@@ -203,7 +204,7 @@ impl Group {
             self.output.free.push(message);
         }
         for message in ready.take_persisted_messages() {
-            let message = Outgoing::new(message, self.log());
+            let message = self.outgoing(message);
             match message.step {
                 // These promise nothing, so a slow disk need not make us look dead or hold up read indexes.
                 Step::HeartbeatReply(_) | Step::RequestVote { trial: true, .. } | Step::Vote { trial: true, .. } => {
@@ -213,6 +214,14 @@ impl Group {
             }
         }
         self.node.note_appended(ready);
+    }
+
+    /// The library's message, which tells of no more commits than are [known](Self::known_commit).
+    fn outgoing(&self, mut message: Message) -> Outgoing {
+        if message.commit > self.known_commit() {
+            (message.commit, message.commit_term) = (self.settled().id.position, self.settled().id.term);
+        }
+        Outgoing::new(message, self.log())
     }
 
     /// Puts an entry in the log. One that we have appended as the leader is hashed onto the chain here.

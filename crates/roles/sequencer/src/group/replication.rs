@@ -46,7 +46,7 @@ impl Group {
 
     /// Sends each follower the entries and the commit that it lacks, as far as its window has room.
     pub(super) fn fill_windows(&mut self, now: Duration) {
-        let (term, last, committed) = (self.term(), self.last().position, self.node.committed());
+        let (term, last, committed) = (self.term(), self.last().position, self.known_commit());
         for node in self.node.followers() {
             let matched = self.node.matched(node).unwrap_or(0);
             self.replication.follower(node, term).note_matched(matched, last, now);

@@ -24,7 +24,7 @@ pub(crate) use frame::{Promises, Segment};
 pub(crate) use history::{Load, Loaded};
 pub(crate) use marker::Trust;
 pub use recover::create;
-pub(crate) use recover::{Recovered, recover};
+pub(crate) use recover::{Recovered, begin_again, recover};
 pub(crate) use spare::{Spares, Tidied, Tidy};
 pub(crate) use writer::{Tail, Write, Writer};
 

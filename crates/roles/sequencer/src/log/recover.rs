@@ -140,7 +140,7 @@ pub(crate) fn recover(
 }
 
 /// The state as of the first entry of this generation, if that is in the log's tail.
-fn begin_again(log: &Log, committed: &State, generation: Generation) -> Result<Option<State>, Error> {
+pub(crate) fn begin_again(log: &Log, committed: &State, generation: Generation) -> Result<Option<State>, Error> {
     let tail = || log.entries_after(committed.position());
     let is_first = |it: &LogEntry| matches!(&it.payload, Payload::Recovery(it) if it.term.generation == generation);
     let Some(index) = tail().position(is_first) else { return Ok(None) };

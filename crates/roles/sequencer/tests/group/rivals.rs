@@ -245,6 +245,32 @@ fn a_recovery_that_is_abandoned_commits_no_claim_of_a_tail() {
     }
 }
 
+/// The next recovery gives stores whatever a log calls committed, and they cannot take it back (sim-9100002).
+#[test]
+fn a_follower_that_is_sent_an_abandoned_recovery_commits_no_claim_of_its_tail() {
+    let mut rig = Rig::new(1);
+    let [old, behind, other] = rig.roles();
+    rig.isolate(behind);
+    rig.commit(0..1);
+    let committed = rig.status(old).committed;
+    rig.cut_power(other);
+    rig.send_claim(old, committed, deposit(1, 1));
+    rig.run(ms(50));
+    rig.recover_into(&lineage(2, &[]), old, [old, behind]);
+    rig.node(behind).sync_time = ms(20);
+    rig.cuts.clear();
+    let has_entered = |rig: &mut Rig| (rig.status(behind).ledger.view.generation.number == 2).then_some(());
+    rig.until(ms(10_000), has_entered).expect("the follower learns who votes in the new generation");
+    rig.cut_power(old);
+    for _ in 0..2 {
+        rig.run(ms(500));
+        let log = holdings(&mut rig, behind, None);
+        assert!(log.has_unsettled_claims && log.written.position <= committed, "the claim passes for committed");
+        rig.cut_power(behind);
+        rig.start(behind);
+    }
+}
+
 /// loom-1
 #[test]
 fn a_rival_takes_an_incarnation_that_the_stores_of_a_recovery_will_hear() {
