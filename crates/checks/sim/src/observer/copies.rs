@@ -7,7 +7,7 @@ use crate::report::require;
 use crate::{Coverage, Violation};
 use std::collections::BTreeMap;
 use std::time::Duration;
-use tallow_protocol::{Generation, NodeId, Position, SlotSet, View};
+use tallow_protocol::{Generation, NodeId, SlotSet, View};
 
 /// How old a peer's word can be when a store acts on it: the longest delay of a message, and the time that an answer counts.
 const WORD_AGE_MAX: Duration = Duration::from_secs(5);
@@ -26,16 +26,19 @@ struct Holding {
     said_at: Duration,
     /// Whether it has ever been told that the log no longer reaches it. It then goes by a copy in any zone.
     was_stranded: bool,
-    /// Whether it has named any position but zero since its disk was last replaced. Until then it has no record to delete,
-    /// though it calls its slots complete until it pools for a recovery.
-    has_applied: bool,
+    /// Whether a recovery has told it to pool records, and it has not entered a generation since. Once it has pooled it names no
+    /// slot, though it deletes nothing. Its disk is then [read](super::Observer::read_disk) to show that.
+    may_have_pooled: bool,
 }
 
 impl Copies {
     /// The store's disk has been replaced or damaged.
     pub fn harm(&mut self, store: NodeId, now: Duration) {
-        self.stores.entry(store).and_modify(|it| it.has_applied = false);
         self.mishaps.extend(self.stores.get_mut(&store).map(|it| (now, std::mem::take(&mut it.complete))));
+    }
+
+    pub fn order_pooling(&mut self, store: NodeId) {
+        self.stores.entry(store).or_default().may_have_pooled = true;
     }
 
     pub fn strand(&mut self, store: NodeId) {
@@ -46,21 +49,21 @@ impl Copies {
     pub fn hear(
         &mut self,
         (store, is_rotten): (NodeId, bool),
-        (generation, position, complete): (Generation, Position, &SlotSet),
+        (generation, complete): (Generation, &SlotSet),
         view: &View,
         now: Duration,
         coverage: &mut Coverage,
     ) -> Result<(), Violation> {
         let holding = self.stores.entry(store).or_default();
-        holding.has_applied |= position > 0;
-        let has_applied = holding.has_applied;
+        holding.may_have_pooled &= generation == holding.generation;
+        let has_pooled = holding.may_have_pooled && complete.is_empty();
         let gone = std::mem::replace(&mut holding.complete, complete.clone()).without(complete);
         let is_current = [std::mem::replace(&mut holding.generation, generation), generation] == [view.generation; 2];
         let (said_at, was_stranded) = (std::mem::replace(&mut holding.said_at, now), holding.was_stranded);
         if gone.is_empty() {
             return Ok(());
         }
-        let deleted = if is_current && has_applied && !is_rotten {
+        let deleted = if is_current && !has_pooled && !is_rotten {
             gone.without(&view.placement.followed_by(store))
         } else {
             SlotSet::default()
@@ -81,5 +84,32 @@ impl Copies {
             require!(last.is_empty(), LostData, "node {store} deleted the only copy in {zone} of the slots {last}");
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_protocol::{Slots, fixture};
+
+    /// Whether it passes that the only store to name any slot, none of which the placement gives it, goes on to name these.
+    fn passes(is_told_to_pool: bool, left: SlotSet) -> bool {
+        let (mut copies, view, store) = (Copies::default(), fixture::view(1), NodeId(99));
+        if is_told_to_pool {
+            copies.order_pooling(store);
+        }
+        let mut hear = |complete: &SlotSet| {
+            copies.hear((store, false), (view.generation, complete), &view, Duration::ZERO, &mut Coverage::default())
+        };
+        let all = Slots::ALL.into();
+        hear(&all).and_then(|()| hear(&left)).is_ok()
+    }
+
+    /// A store from an old backup may be the source of slots that a later placement took from it (sim-9400074).
+    #[test]
+    fn a_store_that_stops_serving_while_it_pools_has_deleted_nothing() {
+        assert!(passes(true, SlotSet::default()));
+        assert!(!passes(false, SlotSet::default()));
+        assert!(!passes(true, Slots { first: 0, last: 7 }.into()));
     }
 }
