@@ -27,4 +27,4 @@ the outputs of its refused mints. If the quote turns out to be minted, the walle
 Moved outputs are on no counter of their keyset, so the words miss them if the folder is lost before the wallet next runs.
 
 **Tests.** `whoever_reads_a_wallets_urls_gets_neither_its_deposit_nor_its_refund`, `a_signed_mint_that_its_carrier_moves_to_a_later_keyset_is_found`,
-and for old quotes `a_wallet_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words`.
+and for old quotes `a_wallet_carries_on_from_its_folder_a_backup_or_its_words`.

@@ -1,6 +1,6 @@
-//! A wallet and a merchant's server that release 0.6.0 left with work under way open whole, and no retry pays twice.
+//! A wallet and a merchant's server that an earlier release left with work under way open whole, and no retry pays twice.
 //!
-//! `fixtures/write_shop.py` made the archive, and says what each has done. Never remove it.
+//! `fixtures/write_shop.py` made the archives, and says what each has done. Never remove one.
 
 use crate::calls::with;
 use crate::encryption::{KEY, shows_money, write_keys};
@@ -25,10 +25,33 @@ enum Survivor {
 
 const SURVIVORS: [Survivor; 3] = [Survivor::Folder, Survivor::Backup, Survivor::Words];
 
-fn unpack() -> Market {
+/// Makes a test of each function for each release, so that they run side by side.
+macro_rules! for_each_release {
+    ($($test:ident),+) => {$(
+        mod $test {
+            #[test]
+            fn v6() {
+                super::$test("0.6.0");
+            }
+
+            #[test]
+            fn v7() {
+                super::$test("0.7.0");
+            }
+        }
+    )+};
+}
+
+for_each_release!(
+    a_wallet_carries_on_from_its_folder_a_backup_or_its_words,
+    a_shop_carries_on_from_its_folder_a_backup_or_its_words,
+    a_wallet_and_a_shop_can_be_encrypted
+);
+
+fn unpack(release: &str) -> Market {
     let scratch = TempDir::new().unwrap();
-    let archive = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/merchant/fixtures/clients-0.6.0.tar.gz");
-    let tar = Command::new("tar").args(["--no-same-owner", "-xzpf", archive, "-C"]).arg(scratch.path()).status();
+    let archive = format!("{}/tests/merchant/fixtures/clients-{release}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+    let tar = Command::new("tar").args(["--no-same-owner", "-xzpf", &archive, "-C"]).arg(scratch.path()).status();
     assert!(tar.unwrap().success());
     Market::start_in(scratch, &[])
 }
@@ -53,10 +76,9 @@ fn assert_no_new_payout(market: &Market) {
     assert_eq!([1, 2, 3, 4, 5].map(|it| payouts.matches(&format!("\"account {it}\"")).count()), [1; 5], "{payouts}");
 }
 
-#[test]
-fn a_wallet_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
+fn a_wallet_carries_on_from_its_folder_a_backup_or_its_words(release: &str) {
     for survivor in SURVIVORS {
-        let market = unpack();
+        let market = unpack(release);
         let folder = match survivor {
             Survivor::Folder => "alice",
             Survivor::Backup => "alice-backup",
@@ -101,10 +123,9 @@ fn a_wallet_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
     }
 }
 
-#[test]
-fn a_shop_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
+fn a_shop_carries_on_from_its_folder_a_backup_or_its_words(release: &str) {
     for survivor in SURVIVORS {
-        let market = unpack();
+        let market = unpack(release);
         let till = serve(&market, survivor);
         if survivor == Survivor::Folder {
             let events = kept_json(&market, "cafe.events")["events"].take();
@@ -137,9 +158,8 @@ fn a_shop_of_0_6_0_carries_on_from_its_folder_a_backup_or_its_words() {
 }
 
 /// kc-14
-#[test]
-fn a_wallet_and_a_shop_of_0_6_0_can_be_encrypted() {
-    let market = unpack();
+fn a_wallet_and_a_shop_can_be_encrypted(release: &str) {
+    let market = unpack(release);
     write_keys(&market);
     make_original(&market.path("alice"), tallow_wallet::MAIN);
     make_original(&market.path("merchant/wallets/0"), "cafe");

@@ -7,7 +7,7 @@
 macro_rules! for_each_release {
     ($($test:ident),+ $(,)?) => {$(
         mod $test {
-            for_each_release!($test: v1 "0.1.0", v2 "0.2.0", v3 "0.3.0", v4 "0.4.0", v5 "0.5.0", v6 "0.6.0");
+            for_each_release!($test: v1 "0.1.0", v2 "0.2.0", v3 "0.3.0", v4 "0.4.0", v5 "0.5.0", v6 "0.6.0", v7 "0.7.0");
         }
     )+};
     ($test:ident: $($name:ident $release:literal),+) => {$(

@@ -1,4 +1,4 @@
-//! Banks of 0.5.0 and 0.6.0 with a fee, change and a recovery, as `recovered.sh` and `mended.sh` describe them.
+//! Banks of 0.5.0 and later with a fee, change and a recovery, as `recovered.sh` and `mended.sh` describe them.
 
 use crate::bank::{Bank, PATIENCE, until};
 use crate::rig::Rig;
@@ -59,7 +59,7 @@ fn keeps_its_word(bank: &Bank) -> [Value; 2] {
 
 #[test]
 fn it_opens_with_its_loss_and_its_hold_on_mints() {
-    for fixture in ["recovered-0.5.0", "recovered-0.6.0"] {
+    for fixture in ["recovered-0.5.0", "recovered-0.6.0", "recovered-0.7.0"] {
         let [before, now] = keeps_its_word(&open(fixture));
         assert_eq!((&now["mint_hold"], &now["doubtful_payouts"]), (&before["mint_hold"], &before["doubtful_payouts"]));
     }
@@ -87,6 +87,11 @@ fn an_archive_of_the_fifth_release_restores_it_whole() {
 #[test]
 fn an_archive_of_the_sixth_release_restores_it_whole() {
     is_restored_whole("recovered-0.6.0");
+}
+
+#[test]
+fn an_archive_of_the_seventh_release_restores_it_whole() {
+    is_restored_whole("recovered-0.7.0");
 }
 
 fn is_restored_whole(fixture: &str) {

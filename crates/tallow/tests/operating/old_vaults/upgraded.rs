@@ -68,6 +68,11 @@ fn a_bank_of_the_sixth_release_keeps_its_vault_its_authority_and_its_revocations
     keeps_its_vault("0.6.0");
 }
 
+#[test]
+fn a_bank_of_the_seventh_release_keeps_its_vault_its_authority_and_its_revocations() {
+    keeps_its_vault("0.7.0");
+}
+
 fn keeps_its_vault(release: &str) {
     let bank = Bank::start_in(upgraded(release), &[]);
     let token = read_token(&bank.client(), &fs::read_to_string(bank.dir().join("token")).unwrap());
