@@ -16,7 +16,7 @@ the log is, so the folder counts as an old copy even after another crash. The se
 folder damaged, since a power cut loses the marker too.
 
 **Cost.** A scan after some power cuts. The lost orders must be `PUT` again, as after a restore, and the feed lacks them until
-then: only the lost bytes had their ids. One loss is still not seen: that of the
+then: only the lost bytes had their ids. One loss was still not seen, until [ebb-11](ebb-11-the-loss-of-the-newer-log-file.md): that of the
 whole newer file, while the checkpoint of the older is under way.
 
 **Tests.** `a_folder_or_a_backup_that_has_lost_a_database_is_not_opened` and `a_log_that_has_lost_its_end_loses_no_sale`.

@@ -3,7 +3,8 @@
 //! Its two files are used in turn, each for one *generation* of entries, and are overwritten from the start. An entry begins
 //! at a sector, and has a checksum, its generation and its length. Once it is synced, an empty entry is written after it, which
 //! the next one replaces. So a bad entry with a good one behind it is damage, and any other is a write that was cut short.
-//! A log that does not end in an empty entry may also have lost commits with the end of its file.
+//! A log that does not end in an empty entry may also have lost commits with the end of its file. So a generation
+//! that has a successor ends in a [`CONTINUED`] entry instead.
 
 use super::Error;
 use std::io::ErrorKind;
@@ -12,6 +13,8 @@ use tallow_disk::{Disk, File, SECTOR_BYTES};
 
 pub const FILES: [&str; 2] = ["wallet.log.0", "wallet.log.1"];
 const HEAD_BYTES: usize = 16;
+/// The entry which says that the log goes on in the other file. No commit is so short.
+const CONTINUED: &[u8] = &[0];
 
 pub struct Log {
     files: [Arc<dyn File>; 2],
@@ -48,13 +51,17 @@ impl Log {
         &*self.files[self.generation as usize % 2]
     }
 
-    /// The entry must not be empty.
+    /// The entry must be longer than [`CONTINUED`].
     pub fn append(&mut self, entry: &[u8]) -> Result<(), Error> {
+        self.bytes += self.write_synced(entry)?.next_multiple_of(SECTOR_BYTES) as u64;
+        self.mark_end()
+    }
+
+    /// Replaces the empty entry at the end, and returns how many bytes that took.
+    fn write_synced(&self, entry: &[u8]) -> Result<usize, Error> {
         let bytes = encode(self.generation, entry)?;
         self.file().write_at(&bytes, self.bytes)?;
-        self.file().sync()?;
-        self.bytes += bytes.len().next_multiple_of(SECTOR_BYTES) as u64;
-        self.mark_end()
+        Ok(self.file().sync().map(|()| bytes.len())?)
     }
 
     fn mark_end(&self) -> Result<(), Error> {
@@ -63,7 +70,7 @@ impl Log {
 
     /// Begins to overwrite the generation before this one.
     pub fn turn_over(&mut self) -> Result<(), Error> {
-        self.file().sync()?;
+        self.write_synced(CONTINUED)?;
         (self.generation, self.bytes) = (self.generation + 1, 0);
         self.mark_end()
     }
@@ -89,7 +96,8 @@ impl Log {
                     Some(_) if !may_go_on => {
                         return Err(Error::Damaged("its log has changed since it was written".into()));
                     }
-                    Some([]) => is_whole = true,
+                    // Releases up to 0.7.0 left the empty entry in place when they turned over.
+                    Some([] | CONTINUED) => is_whole = true,
                     Some(entry) => take(entry)?,
                 }
                 has_end = entry.map_or(has_end, <[_]>::is_empty);
