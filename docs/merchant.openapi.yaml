@@ -96,6 +96,7 @@ paths:
     put:
       operationId: putRefund
       summary: Make a token that gives back some or all of what an order was paid
+      description: An order can have 100 refunds, counting those that have come back. One more gets `not_refundable`.
       requestBody:
         required: true
         content:
@@ -113,7 +114,7 @@ paths:
     get:
       operationId: getRefund
       summary: Learn whether a refund has been collected
-      description: One that looks `ready` gets 503 until the bank has confirmed that.
+      description: One that looks `ready` or `failed` gets 503 until the bank has confirmed that.
       responses:
         "200": { $ref: "#/components/responses/Refund" }
         default: { $ref: "#/components/responses/Problem" }
@@ -428,7 +429,7 @@ components:
       properties:
         id: { type: string }
         order: { type: string }
-        state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can spend its coins, as when they expired while the server was off. Whoever has its token can then still have them redeemed." }
+        state: { enum: [pending, ready, collected, returned, failed], description: "It has `failed` if nobody can spend its coins, as when they expired while the server was off. It then still counts against its order, and is `collected` once somebody has had its token redeemed." }
         amount: { $ref: "#/components/schemas/Amount" }
         returned: { type: integer, description: "What came back, if the customer collected only some of the coins." }
         token: { type: [string, "null"], description: Hand this to the customer. }
@@ -461,6 +462,7 @@ components:
         reference: { type: string, description: "What the transfer must cite, while it is `waiting`. A refund has none." }
         token: { type: string, description: Once it is `ready`. }
         collected: { const: true, description: It is there once the token is spent. }
+        expired: { const: true, description: It is there once the token's coins have expired. The bank's operator can still redeem them. }
         qr: { type: [string, "null"], description: "The token as an SVG picture, if it fits one." }
 
     Payout:

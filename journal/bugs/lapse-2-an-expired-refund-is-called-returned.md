@@ -8,6 +8,6 @@
 
 **Fix.** Only money that is back, or never left, is `returned`. Any other end is `failed`. An expired refund gets an event, and no longer counts against its order, since the customer got nothing.
 
-**Cost.** None. The shop has still lost those coins.
+**Cost.** Once expired coins could be redeemed, not counting the refund let an order be refunded twice: [bursar-1](bursar-1-an-expired-refund-is-made-twice.md).
 
-**Test.** `a_refund_whose_coins_have_expired_is_not_called_returned`.
+**Test.** `a_refund_whose_coins_have_expired_is_not_returned_and_counts_until_it_is_collected`.

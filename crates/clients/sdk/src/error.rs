@@ -104,7 +104,9 @@ impl From<Error> for WalletError {
             }
             Error::Exists => Self::WalletExists(message),
             Error::NotReady => Self::Unreachable(message),
-            Error::Amount | Error::Destination | Error::Refund { .. } | Error::Cursor => Self::InvalidArgument(message),
+            Error::Amount | Error::Destination | Error::Refund { .. } | Error::TooManyRefunds | Error::Cursor => {
+                Self::InvalidArgument(message)
+            }
             Error::Conflict => Self::IdConflict(message),
             Error::NoSuchPayment(_) | Error::Untraced(_) => {
                 Self::NoSuchPayment("this wallet has started no payment under this id".into())

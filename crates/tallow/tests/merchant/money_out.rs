@@ -140,13 +140,21 @@ fn with_expired_refund() -> (Market, Till) {
     (market, till)
 }
 
-/// lapse-2
+/// Nothing has come back (lapse-2), and the customer can still have the token redeemed (bursar-1).
 #[test]
-fn a_refund_whose_coins_have_expired_is_not_called_returned() {
-    let (_market, till) = with_expired_refund();
-    assert_eq!(till.ok("DELETE", "orders/1/refunds/r", Value::Null)["state"], "failed");
+fn a_refund_whose_coins_have_expired_is_not_returned_and_counts_until_it_is_collected() {
+    let (market, till) = with_expired_refund();
+    for _ in 0..2 {
+        assert_eq!(till.ok("DELETE", "orders/1/refunds/r", Value::Null)["state"], "failed");
+    }
     assert_eq!(summary(&till), ["paid 1", "refunded 1", "refund_failed 1"]);
-    assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(0), 0));
+    assert_eq!((till.get("orders/1")["refunded"].take(), till.balance()), (json!(100), 0));
+    assert_eq!(till.get("")["balance"]["expired"], 0);
+    till.refused("PUT", "orders/1/refunds/again", json!({ "amount": 1 }), "not_refundable");
+
+    market.run(&["treasury", "--dir=bank", "redeem", text(&till.get("orders/1/refunds/r")["token"]), "--order=case-1"]);
+    assert_eq!(till.get("orders/1/refunds/r")["state"], "collected");
+    assert_eq!(summary(&till)[3..], ["refund_collected 1"]);
 }
 
 /// fob-12

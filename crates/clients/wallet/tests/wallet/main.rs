@@ -24,6 +24,7 @@ mod offers;
 mod orders;
 mod proxies;
 mod redb_library;
+mod refunds;
 mod repeats;
 mod restoring;
 mod rotation;
