@@ -14,5 +14,5 @@ trail-32's other half, in `tallow issue --order`, is no part of this fix.
 
 **Cost.** One more call to the bank for each ready top-up, and for each token of an unknown keyset.
 
-**Tests.** `a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token`,
+**Tests.** `a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent`,
 `the_teller_refuses_a_long_secret_and_gives_no_reference_for_a_refund` and `a_top_up_whose_token_has_been_received_says_so`.

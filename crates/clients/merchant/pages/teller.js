@@ -84,7 +84,8 @@ async function follow(claim, waiting) {
     const state = stateOf(news);
     keep(`${claim.refund ? "Payout" : "Top-up"} of ${news.price}`);
     const arrival = claim.refund ? "The payout came back" : "✓ Your token is ready";
-    write({ status: "", price: news.price, reference: news.reference, minted: news.token, arrival });
+    const problem = state === "ready" && news.expired ? "This token has expired. Ask the bank to redeem it." : "";
+    write({ status: "", problem, price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
     show(state === "waiting" ? waiting : state);

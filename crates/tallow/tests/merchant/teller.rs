@@ -1,10 +1,13 @@
 //! The teller's routes. Its page is in `pages`.
 
 use crate::calls::with;
+use crate::link::proxy_with;
 use crate::money_out::read_token;
-use crate::rig::{Market, Till, text, until};
+use crate::rig::{Market, PROGRAM, Till, text, until};
 use aws_lc_rs::hmac;
 use serde_json::{Value, json};
+use std::process::Command;
+use std::sync::Once;
 use tallow_cashu::token::Token;
 use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteVersion};
 use tallow_cashu::{Code, Hex};
@@ -130,9 +133,47 @@ fn the_teller_refuses_a_long_secret_and_gives_no_reference_for_a_refund() {
     till.refused("POST", "/teller/cafe/payout", order, "invalid_token");
 }
 
+/// The link is the customer's only claim, and the treasury needs the token to redeem it (bursar-3).
+#[test]
+fn a_link_gives_its_expired_token_until_that_is_redeemed() {
+    let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    let top_up = || till.ok("POST", "/teller/cafe/top-up", json!({ "ticket": TICKET, "amount": 21 }));
+    market.run(&["treasury", "--dir=bank", "deposit", text(&top_up()["reference"]), "1"]);
+    let token = top_up()["token"].take();
+    until("the link to say that its token has expired", || top_up()["expired"] == true);
+    assert_eq!((&top_up()["token"], &top_up()["collected"]), (&token, &Value::Null));
+    market.run(&["treasury", "--dir=bank", "redeem", text(&token), "--order=case-1"]);
+    assert_eq!(top_up()["collected"], true);
+}
+
+/// The teller gives a coin's blinding factor only once it knows the keyset to be revoked (bursar-5).
+#[test]
+fn a_revocation_during_a_payout_does_not_make_its_token_invalid() {
+    let market = Market::start(&[]);
+    let (token, bank, revocation) = (market.issue(64), market.path("bank"), Once::new());
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    let revoke =
+        move || assert!(Command::new(PROGRAM).args(["revoke", "--dir"]).arg(&bank).status().unwrap().success());
+    let line = proxy_with(market.url(), move |path| {
+        path.starts_with("/v1/melt/treasury").then(|| revocation.call_once(&revoke)).and(None)
+    });
+    let till = market.add_shop("cafe", &line, &[]);
+    market.merchant(&["configure", "cafe", "--teller", "an account"]);
+    market.serve();
+    let order = json!({ "token": token.to_string(), "destination": "7", "ticket": TICKET });
+    assert_eq!(till.ok("POST", "/teller/cafe/payout", order)["amount"], 64);
+
+    // Without its factor a revoked coin is refused for good.
+    let mut bare = token;
+    (bare.coins[0].secret, bare.coins[0].dleq) = ("another coin".into(), None);
+    let order = json!({ "token": bare.to_string(), "destination": "7", "ticket": TICKET });
+    till.refused("POST", "/teller/cafe/payout", order, "invalid_token");
+}
+
 /// kiosk-13, trail-32
 #[test]
-fn a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token() {
+fn a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent() {
     let (market, till) = Market::with_shop(&["--epoch=10s", "--spendable=25s", "--retry-window=15s"]);
     market.merchant(&["configure", "cafe", "--teller", "an account"]);
     let issue = || (0..5).find_map(|_| market.client.issue(&market.treasury, 64).into_result().ok()).unwrap();
@@ -151,9 +192,10 @@ fn a_very_late_repeat_is_not_refused_and_hands_out_no_expired_token() {
         keysets.into_iter().find(|it| it.id.as_bytes().starts_with(minted.coins[0].id.as_bytes()))
     };
 
-    until("the coins to expire", || keyset().is_none_or(|it| it.expired));
+    until("the coins' keyset to be archived", || keyset().is_none());
+    till.refused("POST", "/teller/cafe/top-up", top_up.clone(), "untraced");
+    market.run(&["treasury", "--dir=bank", "redeem", &minted.to_string(), "--order=case-1"]);
     till.refused("POST", "/teller/cafe/top-up", top_up, "token_spent");
-    until("their keyset to be archived", || keyset().is_none());
     till.refused("POST", "/teller/cafe/payout", payout, "untraced");
     market.restore("backup");
     let reply = till.insist("POST", "orders/1/token", with(&sold));

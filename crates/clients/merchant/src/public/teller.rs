@@ -34,6 +34,8 @@ const INFO_PATIENCE: Duration = Duration::from_secs(2);
 const START_AGAIN: &str = "The bank has not taken this token, and this link cannot order its payout. Start again.";
 const SPENT: &str = "This token is already spent. If you have cashed it out before, open that payout's link. If the bank \
                      rejected that payout, your money waits there.";
+const TOO_OLD: &str = "This link can no longer show its token, or another link has made it. If you have a copy of the token, \
+                       ask the bank to redeem it.";
 
 /// A shop's teller, if its operator has opened one.
 pub struct Teller {
@@ -79,6 +81,9 @@ enum Progress {
         /// All of its coins are spent.
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         collected: bool,
+        /// Its coins have expired, so only the bank's treasury can turn it into money.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        expired: bool,
     },
     Cancelled,
 }
@@ -195,11 +200,11 @@ impl Teller {
         let Answer::MintQuote(known) = heard(self.client.perform(&Call::MintQuote(quote)))? else {
             return Err(not_known_yet());
         };
-        let coins = match known.state {
+        let (coins, expired) = match known.state {
             _ if known.cancelled => return Ok(Progress::Cancelled),
             QuoteState::Unpaid => return Ok(Progress::Waiting { reference: None }),
             QuoteState::Issued => self.restore(ticket, quote)?,
-            QuoteState::Paid => self.mint(ticket, quote).map_err(|doubt| {
+            QuoteState::Paid => self.mint(ticket, quote).map(|coins| (coins, false)).map_err(|doubt| {
                 // No limit holds up a mint, so this asks about the least amount, and hears only of a pause.
                 let pause = self.restriction(Service::Deposits, 1);
                 let why = pause.as_ref().and_then(|it| it.message.clone());
@@ -207,11 +212,11 @@ impl Teller {
                 pause.unwrap_or(doubt).saying(format!("{news} {why}"))
             })?,
         };
-        let collected = !self.are_spent(&coins, None)?.contains(&false);
+        let collected = !self.are_spent(secrets(&coins), None)?.contains(&false);
         let token =
             Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins }.to_string();
         // The picture keeps the proofs too: without their blinding factors, the coins would not survive a revocation.
-        Ok(Progress::Ready { qr: pages::qr(&token), token, collected })
+        Ok(Progress::Ready { qr: pages::qr(&token), token, collected, expired })
     }
 
     /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
@@ -223,24 +228,33 @@ impl Teller {
         mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())
     }
 
-    /// Finds the coins of an earlier call, in whichever keyset was active then, unless that has expired.
-    fn restore(&self, ticket: Ticket, quote: MintQuote) -> Reply<Vec<Coin>> {
+    /// Finds the coins of an earlier call, in whichever keyset was active then. Also returns whether they have expired.
+    fn restore(&self, ticket: Ticket, quote: MintQuote) -> Reply<(Vec<Coin>, bool)> {
         // An earlier link to the same refund may have had no ticket.
         let tickets = [ticket].into_iter().chain(quote.pubkey.is_none().then(|| Ticket::of_unlocked(&quote)));
-        for info in self.keysets()?.into_iter().filter(|info| !info.expired) {
+        let keysets = self.keysets()?;
+        for info in &keysets {
             for mint in tickets.clone().map(|ticket| ticket.mint(quote, info.id)) {
                 let call = Call::Restore(RestoreRequest { outputs: mint.request().outputs });
                 if let Answer::Restore(reply) = heard(self.client.perform(&call))?
                     && !reply.signatures.is_empty()
                 {
                     let keyset = heard(self.client.keyset(info.clone()))?;
-                    return mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet());
+                    let coins = mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())?;
+                    return Ok((coins, info.expired));
                 }
             }
         }
-        Err(Code::TokenSpent
-            .because("this money was collected with another ticket, or has expired")
-            .saying("This money was collected through another link, or its token has expired."))
+        // The bank keeps no signatures of an archived keyset, but still tells whether its coins are spent. A locked quote has the
+        // same secrets in every keyset.
+        let outputs = ticket.mint(quote, keysets.first().ok_or_else(not_known_yet)?.id).outputs;
+        Err(if self.are_spent(outputs.iter().map(|output| &output.secret), None)?.contains(&false) {
+            Code::Untraced
+                .because("this money's token is in an archived keyset, or another ticket made it")
+                .saying(TOO_OLD)
+        } else {
+            Code::TokenSpent.because("this money's token is spent").saying("This money has been collected.")
+        })
     }
 
     /// The pause or the limit that this amount would meet now. The bank's own text has bare numbers, so the sentence for the
@@ -268,15 +282,15 @@ impl Teller {
         let mut rest = coins.to_vec();
         while let Some(id) = rest.first().map(|coin| coin.id) {
             let of_keyset = Vec::from_iter(rest.extract_if(.., |coin| coin.id == id));
-            if self.are_spent(&of_keyset, Some(id))?.contains(&true) {
+            if self.are_spent(secrets(&of_keyset), Some(id))?.contains(&true) {
                 return Ok(true);
             }
         }
         Ok(false)
     }
 
-    fn are_spent(&self, coins: &[Coin], keyset: Option<KeysetId>) -> Reply<Vec<bool>> {
-        let ys = tallow_wallet::serials(coins.iter().map(|coin| &coin.secret));
+    fn are_spent<'a>(&self, secrets: impl Iterator<Item = &'a String>, keyset: Option<KeysetId>) -> Reply<Vec<bool>> {
+        let ys = tallow_wallet::serials(secrets);
         let spends = heard(self.client.status(&StatusRequest { ys, keyset, receipts: false }))?;
         Ok(spends.iter().map(Option::is_some).collect())
     }
@@ -293,7 +307,7 @@ impl Teller {
         let keysets = self.keysets()?;
         if let Err(error) = token.resolve(&keysets.iter().map(|info| info.id).collect::<Vec<_>>()) {
             // The list lacks archived keysets, and this very payout may have spent coins of one.
-            return Err(if self.are_spent(&token.coins, None)?.contains(&true) {
+            return Err(if self.are_spent(secrets(&token.coins), None)?.contains(&true) {
                 Code::Untraced.because("the token is spent, and the bank no longer knows whether this payout did that")
             } else {
                 Error::Token(error).into()
@@ -338,6 +352,13 @@ impl Teller {
                     return Ok(PayoutView { amount, price, refund, unspent: false, ticketless, message: None });
                 }
                 Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::AlreadySpent) => {}
+                // A revocation came after the list, so coins were sent without the blinding factors that they now need.
+                Err(Failure::Refused(refusal))
+                    if refusal.is(tallow_cashu::Code::KeysetRevoked)
+                        && revoked(&self.keysets()?) != revoked(&keysets) =>
+                {
+                    return Err(not_known_yet());
+                }
                 Err(Failure::Refused(refusal)) => {
                     let problem = Code::InvalidToken.because(format!("the bank refused: {refusal}"));
                     return Err(if refusal.is(tallow_cashu::Code::KeysetExpired) {
@@ -351,4 +372,12 @@ impl Teller {
         }
         Err(Code::TokenSpent.because("the token is already spent").saying(SPENT))
     }
+}
+
+fn secrets(coins: &[Coin]) -> impl Iterator<Item = &String> {
+    coins.iter().map(|coin| &coin.secret)
+}
+
+fn revoked(keysets: &[KeysetInfo]) -> Vec<KeysetId> {
+    keysets.iter().filter(|info| info.revoked).map(|info| info.id).collect()
 }
