@@ -114,7 +114,11 @@ pub fn run(args: Args) -> Result<()> {
             }
             shown
         }
-        Action::Expired { name } => carry_out(Command::Expired { name })?,
+        Action::Expired { name } => {
+            let coins = carry_out(Command::Expired { name });
+            runtime.shutdown_background();
+            coins?
+        }
         Action::Encrypt => {
             Merchant::encrypt(&dir, key.as_ref().context("give the key's file with --storage-key")?)?;
             eprintln!("{ENCRYPTED}");

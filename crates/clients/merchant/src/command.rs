@@ -1,8 +1,10 @@
 //! What an operator can have done to a folder. A server that has the folder carries it out, and otherwise the command does.
 
+use crate::bank::not_known_yet;
 use crate::merchant::Merchant;
+use crate::problem::Code;
 use crate::profile::{Profile, Webhook, key_digest};
-use crate::shop::PATIENCE;
+use crate::shop::{PATIENCE, once_ready};
 use crate::{keys, lock, restores, webhooks};
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
@@ -11,8 +13,10 @@ use std::path::PathBuf;
 use std::time::Duration;
 use tallow_cashu::{Hex, Point};
 use tallow_wallet::cli::Line;
-use tallow_wallet::{KeyError, Origin, Settings, Shop, StorageKey, random};
+use tallow_wallet::{Failure, KeyError, Origin, Settings, Shop, StorageKey, random};
 use url::Url;
+
+const UNHEARD: &str = "the shop has yet to learn from the bank which of its coins have expired, so run this again";
 
 #[derive(Serialize, Deserialize)]
 pub enum Command {
@@ -80,8 +84,10 @@ impl Command {
                     Words::OfAnyWallet => Some(Origin::Unknown),
                 };
                 let begin = move |shop: &mut Shop| {
-                    origin
-                        .map_or(Ok(()), |origin| restores::note(shop).and_then(|()| shop.restore(origin, origin.gap())))
+                    let Some(origin) = origin else { return Ok(()) };
+                    // Its webhook is set later, and must still get the `restored` event.
+                    webhooks::pin_cursor(shop, false)?;
+                    restores::note(shop).and_then(|()| shop.restore(origin, origin.gap()))
                 };
                 merchant.add(&name, *settings, *profile, begin).await.map(|()| Value::Null)
             }
@@ -171,7 +177,24 @@ async fn change_gateways(merchant: &Merchant, bank: Point, line: Line) -> Result
 /// Drops the shop's expired coins that have been redeemed, and gives the rest as a token.
 async fn expired(merchant: &Merchant, name: &str) -> Result<Value> {
     let shop = merchant.shop(name).with_context(|| format!("there is no shop named {name}"))?;
-    let (coins, client) = (shop.read(|shop| Ok(shop.expired_coins()?)).await?, shop.partition.bank.client());
+    if !merchant.is_online() {
+        shop.partition.go_online()?;
+    }
+    // A server that has since been cut off from the bank still has its last answer.
+    shop.write(|shop| {
+        shop.ask_bank_again();
+        Ok(())
+    })
+    .await?;
+    let known = |shop: &mut Shop| match shop.knows_expired_coins() {
+        true => Ok(shop.expired_coins()?),
+        false => Err(not_known_yet()),
+    };
+    let coins = once_ready(|| shop.read(known)).await.map_err(|problem| match problem.code {
+        Code::BankUnavailable => Failure::Unknown(UNHEARD.into()).into(),
+        _ => anyhow::Error::from(problem),
+    })?;
+    let client = shop.partition.bank.client();
     let redeemed = tokio::task::spawn_blocking(move || tallow_wallet::orders::redeemed_among(&coins, &client)).await?;
     shop.write(move |shop| {
         shop.drop_redeemed(&redeemed);

@@ -9,7 +9,7 @@ use std::io::ErrorKind;
 use std::path::Path;
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
-use tallow_wallet::StorageKey;
+use tallow_wallet::{Failure, StorageKey};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{UnixListener, UnixStream};
 
@@ -62,9 +62,13 @@ impl Access {
             }
             Self::Served(mut stream) => {
                 write(&mut stream, &command).await?;
-                let result: Result<Value, String> =
-                    read(&mut stream).await.context("the server gave no answer, and may or may not have done it")?;
-                result.map_err(|error| anyhow!(error))
+                let silence = || Failure::Unknown("the server gave no answer, and may or may not have done it".into());
+                let result: Result<Value, String> = read(&mut stream).await.with_context(silence)?;
+                // An error comes as text, and one whose outcome is not known must keep its exit status.
+                result.map_err(|error| match error.strip_prefix(&Failure::Unknown(String::new()).to_string()) {
+                    Some(doubt) => Failure::Unknown(doubt.into()).into(),
+                    None => anyhow!(error),
+                })
             }
         }
     }

@@ -120,8 +120,7 @@ impl Merchant {
         let (_, settings, profile) = shops.first().context("a wallet has no shop")?;
         let partition = Partition::start(number, store, Bank::new(settings.receipt_key, &profile.line).into())?;
         if self.is_online.load(Relaxed) {
-            partition.bank.go_online()?;
-            partition.send(Message::GoOnline);
+            partition.go_online()?;
         }
         for (name, settings, profile) in shops {
             self.list(ShopHandle::new(&name, &settings, profile, partition.clone()));

@@ -7,6 +7,7 @@ mod browser;
 mod calls;
 mod described;
 mod encryption;
+mod expired;
 mod keys;
 #[path = "../payments/link.rs"]
 mod link;

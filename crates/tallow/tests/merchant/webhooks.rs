@@ -134,3 +134,18 @@ fn a_webhook_that_is_set_again_after_resume_skips_no_sale() {
     till.sell("after", 5, &market.issue(5));
     assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[..2], ["restored", "meanwhile"]);
 }
+
+/// Only `restored` makes a shop put its lost orders again, and so hear that they were paid (bursar-9).
+#[test]
+fn the_first_webhook_of_a_shop_that_is_restored_from_its_words_gets_the_restored_event() {
+    let ((market, lost), receiver) = (Market::with_shop(&[]), Receiver::new());
+    lost.sell("before", 5, &market.issue(5));
+    market.kill();
+    std::fs::remove_dir_all(market.path("merchant")).unwrap();
+    std::fs::write(market.path("words"), &lost.words).unwrap();
+    let till = market.add_shop("cafe", market.url(), &["--words", "words"]);
+    let settings = market.merchant(&["configure", "cafe", "--webhook", &receiver.url]);
+    market.serve();
+    till.sell("after", 5, &market.issue(5));
+    assert_eq!(receiver.take(text(&settings["webhook_secret"]), "200 OK")[0], "restored");
+}

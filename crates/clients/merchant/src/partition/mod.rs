@@ -167,6 +167,11 @@ impl Partition {
         Ok(Self { number, bank, inbox, working })
     }
 
+    /// Has its shops carry on with their orders. This may be called once.
+    pub fn go_online(&self) -> Result<()> {
+        self.bank.go_online().map(|()| self.send(Message::GoOnline))
+    }
+
     /// How many orders its shops were working on after its last turn.
     pub fn working(&self) -> usize {
         self.working.load(Relaxed)

@@ -30,7 +30,22 @@ impl Shop<'_> {
         Ok(coins)
     }
 
-    /// The same as a token, if there are any.
+    /// Whether [`Self::expired_coins`] lacks none: the bank has confirmed which keysets have expired, and neither a scan nor
+    /// an order that is under way may yet add coins of those to the balance.
+    pub fn knows_expired_coins(&self) -> bool {
+        let is_expired = |id| self.keysets().0.get(&id).is_some_and(|it| it.info.expired);
+        let may_free_some = |order: &Order| match &order.task {
+            Task::Pay(payment) if payment.settling.is_some() => payment.token.iter().any(|coin| is_expired(coin.id)),
+            _ => false,
+        };
+        self.is_informed()
+            && !self.may_be_behind()
+            && self.scan_gap().is_none()
+            && !self.memory.purse.iter().any(|kept| kept.holder.is_some() && is_expired(kept.coin.id))
+            && !self.working().any(|(_, order)| may_free_some(order))
+    }
+
+    /// The expired coins as a token, if there are any.
     pub fn expired_token(&mut self) -> Result<Option<Token>, Error> {
         let (coins, settings) = (self.expired_coins()?, self.settings());
         Ok((!coins.is_empty()).then(|| Token {
