@@ -1,9 +1,10 @@
 //! A wallet on an app's own storage and network, as in a browser.
 //!
 //! The wallet works on rows in memory. Before it sends anything or returns, it has the host store the changed rows in one
-//! transaction. Each such write also replaces the row [`REVISION`] with a random value, and fails unless that row was as the
+//! transaction. Each such write also replaces the row [`REVISION`] with a new value, and fails unless that row was as the
 //! wallet left it. So the wallet sees when another tab has written, and never adds rows to storage that has been cleared.
 
+use crate::revision::Checksums;
 use crate::{Backend, Options, Result, WalletError, row_text};
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
@@ -58,12 +59,14 @@ struct Shared<H> {
     host: H,
     /// As the wallet last read or wrote it.
     revision: RefCell<Option<String>>,
+    /// Those of the rows of that revision.
+    checksums: RefCell<Checksums>,
 }
 
 impl<H: Host> Hosted<H> {
     /// Nothing is read until a wallet is opened on it.
     pub fn new(host: H) -> Self {
-        Self(Rc::new(Shared { host, revision: RefCell::default() }))
+        Self(Rc::new(Shared { host, revision: RefCell::default(), checksums: RefCell::default() }))
     }
 }
 
@@ -74,7 +77,8 @@ impl<H: Host> Shared<H> {
         if changes.is_empty() {
             return Ok(());
         }
-        let next = Some(const_hex::encode(&random()[..16]));
+        changes.iter().for_each(|(name, value)| self.checksums.borrow_mut().note(name, value.as_deref()));
+        let next = Some(self.checksums.borrow().new_revision());
         changes.push((REVISION.into(), next.clone()));
         let expected = self.revision.replace(next);
         match self.host.write(expected.as_deref(), &changes).await? {
@@ -115,10 +119,13 @@ impl<H: Host> Backend for Hosted<H> {
     async fn load(&mut self, options: &Options) -> Result<Option<Wallet>> {
         let (revision, rows): (Vec<_>, Vec<_>) = self.0.host.rows().await?.into_iter().partition(|it| it.0 == REVISION);
         self.0.revision.replace(revision.first().map(|(_, value)| value.clone()));
+        let mut checksums = self.0.checksums.borrow_mut();
+        *checksums = Checksums::default();
+        rows.iter().for_each(|(name, value)| checksums.note(name, Some(value)));
         let as_bytes = |row| row_text::decode(row, options.storage_key.as_ref());
-        match (revision.is_empty(), rows.is_empty()) {
-            (true, true) => Ok(None),
-            (false, false) => {
+        match (&revision[..], rows.is_empty()) {
+            ([], true) => Ok(None),
+            ([(_, revision)], false) if checksums.fit(revision) => {
                 let rows = rows.into_iter().map(as_bytes).collect::<Result<_>>()?;
                 Ok(Some(Wallet::in_memory(rows, random())?))
             }

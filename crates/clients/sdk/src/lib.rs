@@ -27,6 +27,7 @@ mod error;
 mod folder;
 mod host;
 mod reports;
+mod revision;
 mod row_text;
 #[cfg(feature = "native")]
 mod wallet;

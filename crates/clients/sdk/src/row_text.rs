@@ -14,6 +14,11 @@ fn checksum(name: &str, text: &str) -> String {
     format!("{:0CHECKSUM_LETTERS$x}", crc32fast::hash([name, text].concat().as_bytes()))
 }
 
+/// The checksum with which a stored value begins.
+pub fn stored_checksum(value: &str) -> Option<u32> {
+    u32::from_str_radix(value.get(..CHECKSUM_LETTERS)?, 16).ok()
+}
+
 pub fn damaged() -> WalletError {
     WalletError::StorageDamaged("the wallet's rows are damaged; restore it from its words, under another name".into())
 }
