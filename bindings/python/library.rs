@@ -3,7 +3,7 @@
 mod types;
 
 use std::fmt;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 use tallow_sdk::{Balance, Entry, Inspection, Outcome, WalletError};
 
@@ -56,20 +56,31 @@ pub fn inspect(text: &str) -> Result<Inspection, WalletError> {
 
 /// A wallet in a folder, which it keeps to itself until it is closed. Its calls block, and those of several threads take turns.
 #[derive(uniffi::Object)]
-pub struct Wallet(Mutex<Option<tallow_sdk::Wallet>>);
+pub struct Wallet {
+    /// `None` once it is closed.
+    inner: Mutex<Option<tallow_sdk::Wallet>>,
+    /// The process that opened it.
+    owner: u32,
+}
 
 impl Wallet {
     fn of(wallet: tallow_sdk::Wallet) -> Self {
-        Self(Mutex::new(Some(wallet)))
+        Self { inner: Mutex::new(Some(wallet)), owner: std::process::id() }
     }
 
-    /// A call that has panicked leaves the wallet to read its folder again, so the lock's poison means nothing.
-    fn lock(&self) -> std::sync::MutexGuard<'_, Option<tallow_sdk::Wallet>> {
-        self.0.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    /// A forked child must not wait for the lock, which it may have inherited from a thread that it does not have.
+    fn lock(&self) -> Result<MutexGuard<'_, Option<tallow_sdk::Wallet>>, WalletError> {
+        if self.owner != std::process::id() {
+            return Err(WalletError::Busy(
+                "another process opened this wallet; open it after forking, not before".into(),
+            ));
+        }
+        // A call that has panicked leaves the wallet to read its folder again, so the lock's poison means nothing.
+        Ok(self.inner.lock().unwrap_or_else(PoisonError::into_inner))
     }
 
     fn call<T>(&self, call: impl FnOnce(&mut tallow_sdk::Wallet) -> Result<T, WalletError>) -> Result<T, WalletError> {
-        call(self.lock().as_mut().ok_or_else(|| WalletError::InvalidArgument("the wallet is closed".into()))?)
+        call(self.lock()?.as_mut().ok_or_else(|| WalletError::InvalidArgument("the wallet is closed".into()))?)
     }
 }
 
@@ -164,6 +175,8 @@ impl Wallet {
 
     /// Lets other processes use the folder. Nothing is lost without it.
     pub fn close(&self) {
-        *self.lock() = None;
+        if let Ok(mut wallet) = self.lock() {
+            *wallet = None;
+        }
     }
 }

@@ -1,9 +1,13 @@
 """The installed wheel, against a real bank. `bindings/check` runs this, and checks its types with the wheel at hand."""
 
+import copy
+import dataclasses
 import multiprocessing
+import pickle
 import shutil
+import socket
 import subprocess
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -96,6 +100,44 @@ def test_a_forked_child_leaves_the_wallet_alone(bank: Bank, tmp_path: Path) -> N
     assert ann.send("tip", 7).status == tallow.Status.DONE
     ann.close()
     assert tallow.Wallet.open(str(tmp_path), options(bank)).balance().available == 93
+
+
+def test_a_child_that_is_forked_during_another_threads_call_gets_busy(bank: Bank, tmp_path: Path) -> None:
+    funded(bank, tmp_path).close()
+    with socket.create_server(("127.0.0.1", 0)) as silent, ThreadPoolExecutor(1) as pool:
+        line = tallow.Options(urls=[f"http://127.0.0.1:{silent.getsockname()[1]}"], patience=2)
+        ann = tallow.Wallet.open(str(tmp_path), line)
+
+        def look() -> None:
+            with pytest.raises(tallow.WalletError.Busy):
+                ann.balance()
+            ann.close()
+
+        pool.submit(ann.renew)
+        silent.settimeout(120)
+        with silent.accept()[0]:
+            child = multiprocessing.get_context("fork").Process(target=look)
+            child.start()
+        child.join(120)
+        status = child.exitcode
+        if status is None:
+            child.kill()
+        assert status == 0
+
+
+def test_a_wallet_refuses_to_be_copied_since_the_copy_would_free_it(bank: Bank, tmp_path: Path) -> None:
+    @dataclasses.dataclass
+    class User:
+        wallet: tallow.Wallet
+
+    ann = User(funded(bank, tmp_path))
+    with pytest.raises(TypeError, match="cannot be copied"):
+        dataclasses.asdict(ann)
+    duplicators: list[Callable[[object], object]] = [copy.copy, copy.deepcopy, pickle.dumps]
+    for duplicate in duplicators:
+        with pytest.raises(TypeError, match="cannot be copied"):
+            duplicate(ann.wallet)
+    assert ann.wallet.balance().available == 100
 
 
 def test_the_command_opens_the_folder_and_the_words_restore_it(bank: Bank, tmp_path: Path) -> None:
