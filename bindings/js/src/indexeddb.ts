@@ -31,7 +31,6 @@ export class IndexedDbStorage implements WalletStorage {
     const signal = AbortSignal.timeout(Math.max(turn.patienceMs, 1000));
     try {
       return await locks.request(this.#name, { signal }, async () => {
-        this.#database = await this.#connect();
         try {
           return await work();
         } finally {
@@ -51,7 +50,8 @@ export class IndexedDbStorage implements WalletStorage {
         reject(classify(opening.error));
       };
       opening.onsuccess = () => {
-        // The database is being deleted, by the browser or by a page.
+        // A page is deleting the database, or the browser has closed the connection, as it may for a page in the background.
+        // The next transaction connects again, and the revision shows whether the rows are still there.
         opening.result.onclose = opening.result.onversionchange = () => {
           this.#disconnect();
         };
@@ -67,8 +67,8 @@ export class IndexedDbStorage implements WalletStorage {
 
   /** `begin` makes the requests. What it returns reads their results, once the transaction is on the disk. */
   async #transact<T>(mode: IDBTransactionMode, begin: (rows: IDBObjectStore) => () => T): Promise<T> {
-    if (!this.#database) throw storageTrouble("storage_lost", "its database was deleted during a call");
     try {
+      this.#database ??= await this.#connect();
       const transaction = this.#database.transaction(ROWS, mode, { durability: "strict" });
       const result = begin(transaction.objectStore(ROWS));
       await new Promise((resolve, reject) => {

@@ -55,6 +55,8 @@ export async function inspect(tokenOrInvoice: string): Promise<T.Inspection> {
 export class Wallet {
   #core: module.Core | undefined;
   #queue: Promise<unknown> = Promise.resolve();
+  /** Those that are under way have yet to queue their later steps. */
+  #renewals: Promise<void> = Promise.resolve();
   readonly #storage: T.WalletStorage;
   readonly #patienceMs: number;
 
@@ -62,6 +64,11 @@ export class Wallet {
     this.#core = core;
     this.#storage = storage;
     this.#patienceMs = patienceMs;
+    // Frameworks such as Vue wrap an object in a `Proxy`, through which its private fields cannot be reached.
+    for (const name of Object.getOwnPropertyNames(Wallet.prototype).filter((it) => it !== "constructor")) {
+      const method = Reflect.get(this, name) as (...terms: unknown[]) => unknown;
+      Object.defineProperty(this, name, { value: method.bind(this), writable: true, configurable: true });
+    }
   }
 
   /** Makes a wallet with new words. A string names an IndexedDB database in a browser, and a file in Node. */
@@ -106,8 +113,11 @@ export class Wallet {
     return new Wallet(core, storage, patienceMs);
   }
 
-  #call<R>(call: (core: module.Core) => Promise<unknown>): Promise<R> {
-    const core = this.#core ?? wrong("the wallet is closed");
+  #open(): module.Core {
+    return this.#core ?? wrong("the wallet is closed");
+  }
+
+  #call<R>(call: (core: module.Core) => Promise<unknown>, core = this.#open()): Promise<R> {
     const result = this.#queue.then(() => inTurn(this.#storage, this.#patienceMs, false, () => call(core)));
     this.#queue = result.catch(() => undefined);
     return result as Promise<R>;
@@ -137,9 +147,15 @@ export class Wallet {
    * learns which tokens were collected, and asks whether it is a backup. Coins expire unless this is done now and then.
    */
   async renew(): Promise<T.Renewed | T.Unknown> {
+    const result = this.#renew(this.#open());
+    this.#renewals = Promise.allSettled([this.#renewals, result]).then(() => undefined);
+    return result;
+  }
+
+  async #renew(core: module.Core): Promise<T.Renewed | T.Unknown> {
     // A restore may take minutes on a slow line, so other calls get their turns between its steps.
-    while (await this.#call<boolean>((core) => core.continue_restore()));
-    return this.#call((core) => core.renew());
+    while (await this.#call<boolean>(() => core.continue_restore(), core));
+    return this.#call(() => core.renew(), core);
   }
 
   /** Asks for a deposit. Once a transfer that cites its request has arrived, the same call or `renew` mints the money. */
@@ -203,6 +219,7 @@ export class Wallet {
   async close(): Promise<void> {
     const core = this.#core;
     this.#core = undefined;
+    await this.#renewals;
     await this.#queue;
     core?.free();
   }

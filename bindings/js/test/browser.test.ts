@@ -5,6 +5,7 @@ import { after, test } from "node:test";
 import type { Page } from "playwright-core";
 import type { WalletError } from "tallow-wallet";
 import { Site } from "./chromium.ts";
+import { OLD, contents } from "./old_wallets.ts";
 import { type Line, Town, expect } from "./town.ts";
 
 const town = await Town.start();
@@ -151,6 +152,17 @@ void test("a profile from a backup is noticed", async () => {
   assert.equal(expect(await copy.evaluate(() => wallet.send("tip", 21)), "sent").token, token);
 });
 
+void test("a profile of release 0.7.0 opens whole", async () => {
+  const phone = await site.phone();
+  await phone.setStorageState(OLD.profile(site.url));
+  const page = await site.tab(phone);
+  // The first call stores the wallet in today's form.
+  for (let opening = 0; opening < 2; opening++) {
+    await open(page);
+    assert.equal(await page.evaluate(`(${contents.toString()})(wallet)`), OLD.contents("profile"));
+  }
+});
+
 void test("nothing is swapped while the storage is full", async () => {
   const [page, swaps] = [await site.tab(await site.phone()), [] as string[]];
   const devtools = await page.context().newCDPSession(page);
@@ -183,6 +195,30 @@ void test("storage that is evicted during a payment is a clear error, and the wo
   assert.equal(await available(page), 979n);
   assert.equal(expect(await page.evaluate(() => wallet.settle("tip")), "back").amount, 21n);
   assert.equal(await available(page), 1000n);
+});
+
+void test("a connection that the browser closes during a payment is not taken for lost storage", async () => {
+  const page = await funded();
+  await page.evaluate(() => {
+    const realFetch = globalThis.fetch.bind(globalThis);
+    // eslint-disable-next-line @typescript-eslint/unbound-method -- it is applied to its database below
+    const begin = IDBDatabase.prototype.transaction;
+    const connections = new Set<IDBDatabase>();
+    IDBDatabase.prototype.transaction = function (...call) {
+      connections.add(this);
+      return begin.apply(this, call);
+    };
+    globalThis.fetch = (...call) => {
+      for (const connection of connections) {
+        connection.close();
+        connection.dispatchEvent(new Event("close"));
+      }
+      connections.clear();
+      return realFetch(...call);
+    };
+  });
+  expect(await page.evaluate(() => wallet.send("tip", 21)), "sent");
+  assert.equal(await available(page), 979n);
 });
 
 void test("storage that is denied is a clear error", async () => {

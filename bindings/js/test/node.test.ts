@@ -3,9 +3,13 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { copyFileSync, existsSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { open } from "node:fs/promises";
+import { DatabaseSync } from "node:sqlite";
 import { after, test } from "node:test";
+import { setImmediate } from "node:timers/promises";
 import { promisify } from "node:util";
 import { type ErrorCode, type Options, Wallet, WalletError, inspect } from "tallow-wallet";
+import { OLD, contents } from "./old_wallets.ts";
 import { Town, expect } from "./town.ts";
 
 const town = await Town.start("--fee-ppk", "100");
@@ -25,8 +29,8 @@ const fails = (call: Promise<unknown>, code: ErrorCode) =>
 
 /** Runs a script in another process, in which `wallet` is this one. */
 function elsewhere(name: string, options: string, script: string): Promise<{ stdout: string }> {
-  const open = `Wallet.open(${JSON.stringify(town.path(name))}, { ...${JSON.stringify(town.options)}, ${options} })`;
-  const source = `import { Wallet } from "tallow-wallet"; const wallet = await ${open}; ${script}`;
+  const opening = `Wallet.open(${JSON.stringify(town.path(name))}, { ...${JSON.stringify(town.options)}, ${options} })`;
+  const source = `import { Wallet } from "tallow-wallet"; const wallet = await ${opening}; ${script}`;
   return promisify(execFile)(process.execPath, ["--input-type=module", "--eval", source], { cwd: import.meta.dirname });
 }
 
@@ -155,6 +159,124 @@ void test("a backup that is taken during a call lets no other process in", async
   const max = await Wallet.open(town.path("max"), { ...town.options, fetch: carry });
   expect(await max.send("1", 5), "sent");
   assert.match(intruder.join(), /another tab or process is using the wallet/);
+});
+
+// Reading the lock's file ends the lock, as a backup of the whole folder does (pouch-11).
+void test("a process that has lost its lock writes nothing over another's payment", async () => {
+  for (const path of ["/v1/checkstate", "/v1/swap"]) {
+    const [name, token] = [`oda${path.length}`, await town.issue(33)];
+    await (await funded(name)).close();
+    let isFirst = true;
+    const carry: typeof fetch = async (url, request) => {
+      if (isFirst && (url as string).includes(path)) {
+        isFirst = false;
+        for (const file of [name, `${name}.lock`]) copyFileSync(town.path(file), town.path("oda.backup"));
+        await elsewhere(name, "", `await wallet.receive("sale", "${token}")`);
+      }
+      return fetch(url, request);
+    };
+    await fails((await Wallet.open(town.path(name), { ...town.options, fetch: carry })).send("1", 21), "storage_failed");
+    const oda = await Wallet.open(town.path(name), town.options);
+    expect(await oda.send("1", 21), "sent");
+    assert.equal(await available(oda), 1009n);
+  }
+});
+
+// Whatever a crash leaves is a state that a slow copy could have met (field-18).
+void test("a copy of the file is whole, whatever is written while it is made", async () => {
+  const pia = await funded("pia");
+  const [before, file] = [readFileSync(town.path("pia")), await open(town.path("pia"))];
+  expect(await pia.send("1", 21), "sent");
+  assert.ok(before.equals(await file.readFile().finally(() => file.close())), "the file was changed in place");
+  assert.equal(statSync(town.path("pia")).mode & 0o777, 0o600);
+});
+
+void test("after a crash in a write, a new backup and an old one are both sound", async () => {
+  await (await funded("ray")).close();
+  copyFileSync(town.path("ray"), town.path("ray.old"));
+  const die = `const { DatabaseSync } = await import("node:sqlite");
+    const { exec } = DatabaseSync.prototype;
+    await wallet.send("1", 21);
+    DatabaseSync.prototype.exec = function (sql) {
+      exec.call(this, sql);
+      if (sql === "COMMIT") process.kill(process.pid, "SIGKILL");
+    };
+    await wallet.invoice("2", 5)`;
+  await assert.rejects(elsewhere("ray", "", die), { signal: "SIGKILL" });
+  copyFileSync(town.path("ray"), town.path("ray.new"));
+  copyFileSync(town.path("ray.old"), town.path("ray"));
+  for (const name of ["ray.new", "ray"]) {
+    const ray = await Wallet.open(town.path(name), town.options);
+    expect(await ray.renew(), "renewed");
+    assert.deepEqual([await available(ray), existsSync(town.path(`${name}.drafts`))], [977n, false]);
+  }
+});
+
+// Each row passes its own checksum (pouch-8).
+void test("a row that is missing or old is noticed", async () => {
+  const rowsOf = (name: string) => {
+    const database = new DatabaseSync(town.path(name));
+    const rows = database.prepare("SELECT key, value FROM tallow_wallet").all() as { key: string; value: string }[];
+    database.close();
+    return rows;
+  };
+  const sam = await funded("sam");
+  const old = rowsOf("sam");
+  expect(await sam.send("1", 21), "sent");
+  const present = rowsOf("sam");
+  const outdated = old.filter((row) => !present.some((it) => it.value === row.value));
+  for (const row of [...outdated, ...present.map(({ key }) => ({ key, value: undefined }))]) {
+    copyFileSync(town.path("sam"), town.path("sam.damaged"));
+    const database = new DatabaseSync(town.path("sam.damaged"));
+    database.exec("PRAGMA synchronous = OFF");
+    database.prepare("DELETE FROM tallow_wallet WHERE key = ?").run(row.key);
+    if (row.value) database.prepare("INSERT INTO tallow_wallet VALUES (?, ?)").run(row.key, row.value);
+    database.close();
+    await fails(Wallet.open(town.path("sam.damaged"), town.options), "storage_damaged");
+  }
+  assert.ok(outdated.length > 2 && present.length > 10);
+});
+
+// The second payment is ready to begin at the very moment that the first ends (pouch-13).
+void test("a busy wallet lets a waiting one have the next turn", async () => {
+  const [waiting, ended] = [await funded("tom"), [] as string[]];
+  const [isHeld, mayGo] = [Promise.withResolvers<null>(), Promise.withResolvers<null>()];
+  const carry: typeof fetch = async (url, request) => {
+    isHeld.resolve(null);
+    await mayGo.promise;
+    return fetch(url, request);
+  };
+  const worker = await Wallet.open(town.path("tom"), { ...town.options, fetch: carry });
+  const calls = ["first", "second"].map((id) => worker.send(id, 1).then(() => ended.push(id)));
+  await isHeld.promise;
+  calls.push(waiting.balance().then(() => ended.push("balance")));
+  await setImmediate();
+  mayGo.resolve(null);
+  await Promise.all(calls);
+  assert.deepEqual(ended, ["first", "balance", "second"]);
+});
+
+void test("closing a wallet waits for the whole of a renewal", async () => {
+  const val = await funded("val");
+  expect((await Promise.all([val.renew(), val.close()]))[0], "renewed");
+});
+
+void test("a wallet works through a proxy, such as Vue makes", async () => {
+  assert.equal(await available(new Proxy(await funded("uma"), {})), 1000n);
+});
+
+void test("the files of release 0.7.0 open whole, even after a crash", async () => {
+  const bank = { urls: ["http://127.0.0.1:1"], patience: 0, fetch: offline };
+  for (const [name, storageKey] of [["plain"], ["sealed", OLD.storageKey], ["crashed"]] as const) {
+    for (const file of name === "crashed" ? [name, `${name}-journal`] : [name]) {
+      writeFileSync(town.path(`old-${file}`), OLD.file(file));
+    }
+    // The first call stores the wallet in today's form.
+    for (let opening = 0; opening < 2; opening++) {
+      assert.equal(await contents(await Wallet.open(town.path(`old-${name}`), { ...bank, storageKey })), OLD.contents(name));
+    }
+    assert.ok(!readFileSync(town.path(`old-${name}`)).equals(OLD.file(name)));
+  }
 });
 
 void test("a restored wallet does not call a rejected payout withdrawn", async () => {
