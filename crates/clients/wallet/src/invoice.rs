@@ -109,7 +109,14 @@ impl Invoice {
     /// A coin's lock, if it is such as the invoice asks for. Under any other, the payer might hold a key of the payee's path.
     pub(crate) fn lock_of(&self, secret: &str) -> Option<Condition> {
         let payee = Condition::to_key(self.lock.as_ref()?.key).payee;
-        Condition::parse(secret).ok()?.filter(|condition| condition.payee == payee && condition.refund.needed > 0)
+        let is_asked_for = |it: &Condition| it.payee == payee && (it.refund.needed > 0 || self.opens_to_all());
+        Condition::parse(secret).ok()?.filter(is_asked_for)
+    }
+
+    /// Whether its lock has no refund key, so that anybody can spend the coins after the locktime. That is so of a stock wallet's
+    /// request, since such a payee may insist on the very lock that it asked for.
+    pub(crate) fn opens_to_all(&self) -> bool {
+        self.mark_key().is_none() && self.lock.as_ref().is_some_and(|lock| lock.until.is_some())
     }
 
     /// The name under which release 0.1.0 may have paid an invoice of version A.

@@ -96,15 +96,14 @@ impl<B: Backend> AsyncWallet<B> {
     }
 
     fn new(backend: B, options: &Options, mut wallet: Wallet) -> Result<Self> {
-        let seed = wallet.peek(MAIN, |shop| Ok(shop.settings().seed.clone()))?;
+        let (seed, link) = (wallet.peek(MAIN, |shop| Ok(shop.settings().seed.clone()))?, backend.link(options)?);
         let mut this = Self { driver: None, backend, options: options.clone(), seed };
-        this.driver = Some(this.drive(wallet)?);
+        this.driver = Some(this.drive(wallet, link)?);
         Ok(this)
     }
 
-    fn drive(&self, mut wallet: Wallet) -> Result<Driver<B::Link>> {
-        let (settings, link) =
-            (wallet.peek(MAIN, |shop| Ok(shop.settings().clone()))?, self.backend.link(&self.options)?);
+    fn drive(&self, mut wallet: Wallet, link: B::Link) -> Result<Driver<B::Link>> {
+        let settings = wallet.peek(MAIN, |shop| Ok(shop.settings().clone()))?;
         if settings.seed != self.seed {
             return Err(WalletError::lost());
         }
@@ -112,32 +111,29 @@ impl<B: Backend> AsyncWallet<B> {
         Ok(Driver::new(wallet, link, self.options.patience).for_one_command())
     }
 
-    /// Does some work on what the storage holds now.
-    async fn call<T>(&mut self, work: impl AsyncFnOnce(&mut Driver<B::Link>) -> Result<T>) -> Result<T> {
-        let mut kept = self.driver.take();
-        if let Some(driver) = &mut kept
-            && !self.backend.is_current(&mut driver.wallet).await?
-        {
-            kept = None;
-        }
-        let mut driver = match kept {
-            Some(driver) => driver,
-            None => {
-                let wallet = self.backend.load(&self.options).await?.ok_or_else(WalletError::lost)?;
-                self.drive(wallet)?
-            }
+    /// A driver for what the storage holds now, which another tab may have changed.
+    async fn current_driver(&mut self) -> Result<Driver<B::Link>> {
+        let link = match self.driver.take() {
+            Some(mut driver) => match self.backend.is_current(&mut driver.wallet).await? {
+                true => return Ok(driver),
+                false => driver.into_link(),
+            },
+            None => self.backend.link(&self.options)?,
         };
-        driver.begin_call()?;
+        let wallet = self.backend.load(&self.options).await?.ok_or_else(WalletError::lost)?;
+        self.drive(wallet, link)
+    }
+
+    /// Does some work, as a wallet that has just been opened would.
+    async fn call<T>(&mut self, work: impl AsyncFnOnce(&mut Driver<B::Link>) -> Result<T>) -> Result<T> {
+        let mut driver = self.current_driver().await?;
+        driver.begin_call();
         put_payments_first(&mut driver, true)?;
         let result = work(&mut driver).await;
         if result.as_ref().is_err_and(WalletError::is_of_storage) {
             return result;
         }
-        driver.shop(|shop| {
-            // Another tab cannot see a payment that is only in memory, and would say that there is none.
-            shop.drop_drafts();
-            if shop.was_surprised() { shop.tell_of_restore(0) } else { Ok(()) }
-        })?;
+        driver.shop(|shop| if shop.was_surprised() { shop.tell_of_restore(0) } else { Ok(()) })?;
         driver.save().await?;
         self.driver = Some(driver);
         result

@@ -130,10 +130,7 @@ fn noted_key(shop: &mut Shop, id: &OrderId) -> CoreResult<Option<Key>> {
 /// The core ties an id to an invoice only once there is a token. Until then this keeps the id from paying another.
 fn note_key(shop: &mut Shop, id: &OrderId, key: Key) -> CoreResult<Key> {
     match noted_key(shop, id)? {
-        Some(noted) if noted != key => {
-            shop.drop_drafts();
-            Err(Error::Conflict)
-        }
+        Some(noted) if noted != key => Err(Error::Conflict),
         Some(_) => Ok(key),
         None => shop.set_remark(&key_row(id), &key).map(|()| key),
     }

@@ -2,7 +2,6 @@
 
 use crate::reports::narrow;
 use crate::{Outcome, Result, State, Status, WalletError};
-use std::cell::Cell;
 use tallow_wallet::{Driver, Ending, Error, Key, Link, Obstacle, Save, Shop, Standing, Taker, Task, describe};
 
 /// A value, or the outcome with which the call ends instead.
@@ -22,13 +21,7 @@ pub async fn give<T>(
     driver: &mut Driver<impl Link + Save>,
     order: impl Fn(&mut Shop) -> std::result::Result<T, Error>,
 ) -> Result<OrEnded<T>> {
-    let mut given = driver.order(&order).await;
-    // The shop may have judged by a list of keysets from an earlier call, and the bank can open a new one at any time.
-    if matches!(given, Err(Error::Token(_) | Error::Invoice(_))) && !driver.shop(|shop| Ok(shop.is_informed()))? {
-        let has_asked = Cell::new(false);
-        given = driver.order(|shop| if has_asked.replace(true) { order(shop) } else { Err(Error::NotReady) }).await;
-    }
-    Ok(Err(match given {
+    Ok(Err(match driver.order(order).await {
         Ok(given) => return Ok(Ok(given)),
         Err(Error::NotReady) => unanswered(driver, "this call started nothing"),
         Err(locked @ Error::LockedUntil(_)) => Outcome::pending(locked.to_string()),

@@ -70,6 +70,8 @@ impl Shop<'_> {
         let finding = proof.finding();
         Ok(match proof.invoice {
             _ if finding.to_payee > 0 && finding.to_payer + finding.to_other == 0 => Taker::Payee,
+            // After the locktime its payee, too, can spend such coins without a signature.
+            Some(invoice) if invoice.opens_to_all() => Taker::Unknown,
             Some(invoice) if invoice.mark_key().is_some() || invoice.lock.is_some() => Taker::Other,
             _ => Taker::Unknown,
         })

@@ -84,6 +84,7 @@ impl Shop<'_> {
         match opens_at.saturating_sub(time) {
             0 => Ok(()),
             _ if !receive.invoice.is_some_and(is_own) => {
+                self.check_time_is_current()?;
                 Err(Error::Coins("it is locked to somebody else, and its locktime has not passed"))
             }
             wait if wait <= u64::from(LOCK_SECONDS_MAX) + LOCKTIME_MARGIN => Ok(()),

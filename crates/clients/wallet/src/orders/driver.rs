@@ -143,11 +143,21 @@ impl<L: Link + Save> Driver<L> {
         Ok(false)
     }
 
-    /// Begins another of the calls that a long-lived wallet takes: with a new deadline, and no stale keysets or time.
-    pub fn begin_call(&mut self) -> Result<(), Error> {
-        self.patience.renew();
+    /// Begins another of the calls that a long-lived wallet takes, as if the wallet had just been opened.
+    ///
+    /// A call stops once its own order has ended, and may leave coins held for a refresh, a question unsent, or the bank's time
+    /// of that moment. Any of those would mislead a later call, so only the stored rows are carried over.
+    pub fn begin_call(&mut self) {
+        self.wallet.close_shops();
+        self.requests.clear();
         self.doubt.clear();
-        if self.informed_at.elapsed() > FACTS_LAST { self.ask_bank_again() } else { Ok(()) }
+        self.patience.renew();
+        self.informed_at = Instant::now();
+    }
+
+    /// Closes the wallet, and gives back the link, which knows the gateways that have failed.
+    pub fn into_link(self) -> L {
+        self.link
     }
 
     /// Gives the shop an order. If that needs the bank, it first hears from that and does its upkeep.

@@ -59,19 +59,21 @@ impl Shop<'_> {
         self.memory.wake_after(Some(next));
     }
 
-    pub(super) fn work_on_probe(&mut self, heard: &Heard) -> Step<()> {
+    pub(super) fn work_on_probe(&mut self, heard: &mut Heard) -> Step<()> {
         if !self.memory.probe.is_due || !self.is_informed() {
             return Ok(());
         }
         let active = self.keysets().active()?;
         let unheld = active.counters.choose(1, u64::MAX).expect("it is within any reach")[0];
         let (id, next) = (active.info.id, self.contested_counter(active.info.id).unwrap_or(unheld));
+        // The wallet's own unanswered swap may be what has signed that counter, even one that was saved after the question.
+        // And a copy may have finished such a swap, and spent its outputs. So the probe begins again once the swap has ended.
+        let is_swapping = self.working().any(|(key, order)| order.swap.is_some() && !self.is_blocked(key));
+        if is_swapping && self.memory.stored.reach == REACH {
+            (self.memory.probe.asked, *heard) = (None, Heard::default());
+            return Err(Pause::Wait);
+        }
         if self.memory.probe.asked.is_none() {
-            // A copy may have finished a swap that was saved here, and spent its outputs.
-            let is_swapping = self.working().any(|(key, order)| order.swap.is_some() && !self.is_blocked(key));
-            if is_swapping && self.memory.stored.reach == REACH {
-                return Err(Pause::Wait);
-            }
             let mut coins = Vec::from_iter(self.memory.purse.free().filter(|it| self.keysets().worth(it) > 0).cloned());
             // Fees and freezes decide which keyset a payment begins with, and they may have changed since the copy's.
             coins.sort_by_key(|coin| (coin.id, coin.amount));

@@ -148,9 +148,14 @@ impl Wallet {
         };
         if result.as_ref().is_err_and(Error::is_of_storage) {
             self.database.roll_back();
-            (self.shops, self.numbers, self.requests, self.changes) = Default::default();
+            self.close_shops();
         }
         result
+    }
+
+    /// Forgets all that is not stored, as closing the wallet would. The next turn that names a shop reads it again.
+    pub(super) fn close_shops(&mut self) {
+        (self.shops, self.numbers, self.requests, self.changes, self.news) = Default::default();
     }
 
     /// A turn that is about one shop.

@@ -1,11 +1,9 @@
 //! holdall-7: an open wallet's calls that are repeated once their keyset is archived end, however little patience they have.
 
 use super::*;
-use serde_json::{Value, from_slice, json};
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
-use tallow_cashu::treasury::MeltRequest;
-use tallow_cashu::{Point, Spent, StatusRequest};
+use tallow_cashu::Point;
 use tallow_wallet::{ClientError, Link, Save, Shop, Wallet};
 
 const MELT: &str = "/v1/melt/treasury";
@@ -19,46 +17,6 @@ struct Wire {
 
 type App = tallow_wallet::Driver<Wire>;
 
-fn call(bank: &mut Bank, path: &str, body: &[u8]) -> Call {
-    let last = path.rsplit('/').next().unwrap();
-    match path {
-        "/v1/keysets" => Call::Keysets,
-        "/v1/time" => Call::Time,
-        "/v1/swap" => Call::Swap(from_slice(body).unwrap()),
-        "/v1/checkstate" => Call::Status(from_slice(body).unwrap()),
-        "/v1/restore" => Call::Restore(from_slice(body).unwrap()),
-        "/v1/sales" => Call::Sales(from_slice(body).unwrap()),
-        "/v1/melt/refund/treasury" => Call::Refund(from_slice(body).unwrap()),
-        MELT => Call::Melt(from_slice::<MeltRequest>(body).unwrap()),
-        _ if path.starts_with("/v1/melt/quote/") => Call::MeltQuote(last.parse().unwrap()),
-        _ => {
-            let Outcome::Cleared(Answer::Keysets(listed)) = bank.answer(&Call::Keysets) else { unreachable!() };
-            Call::Keys(listed.into_iter().find(|it| it.id.to_string() == last).expect(path))
-        }
-    }
-}
-
-fn reply(call: &Call, answer: Answer) -> Value {
-    let state = |(y, spent): (&Point, Option<Spent>)| {
-        let mut entry = json!(spent.clone().unwrap_or_default());
-        (entry["Y"], entry["state"]) = (json!(y), json!(if spent.is_some() { "SPENT" } else { "UNSPENT" }));
-        entry
-    };
-    match (call, answer) {
-        (_, Answer::Keysets(keysets)) => json!({ "keysets": keysets }),
-        (_, Answer::Keys(keyset)) => json!({ "keysets": [{ "id": keyset.info.id, "keys": keyset.keys }] }),
-        (_, Answer::Time(time)) => json!({ "time": time, "current": true }),
-        (_, Answer::Swap(reply)) => json!(reply),
-        (_, Answer::Restore(reply)) => json!(reply),
-        (_, Answer::MeltQuote(reply)) => json!(reply),
-        (_, Answer::Sales(states)) => json!({ "states": states }),
-        (Call::Status(StatusRequest { ys, .. }), Answer::Status(states)) => {
-            json!({ "states": Vec::from_iter(ys.iter().zip(states).map(state)) })
-        }
-        (_, answer) => panic!("no test needs {answer:?}"),
-    }
-}
-
 impl Link for Wire {
     type Payee = ();
 
@@ -69,15 +27,11 @@ impl Link for Wire {
         _: Duration,
         read: impl Fn(u16, &[u8]) -> Outcome<T>,
     ) -> Outcome<T> {
-        let bank = &mut self.bank.borrow_mut();
-        let call = call(bank, path, body.unwrap_or_default());
-        let (status, body) = match bank.answer(&call) {
-            _ if path == self.lost.get() => return Outcome::Unknown("the reply was lost".into()),
-            Outcome::Cleared(answer) => (200, reply(&call, answer)),
-            Outcome::Refused(refusal) => (400, json!(refusal)),
-            Outcome::Unknown(detail) => (503, json!({ "detail": detail, "reason": "archived" })),
-        };
-        read(status, body.to_string().as_bytes())
+        let (status, body) = http::serve(&mut self.bank.borrow_mut(), path, body);
+        if path == self.lost.get() {
+            return Outcome::Unknown("the reply was lost".into());
+        }
+        read(status, &body)
     }
 
     fn gateways(&self) -> &[String] {
@@ -115,7 +69,7 @@ fn app(bank: Bank, user: User) -> App {
 }
 
 fn make_call(app: &mut App, order: impl Fn(&mut Shop) -> Result<Key, Error>) -> Standing {
-    app.begin_call().unwrap();
+    app.begin_call();
     let key = pollster::block_on(app.order(order)).unwrap();
     pollster::block_on(app.finish(key)).unwrap()
 }
@@ -160,11 +114,12 @@ fn a_restored_wallets_payment_is_untraced_at_its_first_repeat_after_its_keyset_i
 
 #[test]
 fn a_bank_that_calls_a_listed_keyset_archived_ends_no_order() {
-    let (mut bank, payer, _) = world(0);
-    // Its answer to a swap of frozen coins has that reason here.
-    bank.frozen = Some(0);
+    let (bank, payer, _) = world(0);
     let mut app = app(bank, payer);
-    assert_eq!(make_call(&mut app, |shop| shop.send(Some(&name("tip")), 21)), Standing::Working);
+    let key = pollster::block_on(app.order(|shop| shop.send(Some(&name("tip")), 21))).unwrap();
+    // Its answer to a swap of frozen coins has that reason here.
+    app.link().bank.borrow_mut().frozen = Some(0);
+    assert_eq!(pollster::block_on(app.finish(key)).unwrap(), Standing::Working);
     assert!(app.doubt().starts_with("too old to tell"), "{}", app.doubt());
 }
 

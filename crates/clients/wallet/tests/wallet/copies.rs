@@ -503,3 +503,18 @@ fn a_payment_that_a_sale_overtook_is_made_once_and_is_not_taken_for_a_copys() {
         assert_eq!(User::restore(&mut bank, 1, Origin::Current, 300).available(), 1021);
     }
 }
+
+/// pouch-4
+#[test]
+fn a_probe_that_the_wallets_own_unanswered_swap_has_overtaken_finds_no_copy() {
+    let (mut bank, mut user, _) = world(0);
+    user.wallet.read(|shop| shop.probe());
+    let probe = user.answer_until(&mut bank, |call| matches!(call, Call::Restore(_)));
+    user.wallet.receive(&bank.issue(5)).unwrap();
+    let swap = user.answer_until(&mut bank, |call| matches!(call, Call::Swap(_)));
+    let _lost = bank.answer(&swap.call);
+    user.wallet.handle(probe.ticket, bank.answer(&probe.call)).unwrap();
+    user.work(&mut bank).unwrap();
+    assert!(user.wallet.is_up_to_date() && !user.wallet.was_surprised());
+    assert_eq!(user.available(), 1005);
+}

@@ -112,3 +112,19 @@ fn a_lock_leaves_its_payer_time_to_take_the_coins_back() {
     let invoice = payee.wallet.invoice(21, None, Some(LIFE as u32 * 9 / 10 - 1)).unwrap();
     assert_eq!(locktime(&payer.pay(&mut bank, &invoice).unwrap()), 900);
 }
+
+/// pouch-1
+#[test]
+fn a_cut_off_gateways_time_refuses_no_token_as_locked() {
+    let (mut bank, _, mut payee) = world(0);
+    let lock = Condition { locktime: Some(60), ..Condition::to_key(bank.key()) };
+    let token = bank.issue_with(&[(16, &lock.to_secret(&random()).unwrap())]);
+    bank.now = 100;
+    payee.wallet.look_for_new_keysets();
+    let time = payee.answer_until(&mut bank, |call| *call == Call::Time);
+    assert!(matches!(payee.wallet.receive(&token), Err(Error::NotReady)));
+    payee.wallet.handle(time.ticket, Outcome::Cleared(Answer::OldTime(1))).unwrap();
+    assert!(matches!(payee.wallet.receive(&token), Err(Error::NotReady)));
+    payee.wallet.look_for_new_keysets();
+    assert_eq!(payee.receive(&mut bank, &token).unwrap(), cleared(16));
+}

@@ -12,6 +12,7 @@ mod first_pass;
 mod forgotten;
 mod histories;
 mod hostile;
+mod http;
 mod large_locks;
 mod late;
 mod legacy;
