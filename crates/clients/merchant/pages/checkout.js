@@ -14,7 +14,8 @@ function display(news = order) {
   if (!order || order.state === "open") order = news;
   if (!order) return;
   const isOpen = order.state === "open";
-  const isConfirming = isOpen && (order.stage === "confirming" || (sending && !sending.cause));
+  // Only the server can say that the shop has a token. A payer who is told so may leave.
+  const progress = isOpen && (order.stage === "confirming" ? "confirming" : sending && !sending.cause && "sending");
   const expiry = new Date(1000 * order.expires_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
   const refused = order.refused && !element("refusal").textContent && `The last token was not taken. ${SENTENCES[order.refused] ?? ""}`;
   write({
@@ -22,7 +23,7 @@ function display(news = order) {
     price: order.price,
     due: order.due,
     memo: order.memo,
-    status: order.stage === "unchecked" && !isConfirming ? UNCHECKED : "",
+    status: order.stage === "unchecked" && !progress ? UNCHECKED : "",
     notice: sending ? sending.cause && `${sending.cause} This page keeps trying.` : refused || "",
     expiry: order.expires_at && `Valid until ${expiry}.`,
   });
@@ -30,10 +31,10 @@ function display(news = order) {
   element("wallet").href = `cashu:${order.request}`;
   if (isOpen) element("qr").src ||= `${location.pathname}/qr.svg`;
   Object.assign(element("back"), { href: order.return_url, hidden: !order.return_url || isOpen });
-  const wasConfirming = !element("confirming").hidden;
-  show(isConfirming ? "confirming" : order.state);
+  const wasInProgress = !element("confirming").hidden || !element("sending").hidden;
+  show(progress || order.state);
   // The form says why the token has not paid, and on a phone it lies below the QR code.
-  if (wasConfirming && !isConfirming) element("paste").scrollIntoView({ block: "center" });
+  if (wasInProgress && !progress) element("paste").scrollIntoView({ block: "center" });
 }
 
 onCopy("copy", () => order.request);
@@ -61,6 +62,8 @@ onSubmit("paste", async () => {
     display(await pay(token));
   } catch (refusal) {
     write({ refusal: refusal.message });
+    // The next token that is pasted must replace the refused one.
+    element("token").addEventListener("click", () => element("token").select(), { once: true });
     // If somebody else has just paid, the form is about to be hidden, and "Paid" alone would mislead.
     display(await ask("/state"));
     if (order.state !== "open") write({ problem: `Your token was not taken. ${refusal.message}` });

@@ -12,6 +12,8 @@ const STATES = {
   cancelled: ["cancelled", "rejected, and cancelled"],
 };
 
+// This comes before any wait, or the page could go on to show a link that the browser has left.
+addEventListener("hashchange", () => location.reload());
 let link = location.hash;
 const terms = await ask("/terms").catch((refusal) => {
   write({ problem: refusal.message });
@@ -54,10 +56,25 @@ function keep(label) {
 
 const forget = () => stored("localStorage", { [link]: undefined });
 
-// The links of this browser that cash out the same token, however it was pasted.
+// The links of this browser that cash out the same token, however it was wrapped and whatever text follows it.
 function linksOf(text) {
-  const token = /cashu[AB][\w+/-]+/.exec(text)?.[0];
-  return Object.keys(stored("localStorage")).filter((href) => token && read(href).token?.includes(token));
+  const letters = (pasted = "") => /cashu[AB].*/s.exec(pasted)?.[0].replace(/[^\w+/-]/g, "");
+  const isSame = (one, other) => one && other && (one.startsWith(other) || other.startsWith(one));
+  return Object.keys(stored("localStorage")).filter((href) => isSame(letters(text), letters(read(href).token)));
+}
+
+// What has become of a link, in the list's words. A payout whose answer never came is looked up by its token.
+async function wordFor(claim) {
+  const giveUp = (cause) => {
+    throw new Error(cause ?? "not known now");
+  };
+  if (claim.token && !claim.refund) {
+    const { token, destination, ticket } = claim;
+    const payout = await ask("/payout", { token, destination, ticket, preview: true }, giveUp);
+    if (payout.unspent) return "not ordered";
+    claim = { refund: payout.refund, ticket: payout.ticketless ? undefined : ticket };
+  }
+  return STATES[stateOf(await ask("/top-up", question(claim), giveUp))][claim.refund ? 1 : 0];
 }
 
 // Asks about one link at a time, the newest first.
@@ -68,13 +85,7 @@ async function listClaims() {
     return [read(href), item.appendChild(Object.assign(document.createElement("div"), { className: "quiet small" }))];
   });
   element("earlier").hidden = !items.length;
-  const giveUp = (cause) => {
-    throw new Error(cause ?? "not known now");
-  };
-  for (const [claim, state] of items.filter(([claim]) => claim.refund || !claim.token)) {
-    const word = (news) => STATES[stateOf(news)][claim.refund ? 1 : 0];
-    state.textContent = await ask("/top-up", question(claim), giveUp).then(word, (error) => error.message);
-  }
+  for (const [claim, state] of items) state.textContent = await wordFor(claim).catch((error) => error.message);
 }
 
 // Shows a top-up or a refund until its token is collected. `waiting` is the section for one that is not paid.
@@ -97,17 +108,21 @@ async function follow(claim, waiting) {
 
 // Gives the payout once the bank has it. An earlier click may still be on its way, so it keeps looking until the next.
 async function confirmed({ token, destination, ticket }) {
-  const click = new Promise((done) => (element("order").onclick = () => done(true)));
-  for (let isClicked = false; ; isClicked = await Promise.race([click, sleep(3)])) {
-    if (isClicked) {
-      keep(`Unconfirmed payout to ${destination}`);
-      show();
-      onDoubt();
-    }
+  let isClicked = false;
+  const click = new Promise((done) => (element("order").onclick = done)).then(() => {
+    isClicked = true;
+    keep(`Unconfirmed payout to ${destination}, of ${element("price").textContent}`);
+    show();
+    onDoubt();
+  });
+  for (;;) {
     const payout = await ask("/payout", { token, destination, ticket, preview: !isClicked }, onDoubt);
-    write({ status: "", price: payout.price, account: `To ${destination}`, hindrance: payout.message });
+    write({ price: payout.price, account: `To ${destination}`, hindrance: payout.message });
     if (!payout.unspent) return payout;
+    if (isClicked) continue;
+    write({ status: "" });
     show("confirm");
+    await Promise.race([click, sleep(3)]);
   }
 }
 
@@ -135,7 +150,6 @@ async function payOut(claim) {
 
 // The ticket comes last, so that a link that is cut short cannot pass for another.
 const goTo = (claim, ticket) => (location.hash = linkTo({ ...claim, ticket }));
-addEventListener("hashchange", () => location.reload());
 onCopy("copy-reference", () => element("reference").textContent);
 onCopy("copy-token", () => element("minted").value);
 onSubmit("top-up", async () => goTo({ amount: parseAmount(element("amount").value) }, newTicket()));

@@ -643,6 +643,112 @@ fn a_link_that_is_cut_short_and_a_bad_token_get_plain_words() {
     screen.lacks("code");
 }
 
+fn set_network(screen: &mut Screen, offline: bool, latency_millis: u32) {
+    screen.browser.call("Network.enable", json!({}));
+    let conditions =
+        json!({ "offline": offline, "latency": latency_millis, "downloadThroughput": -1, "uploadThroughput": -1 });
+    screen.browser.call("Network.emulateNetworkConditions", conditions);
+}
+
+/// A payer who is told that the shop has the token leaves, and the order is never paid (screen-27).
+#[test]
+#[ignore = "needs Chromium"]
+fn only_the_server_can_say_that_the_shop_has_a_token() {
+    let (market, till) = Market::with_shop(&[]);
+    let mut screen = Screen::open(text(&till.order("1", 21)["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("Scan it");
+    set_network(&mut screen, true, 0);
+    screen.submit("paste", &[("token", &market.issue(21).to_string())]);
+    screen.browser.shows("Reconnecting");
+    screen.lacks("Do not pay again");
+    screen.reaches("checkout-sending", "Keep this page open");
+    set_network(&mut screen, false, 0);
+    screen.browser.shows("Paid");
+}
+
+/// The next token was added to the refused one (screen-31).
+#[test]
+#[ignore = "needs Chromium"]
+fn a_token_that_is_pasted_after_a_refusal_replaces_the_refused_one() {
+    let (market, till) = Market::with_shop(&[]);
+    let mut screen = Screen::open(text(&till.order("1", 21)["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("Scan it");
+    screen.submit("paste", &[("token", &market.issue(20).to_string())]);
+    screen.browser.shows("worth 20 sat");
+    until("the form", || screen.browser.evaluate("document.querySelector('#paste button').disabled") == false);
+    screen.click("#token");
+    screen.browser.call("Input.insertText", json!({ "text": market.issue(21).to_string() }));
+    screen.click("#paste button");
+    screen.browser.shows("Paid");
+}
+
+/// Tokens of one bank begin alike, so a token's first line led to another token's payout (screen-28).
+#[test]
+#[ignore = "needs Chromium"]
+fn a_wrapped_token_leads_to_its_own_payout() {
+    let (market, teller) = with_teller();
+    let tokens = [market.issue(64), market.issue(64)].map(|token| token.to_string());
+    let mut screen = Screen::open("about:blank", SCREENS[1]);
+    let begin = |screen: &mut Screen, token: &str, destination| {
+        screen.go(&teller);
+        screen.browser.shows("Cash out");
+        screen.submit("payout", &[("token", token), ("destination", destination)]);
+    };
+    for token in &tokens {
+        begin(&mut screen, token, "account 7");
+        screen.browser.shows("Pay this account");
+        screen.click("#order");
+        screen.browser.shows("Payout ordered");
+    }
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    let shared = tokens[0].bytes().zip(tokens[1].bytes()).take_while(|(one, other)| one == other).count();
+    begin(&mut screen, &format!("{}\n{}", &tokens[0][..shared], &tokens[0][shared..]), "the right account");
+    screen.browser.shows("earlier payout");
+    screen.click("#earlier-payout");
+    screen.browser.shows("came back");
+}
+
+/// The page showed a transfer's details at an address that could not find its money again (screen-29).
+#[test]
+#[ignore = "needs Chromium"]
+fn a_link_that_is_left_while_it_loads_is_not_shown() {
+    let (_market, teller) = with_teller();
+    let mut screen = Screen::open("about:blank", SCREENS[1]);
+    // This leaves the link at the page's first request, as Back does on a slow network.
+    let leave = "{ const real = fetch; window.fetch = (...call) => { location.hash = ''; return real(...call); } }";
+    screen.browser.call("Page.enable", json!({}));
+    screen.browser.call("Page.addScriptToEvaluateOnNewDocument", json!({ "source": leave }));
+    set_network(&mut screen, false, 100);
+    screen.go(&format!("{teller}#amount=21&ticket={}", "07".repeat(32)));
+    screen.browser.shows("Get transfer details");
+}
+
+/// A click while the bank was away left no sign (screen-30), and the list never learnt what came of it (screen-32).
+#[test]
+#[ignore = "needs Chromium"]
+fn a_payout_whose_answer_never_came_shows_its_click_and_then_its_fate() {
+    let (market, teller) = with_teller();
+    let token = market.issue(64).to_string();
+    let mut screen = preview(&teller, &token);
+    set_network(&mut screen, true, 0);
+    screen.browser.shows("Waiting for the bank");
+    screen.click("#order");
+    screen.lacks("Pay this account");
+    let ticket = screen.browser.evaluate("new URLSearchParams(location.hash).get('ticket')");
+    screen.go("about:blank");
+    set_network(&mut screen, false, 0);
+    let request = json!({ "token": token, "destination": "account 7", "ticket": ticket }).to_string();
+    until("the melt", || crate::rig::agent().post(format!("{teller}/payout")).send(&request).unwrap().status() == 200);
+    market.run(&["treasury", "--dir=bank", "reject", "1"]);
+    screen.go(&teller);
+    screen.browser.shows("Unconfirmed payout to account 7, of 64 sat");
+    until("the refund in the list", || {
+        screen.reload();
+        until("its state", || screen.browser.evaluate("!!document.querySelector('#claims div')?.innerText") == true);
+        text(&screen.read("claims")).contains("rejected, and your token is ready")
+    });
+}
+
 /// Goes through both pages, their pictures and their redirects, at the URL by which payers reach the server.
 fn use_both_pages(market: &Market, till: &crate::rig::Till) {
     let (root, order) = (till.address("public"), till.order("1", 21));
