@@ -8,7 +8,14 @@ let [unit, decimals] = ["", 0];
 
 /** @param {string} id */
 const element = (id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
-const options = () => ({ urls: [localStorage.getItem("bank") ?? ""], patience: 20 });
+/** @param {string} bank */
+const options = (bank) => ({ urls: [bank], patience: 20 });
+/** The parts of a balance that cannot be spent now. */
+const HELD = /** @type {const} */ ([
+  ["tiedUp", "waits for the bank's answer"],
+  ["frozen", "is frozen by the bank"],
+  ["expired", "has expired, and the bank can redeem it"],
+]);
 
 /** @param {bigint} amount */
 function show(amount) {
@@ -19,6 +26,7 @@ function show(amount) {
 function say(notice = "", text = "") {
   element("notice").textContent = notice;
   element("text").textContent = text;
+  scrollTo(0, 0);
 }
 
 /** Runs what the user asked for, and then draws the wallet. @param {() => Promise<unknown>} action */
@@ -48,21 +56,36 @@ function row(label, actions = {}) {
 
 async function draw() {
   const own = wallet;
-  element("balance").textContent = "Wallet";
+  [element("balance").textContent, element("held").textContent] = ["Wallet", ""];
   if (!own) return;
   const balance = await own.balance();
   ({ unit, decimals } = balance);
   element("balance").textContent = show(balance.available) + (balance.restoring ? " so far" : "");
+  const held = HELD.filter(([part]) => balance[part]).map(([part, words]) => `${show(balance[part])} ${words}.`);
+  element("held").textContent = held.join(" ");
   const open = balance.open.map(({ id, state, amount, outgoing }) => {
     const invoice = localStorage.getItem(`invoice ${id}`);
-    if (state === "requested") return row(`Top-up of ${show(amount)}`, { Show: () => deposit(own, id, amount) });
-    if (!outgoing || state === "delivered") return row(`${show(amount)}, ${state}`);
+    if (state === "requested") return row(`Top-up of ${show(amount)}, not arrived`, { Show: () => deposit(own, id, amount) });
+    if (!outgoing) return row(`${show(amount)}, ${state}`);
+    // That is only the payee's word, and it may never collect the coins.
+    if (state === "delivered") return row(`${show(amount)}, delivered`, { "Take back": () => settle(own, id) });
     const retry = invoice ? { Retry: () => pay(own, id, invoice) } : undefined;
     return row(`Payment of ${show(amount)}`, { ...retry, Settle: () => settle(own, id) });
   });
   element("open").replaceChildren(...open);
   const entries = await own.history({ limit: 20 });
-  element("history").replaceChildren(...entries.map((it) => row(`${it.kind} ${show(it.amount)} ${it.memo ?? ""}`)));
+  element("history").replaceChildren(...entries.map((entry) => row(describe(entry))));
+}
+
+/** The kind `paid` is a payment to this wallet. @param {import("tallow-wallet").Entry} entry */
+function describe({ kind, amount, fee, memo }) {
+  return `${kind === "paid" ? "received" : kind} ${show(amount)}${fee ? `, fee ${show(fee)}` : ""} ${memo ?? ""}`;
+}
+
+/** The history's entry for each payment that went out, by its id. @param {Wallet} own */
+async function payments(own) {
+  const entries = await own.history({ limit: 2 ** 32 - 1 });
+  return new Map(entries.filter((entry) => entry.kind === "sent").map((entry) => [entry.id, entry]));
 }
 
 /** @param {Wallet} own @param {string} id @param {bigint} amount */
@@ -78,10 +101,15 @@ async function deposit(own, id, amount) {
 async function pay(own, id, invoice) {
   // The wallet lists the payment by its id after a reload, and a retry needs the invoice too.
   localStorage.setItem(`invoice ${id}`, invoice);
-  const outcome = await own.pay(id, invoice);
+  say("Paying…");
+  const outcome = await own.pay(id, invoice).catch((/** @type {unknown} */ error) => {
+    const isUsed = error instanceof WalletError && error.code === "id_conflict";
+    throw isUsed ? new Error("This request can be paid only once. Ask for a new one.") : error;
+  });
   if (outcome.status === "unknown") say(`Not known yet: ${outcome.reason}`);
   else if (outcome.status === "refused") say(`Refused: ${outcome.reason}`);
   else if (outcome.state === "sent") say("Give the payee this token.", outcome.token);
+  else if ((await payments(own)).get(id)?.byCopy) say("Another copy of this wallet paid this. Nothing was paid now.");
   else say(`Paid ${show(outcome.amount)}.`);
 }
 
@@ -113,49 +141,71 @@ function onSubmit(id, action) {
   const form = /** @type {HTMLFormElement} */ (document.getElementById(id));
   form.onsubmit = (event) => {
     event.preventDefault();
-    const text = form.querySelector("input")?.value.trim() ?? "";
-    form.reset();
-    void act(() => action(text));
+    void act(async () => {
+      await action(form.querySelector("input")?.value.trim() ?? "");
+      form.reset();
+    });
   };
 }
 
+/** Another tab may have made a wallet, so nothing is saved until this one has. @param {typeof Wallet.create} make */
+async function begin(make) {
+  const bank = element("bank").value;
+  wallet = await make("example", options(bank));
+  localStorage.clear();
+  localStorage.setItem("bank", bank);
+  return wallet;
+}
+
 onSubmit("create", async () => {
-  localStorage.setItem("bank", element("bank").value);
-  wallet = await Wallet.create("example", options());
-  say("Write these words down. Only they bring the money back if this browser loses it.", await wallet.words());
+  const own = await begin((...place) => Wallet.create(...place));
+  say("Write these words down. Only they bring the money back if this browser loses it.", await own.words());
 });
 
 onSubmit("restore", async (words) => {
-  localStorage.setItem("bank", element("bank").value);
-  wallet = await Wallet.restore("example", options(), words);
+  await begin((...place) => Wallet.restore(...place, words));
   say("You can pay now, while the wallet looks for older coins. If a top-up was on its way, enter its amount again.");
   renewQuietly();
 });
 
 onSubmit("deposit", async (text) => {
-  const [, whole = "", cents = ""] = /^(\d+)(?:\.(\d+))?$/.exec(text) ?? [];
+  const [, whole = "", cents = ""] = /^(\d+)(?:\.(\d+)|,(\d\d?))?$/.exec(text)?.filter(Boolean) ?? [];
   if (!wallet || !whole || cents.length > decimals) throw new Error("That is not an amount.");
   const amount = BigInt(whole + cents.padEnd(decimals, "0"));
   // Only its id and amount find a deposit again, so the id must outlast this browser's storage. A restored wallet that tops up
   // the same amount comes upon its earlier deposits in turn, and mints any that is paid.
+  let found = 0n;
   for (let number = 1; ; number++) {
-    const { state } = await deposit(wallet, `top-up ${amount.toString()} #${number}`, amount);
-    if (state !== "received" && state !== "refused") break;
+    const id = `top-up ${amount.toString()} #${number}`;
+    const { state } = await deposit(wallet, id, amount);
+    if (state === "pending" || state === "untraced") return;
+    if (state === "received" && !localStorage.getItem(id)) found++;
+    localStorage.setItem(id, "seen");
+    if (state === "requested") break;
   }
+  // Its user was looking for a transfer that is made already, and must not be told to make another.
+  if (found) say(`${show(amount * found)} has arrived from earlier top-ups. Transfer nothing, unless you want more.`);
 });
 
 onSubmit("paste", async (text) => {
   const [own, { kind, amount, memo }] = [wallet, await inspect(text)];
+  if (!own) return;
   // An id that follows from the text makes pasting it again a retry, in any tab and after a restore.
-  const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
-  const id = btoa(String.fromCharCode(...new Uint8Array(hash)));
-  say();
-  if (own && kind === "token") {
-    const outcome = await own.receive(id, text);
+  const digest = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+  const hash = btoa(String.fromCharCode(...new Uint8Array(digest)));
+  if (kind === "token") {
+    const outcome = await own.receive(hash, text);
     say(outcome.status === "done" ? `This wallet has the token's ${show(outcome.amount)}.` : outcome.reason);
-  } else if (own && confirm(`Pay ${show(amount)}, and the bank's fees? ${memo ?? ""}`)) {
-    await pay(own, id, text);
+    return;
   }
+  // Some requests can be paid many times. Once a payment has ended, a retry of it would say "Paid" and pay nothing.
+  const [sent, { open }] = [await payments(own), await own.balance()];
+  const hasEnded = (/** @type {string} */ id) => sent.has(id) && !open.some((it) => it.id === id && it.state !== "delivered");
+  let id = hash;
+  for (let number = 2; hasEnded(id); number++) id = `${hash} #${number}`;
+  const question = id === hash ? `Pay at most ${show(amount)}` : `You have sent a payment for this before. Pay ${show(amount)} again`;
+  say();
+  if (confirm(`${question}, and the bank's fees? ${memo ?? ""}`)) await pay(own, id, text);
 });
 
 element("renew").onclick = () => act(renew);
@@ -164,8 +214,9 @@ element("words").onclick = () =>
     say("Whoever has these words has the money.", await wallet?.words());
   });
 
+// The wallet is drawn first, since its history would wait behind a renewal that the bank does not answer.
 void act(async () => {
-  if (localStorage.getItem("bank")) wallet = await Wallet.open("example", options());
+  const bank = localStorage.getItem("bank");
+  if (bank) wallet = await Wallet.open("example", options(bank));
   say();
-  renewQuietly();
-});
+}).then(renewQuietly);
