@@ -10,7 +10,8 @@ use object_store::client::{
     HttpClient, HttpConnector, HttpError, HttpErrorKind, HttpRequest, HttpResponse, HttpService, ReqwestConnector,
 };
 use std::io;
-use std::sync::{Mutex, PoisonError};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 /// How long a server may be silent.
@@ -22,25 +23,24 @@ const CLIENT_LIFE_MIN: Duration = Duration::from_secs(2);
 /// How much of an answer is searched, and quoted in an error.
 const EXCERPT_BYTES: usize = 300;
 
-/// The server has failed to read an object, and may yet read others.
-#[derive(Debug, thiserror::Error)]
-#[error("the server answered InternalError")]
-pub struct Unreadable;
-
-#[derive(Debug)]
-pub struct Connector;
+#[derive(Debug, Default)]
+pub struct Connector {
+    /// Is set whenever the server may have refused a request for its credentials.
+    pub is_refused: Arc<AtomicBool>,
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
         // The library's timers run while bytes move, and would cut off a large object on a slow line.
         let options = options.clone().with_timeout_disabled().with_read_timeout_disabled();
-        Ok(HttpClient::new(Carrier { options, client: Mutex::default() }))
+        Ok(HttpClient::new(Carrier { options, client: Mutex::default(), is_refused: self.is_refused.clone() }))
     }
 }
 
 #[derive(Debug)]
 struct Carrier {
     options: ClientOptions,
+    is_refused: Arc<AtomicBool>,
     /// Made at the first call, so that a machine without certificates has a bucket that is down, and still starts its nodes.
     /// It is kept with the time at which it was made.
     client: Mutex<Option<(HttpClient, Instant)>>,
@@ -65,6 +65,10 @@ impl HttpService for Carrier {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (client, made) = self.client()?;
         let answer = carry(&client, request).await;
+        // Amazon answers an expired session with a 400.
+        if answer.as_ref().is_ok_and(|it| matches!(it.status().as_u16(), 400 | 401 | 403)) {
+            self.is_refused.store(true, Ordering::Relaxed);
+        }
         let is_sound = |status: u16| matches!(status, 200..300 | 404 | 412 | 416);
         if !answer.as_ref().is_ok_and(|it| is_sound(it.status().as_u16())) && made.elapsed() >= CLIENT_LIFE_MIN {
             self.client.lock().unwrap_or_else(PoisonError::into_inner).take_if(|(_, kept)| *kept == made);
@@ -75,7 +79,6 @@ impl HttpService for Carrier {
 
 async fn carry(client: &HttpClient, request: HttpRequest) -> Result<HttpResponse, HttpError> {
     let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-    let is_read = request.method() == "GET" && !is_listing;
     let upload = Duration::from_secs(request.body().content_length() as u64 / UPLOAD_BYTES_PER_SECOND_MIN);
     let (head, body) = within(SILENCE_MAX + upload, client.execute(request)).await?.into_parts();
     let (mut parts, mut body) = (body.bytes_stream(), BytesMut::new());
@@ -91,9 +94,6 @@ async fn carry(client: &HttpClient, request: HttpRequest) -> Result<HttpResponse
         404 if !text.contains("<Code>NoSuchKey</Code>") => HttpErrorKind::Decode,
         // Nothing was written. The library repeats a request that fails with this kind.
         409 => HttpErrorKind::Request,
-        500 if is_read && text.contains("<Code>InternalError</Code>") => {
-            return Err(HttpError::new(HttpErrorKind::Request, Unreadable));
-        }
         _ => return Ok(HttpResponse::from_parts(head, body.freeze().into())),
     };
     Err(HttpError::new(kind, io::Error::other(format!("unexpected answer, {}: {text:?}", head.status))))

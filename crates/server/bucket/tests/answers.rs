@@ -5,7 +5,7 @@
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::time::Duration;
-use tallow_archive::{Bucket, UNREADABLE};
+use tallow_archive::Bucket;
 use tallow_bucket::{RealBucket, S3Access, S3Credentials};
 
 /// The server takes `pause` for each 64 KiB that it reads of a body, and for each byte that it writes of one.
@@ -78,13 +78,6 @@ fn a_folders_marker_is_not_in_the_folder() {
     assert_eq!(bucket("200 OK", listing).list("k/001").unwrap(), ["000"]);
 }
 
-/// ark-15
-#[test]
-fn an_object_is_unreadable_only_if_the_server_itself_says_so() {
-    let is_unreadable = |body| bucket("500 Oops", body).read(&["k/1".into()]).unwrap_err().kind() == UNREADABLE;
-    assert_eq!(["<Error><Code>InternalError</Code></Error>", "no upstream"].map(is_unreadable), [true, false]);
-}
-
 /// These are the errors for which S3's reference says to try again.
 #[test]
 fn an_error_that_asks_for_a_retry_is_no_fact_about_an_object() {
@@ -100,6 +93,18 @@ fn an_error_that_asks_for_a_retry_is_no_fact_about_an_object() {
         assert!(bucket.read(&["k/1".into()]).is_err() && bucket.read_start("k/1", 24).is_err(), "{body}");
         assert!(bucket.list("k").is_err() && bucket.create("k/1", "x".into()).is_err(), "{body}");
     }
+}
+
+/// A bucket with Object Lock refuses an upload that has none.
+#[test]
+fn an_upload_has_a_checksum() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let bucket = bucket_at(format!("http://{}", listener.local_addr().unwrap()));
+    std::thread::spawn(move || bucket.create("k/1", "abc".into()));
+    let stream = listener.accept().unwrap().0;
+    let head = Vec::from_iter(BufReader::new(stream).lines().map_while(|line| line.ok().filter(|it| !it.is_empty())));
+    let expected = "x-amz-checksum-sha256: ungWv48Bz+pBQUDeXa4iI7ADYaOWF3qctBD/YfIAFa0=";
+    assert!(head.iter().any(|line| line == expected), "{head:?}");
 }
 
 /// field-1

@@ -4,8 +4,9 @@
 //! was read at or after the end of one object of the log, so the base and the objects after that one hold every record of its slots,
 //! some of them twice.
 
-use crate::log::{self, Tip};
-use crate::{Archive, Error, Flaw, numbered, seal};
+use crate::log::{self, LogObject, Tip};
+use crate::notes::Note;
+use crate::{Archive, Error, Fetched, Flaw, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,7 +19,7 @@ pub(crate) const CHUNKS: &str = "pieces";
 /// The folder in which the writer of a base shows that it is at work.
 pub(crate) const DRAFTS: &str = "drafts";
 
-/// Names a base. A listing shows all of this, so no manifest need be read to choose among them.
+/// Names a base. Its manifest is sealed under all of this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Base {
     /// It has every record that the log had as of this object.
@@ -72,22 +73,18 @@ impl Base {
     }
 }
 
-/// The name of the note that a base is [worn](Catalogue::worn).
-pub(crate) fn worn_note(base: &Base) -> String {
-    format!("{BASES}/{base}.worn")
-}
-
-/// What an archive holds, by its listings.
+/// What an archive holds, by its listings and its small objects.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalogue {
     /// The end of its log.
     pub tip: Tip,
     /// Those that are finished, and whose object the log still has, newest first.
     pub bases: Vec<Base>,
-    /// What [scrubs](crate::Scrub) have found.
+    /// The damage that anyone has found.
     pub flaws: Vec<Flaw>,
-    /// The bases that have only one sound copy of some piece. They still count, but are due to be replaced.
-    pub worn: Vec<Base>,
+    /// What the bucket has failed to read, and the bases that have only one sound copy of some piece. They still count, but are
+    /// due to be replaced.
+    pub worn: Vec<Flaw>,
     /// Whether the present chain began with the bank, and nothing of it can have been pruned.
     pub has_genesis: bool,
 }
@@ -105,7 +102,11 @@ impl Catalogue {
 
     /// The last object of the log that is known to be flawed, or zero.
     fn last_break(&self) -> u64 {
-        let numbers = self.flaws.iter().filter_map(|flaw| if let Flaw::Log(it) = flaw { Some(*it) } else { None });
+        self.last_of_log(&self.flaws)
+    }
+
+    fn last_of_log(&self, flaws: &[Flaw]) -> u64 {
+        let numbers = flaws.iter().filter_map(|flaw| if let Flaw::Log(it) = flaw { Some(*it) } else { None });
         numbers.filter(|number| *number <= self.tip.number).max().unwrap_or(0)
     }
 
@@ -119,43 +120,61 @@ impl Catalogue {
         self.chained_bases().map(|base| base.slots).chain(self.reaches_genesis().then_some(Slots::ALL)).collect()
     }
 
-    /// Those of them that need no new base: a restore would read no log from before this log time, and no worn base.
+    /// Those of them that need no new base: a restore would read no log from before this log time, and nothing that is worn.
     pub fn based_since(&self, time: Timestamp) -> SlotSet {
-        let is_young = self.reaches_genesis() && self.tip.state.chain.is_some_and(|chain| chain.began_at >= time);
-        let bases = self.chained_bases().filter(|base| base.time >= time && !self.worn.contains(base));
+        let last_worn = self.last_of_log(&self.worn);
+        let is_young = |chain: log::Chain| chain.began_at >= time && chain.first > last_worn;
+        let is_young = self.reaches_genesis() && self.tip.state.chain.is_some_and(is_young);
+        let is_fit = |base: &&Base| base.object >= last_worn && !self.worn.contains(&Flaw::Base(**base));
+        let bases = self.chained_bases().filter(|base| base.time >= time).filter(is_fit);
         bases.map(|base| base.slots).chain(is_young.then_some(Slots::ALL)).collect()
     }
 }
 
 impl Archive {
-    /// Lists it.
+    /// Lists it, and checks that the bank has written each manifest and note.
     pub fn catalogue(&self) -> Result<Catalogue, Error> {
         // In this order no base is ahead of the tip, unless the bucket has gone back.
-        let (names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
-        let flaws = names.iter().filter_map(|it| Flaw::parse(it)).collect();
-        let worn = names.iter().filter_map(|it| Base::parse(it.strip_suffix(".worn")?)).collect();
-        let bases = self.anchored(newest_first(&names))?;
-        self.with_genesis(Catalogue { tip, bases, flaws, worn, has_genesis: false })
+        let (mut names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
+        names.retain(|name| Base::parse(name).is_some() || Note::parse(name).is_some());
+        let names = self.authentic(names, |name| format!("{BASES}/{name}"))?;
+        let mut catalogue = Catalogue { tip, bases: self.anchored(newest_first(&names))?, ..Catalogue::default() };
+        for note in names.iter().filter_map(|name| Note::parse(name)) {
+            match note {
+                Note::Damaged(flaw) => catalogue.flaws.push(flaw),
+                Note::Worn(flaw) => catalogue.worn.push(flaw),
+            }
+        }
+        self.with_genesis(catalogue)
     }
 
-    /// Those of these bases for which the log has the very object that they were begun after.
+    /// Those of these bases for which the log is known to have the very object that they were begun after.
     pub(crate) fn anchored(&self, mut bases: Vec<Base>) -> Result<Vec<Base>, Error> {
         let objects = BTreeSet::from_iter(bases.iter().map(|base| base.object));
-        let paths = Vec::from_iter(objects.iter().map(|number| self.path(&log::name(*number))));
-        let headers = BTreeMap::from_iter(objects.iter().zip(self.bucket.read_starts(&paths, seal::HEADER_BYTES)?));
+        let names = Vec::from_iter(objects.iter().copied().map(log::name));
+        let mut headers = BTreeMap::new();
+        for (number, header) in objects.into_iter().zip(self.read_raw(&names, Some(seal::HEADER_BYTES))?) {
+            match header.or_else(|_| self.header(number)) {
+                Err(Error::Unreadable(..)) => headers.insert(number, None),
+                header => headers.insert(number, header?),
+            };
+        }
         bases.retain(|base| base.follows(headers[&base.object].as_deref()));
         Ok(bases)
     }
 
     /// Fills in [`Catalogue::has_genesis`].
     pub(crate) fn with_genesis(&self, catalogue: Catalogue) -> Result<Catalogue, Error> {
-        let first = catalogue.tip.state.chain.filter(|chain| chain.is_from_genesis).map(|it| log::name(it.first));
-        let has_genesis = first.map(|name| self.header(&name)).transpose()?.flatten().is_some();
+        let has_genesis = match catalogue.tip.state.chain.filter(|chain| chain.is_from_genesis) {
+            Some(chain) => !matches!(self.fetch_one::<LogObject>(&log::name(chain.first))?, Fetched::Damaged),
+            None => false,
+        };
         let catalogue = Catalogue { has_genesis, ..catalogue };
         // Once pruning may have begun, that name can be one that a resumed writer has taken again.
         Ok(Catalogue { has_genesis: has_genesis && catalogue.needed().is_none(), ..catalogue })
     }
 
+    /// The bases that have a name in this folder, newest first. The names may be strays.
     pub(crate) fn bases_in(&self, folder: &str) -> Result<Vec<Base>, Error> {
         Ok(newest_first(&self.bucket.list(&self.path(folder))?))
     }
@@ -165,8 +184,14 @@ impl Archive {
         let is_overtaken = |draft: &Base| {
             catalogue.bases.iter().any(|base| base.object >= draft.object && base.slots.overlap(draft.slots).is_some())
         };
-        let drafts = self.bases_in(DRAFTS)?.into_iter().filter(|draft| !is_overtaken(draft));
-        drafts.map(|base| Ok((base, self.last_number(&format!("{DRAFTS}/{base}"), u64::MAX)?.unwrap_or(0)))).collect()
+        self.heartbeats(self.bases_in(DRAFTS)?.into_iter().filter(|draft| !is_overtaken(draft)))
+    }
+
+    /// Those of these drafts whose last heartbeat is authentic, each with the number of that.
+    pub(crate) fn heartbeats(&self, drafts: impl Iterator<Item = Base>) -> Result<Vec<(Base, u64)>, Error> {
+        let last = |base| Ok((base, self.last_number(&format!("{DRAFTS}/{base}"), u64::MAX)?.unwrap_or(0)));
+        let drafts = drafts.map(last).collect::<Result<_, Error>>()?;
+        self.authentic(drafts, |(base, number)| numbered::name(&format!("{DRAFTS}/{base}"), *number))
     }
 
     /// Shows the other stores that a base is being worked on, which may go for hours without an upload. Heartbeats are numbered

@@ -5,9 +5,6 @@ use std::fmt::Debug;
 use std::io;
 use std::time::Duration;
 
-/// The kind of error by which a bucket that is in reach says that it has failed to read one object, and may yet read others.
-pub const UNREADABLE: io::ErrorKind = io::ErrorKind::InvalidData;
-
 /// Objects under names with slashes. Each call sees every write that ended before it began, and ends if the bucket falls silent.
 ///
 /// After an error, a write may or may not have happened.
@@ -23,7 +20,7 @@ pub trait Bucket: Debug + Send + Sync {
     /// Saves a whole object durably, unless the name is taken. Of all who race for a name, at most one gets `true`.
     fn create(&self, name: &str, bytes: Bytes) -> io::Result<bool>;
 
-    /// Reads objects side by side. One that does not exist is `None`.
+    /// Reads objects side by side. One that does not exist is `None`, and any that cannot be read fails the call.
     fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>>;
 
     /// Reads an object up to this length.

@@ -2,11 +2,17 @@
 //!
 //! That is not always the last object. A new chain begins as far back as the leader's log does, so until it has caught up the
 //! chain before it reaches further. And an object without a chain only fences.
+//!
+//! A log that has lost its last objects looks like a shorter one. So the leader marks, in another folder, how far the log has got.
+//! A bucket that goes back as a whole takes those marks with it, and nothing in it can show that.
 
 use crate::base::{BASES, Base, Catalogue, DRAFTS};
-use crate::log::{self, Tip, TipState};
-use crate::{Archive, Error};
-use tallow_protocol::Timestamp;
+use crate::log::{self, LogObject, Tip, TipState};
+use crate::{Archive, Error, Fetched, numbered};
+use tallow_protocol::{Mark, Timestamp};
+
+/// The folder of the leader's marks. Each has the number of an object of the log, and holds its last entry's mark.
+pub(crate) const ENDS: &str = "ends";
 
 /// The archive as a restore sees it.
 #[derive(Clone)]
@@ -16,19 +22,45 @@ pub(crate) struct End {
     pub catalogue: Catalogue,
     /// A later object that is missing or damaged, and so may have reached further. It may be past the last.
     pub lost: Option<u64>,
-    /// The highest number that is taken.
+    /// The [number](Tip::number) at which the log ends.
     pub last: u64,
 }
 
 impl Archive {
+    /// Leaves evidence that the log has reached this object, for a restore that finds it missing.
+    pub fn mark_end(&self, tip: &Tip) -> Result<(), Error> {
+        self.create(&numbered::name(ENDS, tip.number), &tip.state.mark).map(drop)
+    }
+
+    /// The entry in the last sound object of those marks.
+    fn marked_end(&self) -> Result<Mark, Error> {
+        for object in self.read_down(ENDS, u64::MAX) {
+            if let (_, Fetched::Sound(_, mark)) = object? {
+                return Ok(mark);
+            }
+        }
+        Ok(Mark::default())
+    }
+
     pub(crate) fn end(&self) -> Result<End, Error> {
-        // These are listed first, so that none is ahead of a log that is still growing.
-        let (bases, scrubbed) = ([self.bases_in(BASES)?, self.bases_in(DRAFTS)?].concat(), self.scrubbed_through()?);
+        // These are read first, so that none is ahead of a log that is still growing.
+        let mut bases = self.authentic(self.bases_in(BASES)?, Base::manifest)?;
+        let drafts = Vec::from_iter(self.bases_in(DRAFTS)?.into_iter().filter(|draft| !bases.contains(draft)));
+        bases.extend(self.heartbeats(drafts.into_iter())?.into_iter().map(|(draft, _)| draft));
+        let (scrubbed, marked) = (self.scrubbed_through()?, self.marked_end()?);
         let listed = Catalogue { flaws: Vec::new(), ..self.catalogue()? };
         let Tip { number: last, state: latest, .. } = &listed.tip;
         let rank = |end: &End| (end.catalogue.tip.state.mark, end.lost.is_none(), end.catalogue.complete().count());
-        let (mut best, mut lost, mut limit) = (None, None, *last);
-        while let Some((number, log::LogObject { state, .. })) = self.last_sound(limit)? {
+        let (mut best, mut lost, mut limit) = (None::<End>, None, *last);
+        loop {
+            // Only a leader that has caught up writes a second summary, and no earlier chain reaches further than it did then.
+            let chain = best.as_ref().and_then(|best| best.catalogue.tip.state.chain);
+            let (number, LogObject { state, .. }) = match self.last_sound(limit) {
+                Ok(Some(object)) => object,
+                Err(Error::Unreadable(..)) if chain.is_some_and(|it| it.last_summary > it.first) => break,
+                Ok(None) => break,
+                Err(error) => return Err(error),
+            };
             lost = (number < limit).then_some(number + 1).or(lost);
             limit = state.chain.map_or(number, |chain| chain.first) - 1;
             if state.chain.is_none() {
@@ -42,6 +74,7 @@ impl Archive {
         }
         let is_cut_short = self.has_gone_further(&listed.tip, bases, &scrubbed)?;
         let end = best.unwrap_or(End { lost, last: *last, catalogue: listed });
+        let is_cut_short = is_cut_short || marked > end.catalogue.tip.state.mark;
         Ok(End { lost: end.lost.or(is_cut_short.then_some(end.last + 1)), ..end })
     }
 
@@ -62,7 +95,7 @@ impl Archive {
     pub(crate) fn before_closings(&self, tip: &Tip) -> Result<(u64, TipState), Error> {
         let (mut number, mut state) = (tip.number, tip.state.clone());
         while state.fence > state.mark.generation() && number > 1 {
-            let is_closed_by_next = |(at, it): &(u64, log::LogObject)| {
+            let is_closed_by_next = |(at, it): &(u64, LogObject)| {
                 *at == number - 1
                     && it.state.fence < state.fence
                     && state == TipState { fence: state.fence, at_risk: None, ..it.state.clone() }

@@ -4,9 +4,9 @@
 //! whose own rows there have that digest may list the same pieces, whoever wrote them and whatever has happened to the bank since.
 //! Whoever takes a piece out of an index takes out the digests that meet it.
 
-use crate::base::{BASES, Base};
+use crate::base::{BASES, Base, Catalogue};
 use crate::piece::{Piece, Span};
-use crate::{Archive, Error, numbered, seal};
+use crate::{Archive, Error, Flaw, numbered, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -114,7 +114,9 @@ impl Archive {
     pub fn inherit(&self, slots: Slots) -> Result<(Vec<Base>, Index), Error> {
         let (mut wanted, mut parents, mut index) = (SlotSet::from(slots), Vec::new(), Index::default());
         let mut unreadable = None;
-        for base in self.catalogue()?.bases {
+        let Catalogue { bases, flaws, worn, .. } = self.catalogue()?;
+        for base in bases {
+            let is_noted = flaws.iter().chain(&worn).any(|flaw| *flaw == Flaw::Base(base));
             let share = wanted.intersection(&base.slots.into());
             match (!share.is_empty()).then(|| self.index(&base)) {
                 Some(Ok(Some(mut theirs))) => {
@@ -125,11 +127,12 @@ impl Archive {
                     parents.push(base);
                 }
                 None | Some(Ok(None) | Err(Error::Damaged(_))) => {}
+                Some(Err(Error::Unreadable(..))) if is_noted => {}
                 Some(Err(error @ Error::Unreadable(..))) => unreadable = Some(error),
                 Some(Err(error)) => return Err(error),
             }
         }
-        // One failed read is no reason to upload everything again.
+        // One failed read is no reason to upload everything again, unless a scrub has failed too.
         if let Some(error) = unreadable.filter(|_| !wanted.is_empty()) {
             return Err(error);
         }
@@ -165,7 +168,7 @@ impl Archive {
     }
 
     pub(crate) fn manifest(&self, base: &Base) -> Result<Manifest, Error> {
-        self.fetch(&[base.manifest()])?.remove(0).readable()?.ok_or_else(|| Error::Damaged(base.manifest()))
+        self.fetch_one(&base.manifest())?.readable()?.ok_or_else(|| Error::Damaged(base.manifest()))
     }
 
     /// The index of a finished base, unless an earlier release wrote that.
@@ -176,12 +179,13 @@ impl Archive {
         }
     }
 
-    /// The first so many pages of an index.
+    /// The first so many pages of an index. It stops at the first that is missing, since the count may come from a stray name.
     pub(crate) fn read_pages(&self, base: &Base, pages: u64) -> Result<Index, Error> {
         let mut index = Index::default();
-        for names in Vec::from_iter((1..=pages).map(|number| page_name(base, number))).chunks(PAGES_AT_ONCE) {
-            for (page, name) in self.fetch::<Index>(names)?.into_iter().zip(names) {
-                let mut page = page.readable()?.ok_or_else(|| Error::Damaged(name.clone()))?;
+        for first in (1..=pages).step_by(PAGES_AT_ONCE) {
+            let names = Vec::from_iter((first..=pages).take(PAGES_AT_ONCE).map(|number| page_name(base, number)));
+            for (page, name) in self.fetch::<Index>(&names)?.into_iter().zip(names) {
+                let mut page = page.readable()?.ok_or(Error::Damaged(name))?;
                 index.pieces.append(&mut page.pieces);
                 index.digests.append(&mut page.digests);
             }

@@ -42,6 +42,8 @@ struct Contents {
     /// The last object that the summary accounts for. No record is taken from a later one: a melt would be spent, and its
     /// payout in no books.
     through: u64,
+    /// That object's header.
+    header: Option<Bytes>,
     /// An object after that one which is missing or damaged.
     lost: Option<u64>,
     /// The [bound](crate::TipState::loss_bound) that the bank last wrote. The objects with which recoveries close the archive have none.
@@ -49,17 +51,33 @@ struct Contents {
 }
 
 impl Contents {
-    fn read(archive: &Archive) -> Result<Option<Self>, Error> {
+    /// The objects that a leader wrote while it caught up have no summary, and can be gigabytes. So it goes on from an `earlier` reading.
+    fn read(archive: &Archive, earlier: Option<Self>) -> Result<Option<Self>, Error> {
         let End { catalogue, lost, .. } = archive.end()?;
-        match archive.last_summary(&catalogue.tip)? {
+        let known = match earlier {
+            Some(it) if archive.header(it.through)? == it.header => Some((it.through, it.summary)),
+            _ => None,
+        };
+        match archive.last_summary(&catalogue.tip, known)? {
             None if catalogue.tip.state.mark.position > 0 => Err(Error::NoBooks),
             None => Ok(None),
             Some((through, summary)) => {
                 let lost = (summary.history.head() != catalogue.tip.state.mark).then_some(through + 1).or(lost);
                 let banks_bound = archive.before_closings(&catalogue.tip)?.1.loss_bound();
-                Ok(Some(Self { catalogue, summary, through, lost, banks_bound }))
+                Ok(Some(Self { catalogue, summary, through, header: archive.header(through)?, lost, banks_bound }))
             }
         }
+    }
+}
+
+impl Archive {
+    /// Why a restore refuses this archive, which says that it is abandoned and has these books.
+    pub fn why_abandoned(&self, summary: Option<&Summary>) -> Error {
+        let own = self.fingerprint();
+        let is_next = |Summary { ledger, .. }: &Summary| {
+            ledger.next_archive == Some(Some(own)) && ledger.archive.is_some_and(|named| named != own)
+        };
+        if summary.is_some_and(is_next) { Error::Unfilled } else { Error::Abandoned }
     }
 }
 
@@ -76,9 +94,9 @@ impl ArchiveInputCopy {
         report: impl FnMut(&Error) + 'static,
     ) -> Result<Option<Self>, Error> {
         let (closed, closing, parcels, report) = (Generation::default(), None, VecDeque::new(), Box::new(report));
-        let contents = Contents::read(&archive)?;
-        if !skips_damage && contents.as_ref().is_some_and(|it| it.catalogue.tip.state.is_abandoned) {
-            return Err(Error::Abandoned);
+        let contents = Contents::read(&archive, None)?;
+        if let Some(it) = contents.as_ref().filter(|it| !skips_damage && it.catalogue.tip.state.is_abandoned) {
+            return Err(archive.why_abandoned(Some(&it.summary)));
         }
         let damaged = SlotSet::default();
         Ok(contents.map(|contents| Self {
@@ -199,8 +217,10 @@ impl InputCopy for ArchiveInputCopy {
 
     fn close(&mut self, generation: Generation) -> bool {
         if self.closed != generation && self.closing.as_ref().is_none_or(|(wanted, _)| *wanted != generation) {
-            let close =
-                move |archive: &Archive| archive.close(generation)?.map_or(Ok(None), |_| Contents::read(archive));
+            let earlier = Some(self.contents.clone());
+            let close = move |archive: &Archive| {
+                archive.close(generation)?.map_or(Ok(None), |_| Contents::read(archive, earlier))
+            };
             self.closing = Some((generation, self.start(close)));
         }
         let ended = self.closing.take_if(|(_, pending)| pending.get().is_some());

@@ -1,9 +1,11 @@
 //! The archived log: objects numbered from one, each of which continues the one before or begins a [`Chain`].
 
-use crate::{Archive, Error, Fetched, if_sound, numbered, seal};
+use crate::numbered::{self, End};
+use crate::{Archive, Error, Fetched, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::io;
+use std::ops::RangeInclusive;
 use tallow_protocol::message::peer::{LogEntry, Payload};
 use tallow_protocol::old::{v5, v6};
 use tallow_protocol::{Edition, Entry, Generation, Lineage, Mark, Summary, Timestamp};
@@ -138,7 +140,7 @@ pub(crate) fn decode(number: u64, entry: &[u8]) -> Result<Entry, Error> {
 /// The end of the archived log. The default is that of an empty archive.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Tip {
-    /// The highest number that is taken.
+    /// The last sound object's number, or that of the last damaged one which follows it without a gap.
     pub number: u64,
     /// That of the last sound object.
     pub state: TipState,
@@ -171,35 +173,71 @@ pub enum Appended {
 }
 
 impl Archive {
-    /// Finds the end of the log.
+    /// Finds the end of the log. A name beyond a gap that is not authentic is a stray, and no part of the log.
+    ///
+    /// It never looks past an object that it cannot read, since that may be ahead of every disk.
     pub fn tip(&self) -> Result<Tip, Error> {
-        let Some(number) = self.last_number(LOG, u64::MAX)? else { return Ok(Tip::default()) };
-        let sealed = self.bucket.read(&[self.path(&name(number))])?.pop().flatten();
-        let header = sealed.as_ref().map(|it| Bytes::copy_from_slice(&it[..it.len().min(seal::HEADER_BYTES)]));
-        let (state, damaged) = match if_sound(self.key.open::<LogObject>(&name(number), &sealed.unwrap_or_default()))? {
-            Some(last) if last.begins_chain(number) || self.header(&name(number - 1))? == last.previous => {
-                return Ok(Tip { number, state: last.state, damage: None, header });
+        let (mut sound, mut damaged) = (Tip::default(), None::<RangeInclusive<u64>>);
+        let mut is_linked = true;
+        for object in self.read_down::<LogObject>(LOG, u64::MAX) {
+            match object? {
+                (number, Fetched::Sound(header, last)) => {
+                    is_linked = last.begins_chain(number) || self.has_object(number - 1, last.previous.as_ref())?;
+                    sound = Tip { number, state: last.state, damage: None, header: Some(header) };
+                    break;
+                }
+                (number, Fetched::Damaged) => {
+                    let above = damaged.filter(|run| *run.start() == number + 1);
+                    damaged = Some(number..=above.map_or(number, |run| *run.end()));
+                }
+                (_, Fetched::Unreadable(error)) => return Err(error),
             }
-            Some(last) => (last.state, number - 1),
-            None => (self.last_sound(number)?.map(|(_, object)| object.state).unwrap_or_default(), number),
-        };
-        Ok(Tip { number, state: TipState { chain: None, ..state }, damage: Some(name(damaged)), header })
+        }
+        let state = TipState { chain: None, ..sound.state.clone() };
+        Ok(match damaged.filter(|run| *run.start() == sound.number + 1).map(|run| *run.end()) {
+            Some(number) => Tip { number, state, damage: Some(name(number)), header: self.header(number)? },
+            None if is_linked => sound,
+            None => Tip { state, damage: Some(name(sound.number - 1)), ..sound },
+        })
     }
 
-    /// The last object up to this number that can be read.
-    pub(crate) fn last_sound(&self, mut limit: u64) -> Result<Option<(u64, LogObject)>, Error> {
-        while let Some(number @ 1..) = self.last_number(LOG, limit)? {
-            if let Some(object) = if_sound(self.read(&name(number)))? {
+    /// The last object up to this number that is not damaged.
+    pub(crate) fn last_sound(&self, limit: u64) -> Result<Option<(u64, LogObject)>, Error> {
+        for object in self.read_down(LOG, limit) {
+            let (number, object) = object?;
+            if let Some(object) = object.readable()? {
                 return Ok(Some((number, object)));
             }
-            limit = number - 1;
         }
         Ok(None)
     }
 
+    /// The start of an object, which differs for any other content. The next object repeats it, in case this one is unreadable.
+    pub(crate) fn header(&self, number: u64) -> Result<Option<Bytes>, Error> {
+        if number == 0 {
+            return Ok(None);
+        }
+        match self.read_one(&name(number), Some(seal::HEADER_BYTES)) {
+            Err(error @ Error::Unreadable(..)) => match self.fetch_one::<LogObject>(&name(number + 1))? {
+                Fetched::Sound(_, next) => Ok(next.previous),
+                _ => Err(error),
+            },
+            header => header,
+        }
+    }
+
+    /// Whether the object that had this header is still there. One that is listed and unreadable gets the benefit of the doubt,
+    /// or it would stop the log. Its successor names the header, so a reader or a scrub would notice another.
+    fn has_object(&self, number: u64, header: Option<&Bytes>) -> Result<bool, Error> {
+        match self.header(number) {
+            Err(Error::Unreadable(..)) => Ok(true),
+            found => Ok(found?.as_ref() == header),
+        }
+    }
+
     /// Whether the object that was once the last is still there.
     pub(crate) fn has_tip(&self, tip: &Tip) -> Result<bool, Error> {
-        Ok(self.header(&name(tip.number))? == tip.header)
+        self.has_object(tip.number, tip.header.as_ref())
     }
 
     /// Creates the object after `tip`.
@@ -220,7 +258,7 @@ impl Archive {
         }
         let object = LogObject { state, previous: tip.header.clone(), after: tip.state.mark, entries, summary };
         let Some(header) = self.create(&name(number), &object)? else { return Ok(Appended::Taken) };
-        let follows = if tip.number == 0 { self.last_number(LOG, u64::MAX)? == Some(1) } else { self.has_tip(tip)? };
+        let follows = if tip.number == 0 { self.tip()?.number == 1 } else { self.has_tip(tip)? };
         let tip = Tip { number, state: object.state, damage: None, header: Some(header) };
         Ok(if follows { Appended::Done(Box::new(tip)) } else { Appended::Orphaned })
     }
@@ -255,8 +293,9 @@ impl Archive {
         if is_written { Ok(()) } else { Err(io::Error::other("a bank keeps writing there").into()) }
     }
 
-    /// Appends an object that has no entries, and says whether it found a free number.
+    /// Checks a place that the bank is to take up, appends an object that has no entries, and says whether it found a free number.
     fn amend(&self, change: impl Fn(TipState) -> TipState) -> Result<bool, Error> {
+        self.note_what_is_missing()?;
         for _ in 0..AMEND_TRIES {
             let tip = self.tip()?;
             if let Appended::Done(_) = self.append(&tip, change(tip.state.clone()), Vec::new(), None)? {
@@ -268,40 +307,61 @@ impl Archive {
 
     /// The outline and the books as of `tip`, or as near to it as damage allows. An empty archive has none.
     pub fn summary(&self, tip: &Tip) -> Result<Option<Summary>, Error> {
-        Ok(self.last_summary(tip)?.map(|(_, summary)| summary))
+        Ok(self.last_summary(tip, None)?.map(|(_, summary)| summary))
     }
 
-    /// The same, with the last object that it accounts for.
-    pub(crate) fn last_summary(&self, tip: &Tip) -> Result<Option<(u64, Summary)>, Error> {
+    /// The same, with the last object that it accounts for. It reads nothing again that a `known` summary accounts for.
+    pub(crate) fn last_summary(
+        &self,
+        tip: &Tip,
+        mut known: Option<(u64, Summary)>,
+    ) -> Result<Option<(u64, Summary)>, Error> {
         let mut limit = tip.number;
         let (mut through, mut summary) = loop {
+            if let Some(known) = known.take_if(|(through, _)| (limit..=tip.number).contains(through)) {
+                break known;
+            }
             let Some((number, object)) = self.last_sound(limit)? else { return Ok(None) };
             match object.summary {
                 Some(summary) => break (number, summary),
                 None => limit = object.state.chain.map_or(number, |chain| chain.last_summary).min(number - 1),
             }
         };
-        let numbers = Vec::from_iter(through + 1..=tip.number);
-        for numbers in numbers.chunks(OBJECTS_AT_ONCE) {
-            let names = Vec::from_iter(numbers.iter().copied().map(name));
-            for (&number, object) in numbers.iter().zip(self.read_all::<LogObject>(&names)?) {
-                match if_sound(object)? {
-                    Some(LogObject { summary: Some(later), .. }) => summary = later,
-                    Some(object) if object.after == summary.history.head() => object.apply_to(number, &mut summary)?,
-                    _ => continue,
-                }
-                through = number;
+        self.read_listed_log(through + 1..=tip.number, |number, object| {
+            match object.readable()? {
+                Some(LogObject { summary: Some(later), .. }) => summary = later,
+                Some(object) if object.after == summary.history.head() => object.apply_to(number, &mut summary)?,
+                _ => return Ok(()),
             }
-        }
+            through = number;
+            Ok(())
+        })?;
         Ok(Some((through, summary)))
     }
 
     pub(crate) fn read_log(&self, numbers: &[u64]) -> Result<Vec<Fetched<LogObject>>, Error> {
         self.fetch(&Vec::from_iter(numbers.iter().copied().map(name)))
     }
+
+    /// Passes each of these objects that is listed to `take`, in order. The numbers between them may be billions.
+    pub(crate) fn read_listed_log(
+        &self,
+        mut range: RangeInclusive<u64>,
+        mut take: impl FnMut(u64, Fetched<LogObject>) -> Result<(), Error>,
+    ) -> Result<(), Error> {
+        while !range.is_empty() {
+            let listed = self.numbers(LOG, range.clone(), End::Lowest)?;
+            let Some(last) = listed.last() else { break };
+            range = last + 1..=*range.end();
+            for numbers in listed.chunks(OBJECTS_AT_ONCE) {
+                numbers.iter().zip(self.read_log(numbers)?).try_for_each(|(number, object)| take(*number, object))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 /// How often an operator's object may lose its number to a leader's.
 const AMEND_TRIES: usize = 8;
 /// How many objects of the log are fetched side by side.
-pub(crate) const OBJECTS_AT_ONCE: usize = 16;
+const OBJECTS_AT_ONCE: usize = 16;

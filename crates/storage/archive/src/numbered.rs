@@ -3,7 +3,7 @@
 //! A bucket lists only forwards, a thousand names at a time, and a file system lists a whole folder. So number 1,234,567 is
 //! named `000001/234/567`, and either end of any series is found with three short listings.
 
-use crate::{Archive, Error};
+use crate::{Archive, Error, Fetched, seal};
 use std::ops::RangeInclusive;
 
 const FAN_OUT: u64 = 1000;
@@ -82,6 +82,24 @@ impl Archive {
     /// Whether listings show the numbers from one to `count`.
     pub(crate) fn has_first(&self, folder: &str, count: u64) -> Result<bool, Error> {
         Ok(self.all_numbers(folder)?.iter().filter(|number| (1..=count).contains(*number)).count() as u64 == count)
+    }
+
+    /// The objects up to `limit`, from the highest down. Each is read only when the caller comes to it.
+    pub(crate) fn read_down<'a, T: seal::Body>(
+        &'a self,
+        folder: &'a str,
+        limit: u64,
+    ) -> impl Iterator<Item = Result<(u64, Fetched<T>), Error>> + 'a {
+        let (mut limit, mut listed) = (limit, Vec::new().into_iter());
+        let mut next = move || {
+            if listed.len() == 0 && limit > 0 {
+                listed = self.numbers(folder, 1..=limit, End::Highest)?.into_iter();
+            }
+            let Some(number) = listed.next() else { return Ok(None) };
+            limit = number - 1;
+            Ok(Some((number, self.fetch_one(&name(folder, number))?)))
+        };
+        std::iter::from_fn(move || next().transpose())
     }
 
     /// The highest number that exists, up to `limit`.

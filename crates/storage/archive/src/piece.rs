@@ -12,7 +12,7 @@ use tallow_protocol::Slots;
 
 /// The folders of the first copies and of the second.
 pub(crate) const COPIES: [&str; 2] = ["rows-1", "rows-2"];
-/// The folder of the notes that a copy of some piece is missing or damaged.
+/// The folder of the notes that a copy of some piece is missing, damaged or unreadable.
 pub(crate) const NOTES: &str = "damaged";
 
 /// Names a piece. No two pieces ever have one name.
@@ -119,10 +119,8 @@ impl Archive {
     /// The prefixes of a piece's rows, unless it has none or no copy gives them.
     pub fn read_prefixes(&self, piece: &Piece) -> Result<Option<Vec<u64>>, Error> {
         for name in (0..COPIES.len()).filter(|_| piece.prefixes > 0).map(|copy| piece.id.object(copy)) {
-            let sealed = match self.bucket.read_start(&self.path(&name), piece.prefix_bytes()) {
-                Err(error) if error.kind() == crate::UNREADABLE => None,
-                sealed => sealed?,
-            };
+            let sealed =
+                self.read_raw(std::slice::from_ref(&name), Some(piece.prefix_bytes()))?.remove(0).ok().flatten();
             if let Ok(prefixes) = self.key.open(&prefixes_name(&name), &sealed.unwrap_or_default()) {
                 return Ok(Some(prefixes));
             }
@@ -181,7 +179,7 @@ impl Archive {
         Ok(numbers.filter_map(move |number| Some(PieceId { writer, number: number.try_into().ok()? })))
     }
 
-    /// The pieces of which someone has found a copy missing or damaged. No new base lists them.
+    /// The pieces of which someone has found a copy bad. No new base lists them, and pruning reads them.
     pub(crate) fn noted_pieces(&self) -> Result<BTreeSet<PieceId>, Error> {
         Ok(self.bucket.list(&self.path(NOTES))?.iter().filter_map(|note| PieceId::parse(note)).collect())
     }

@@ -10,9 +10,11 @@
 //! So pruning sees either the new index or a parent's, or else the writer gives up. A piece that no such index lists can never be
 //! listed again, since names are not used twice, and its removal may take any time.
 
-use crate::base::{BASES, Base, CHUNKS, Catalogue, DRAFTS, worn_note};
+use crate::base::{BASES, Base, CHUNKS, Catalogue, DRAFTS};
+use crate::end::ENDS;
 use crate::index::{INDEX, Inspection, Manifest};
 use crate::log::{self, LOG};
+use crate::notes::Note;
 use crate::numbered::{self, End};
 use crate::piece::{COPIES, PieceId};
 use crate::{Archive, Error, Flaw, if_sound};
@@ -46,6 +48,16 @@ struct Plan {
     dead: Option<Vec<Base>>,
     /// Objects that nothing can need again, last first.
     garbage: Vec<String>,
+}
+
+/// Whether the older bases and the log may go in favour of a base.
+enum Fitness {
+    /// With how many pieces it has.
+    Fit(usize),
+    /// It no longer counts, so the next catalogue gives another plan.
+    Flawed,
+    /// It still counts, but not all of it could be read. The next base gives another plan.
+    Unreadable,
 }
 
 impl Catalogue {
@@ -89,8 +101,12 @@ impl Archive {
         while calls < CALLS_PER_STEP {
             calls += match (plan.unchecked.last(), &mut plan.dead, plan.garbage.last()) {
                 (Some(base), ..) => match self.check(base)? {
-                    Some(pieces) => plan.unchecked.pop().map_or(0, |_| 1 + pieces / PIECES_PER_CALL),
-                    None => return Ok(pruning.plan.take().is_some()),
+                    Fitness::Fit(pieces) => plan.unchecked.pop().map_or(0, |_| 1 + pieces / PIECES_PER_CALL),
+                    Fitness::Flawed => return Ok(pruning.plan.take().is_some()),
+                    Fitness::Unreadable => {
+                        pruning.finished = pruning.plan.take().map(|plan| plan.needed);
+                        return Ok(false);
+                    }
                 },
                 (_, None, _) => {
                     let removed = self.remove_log(catalogue, &plan.needed)?;
@@ -107,7 +123,10 @@ impl Archive {
                         break;
                     };
                     let alike = Vec::from_iter(dead.iter().filter(|base| base.slots == slots).copied());
-                    plan.garbage = self.garbage(&alike, &plan.needed)?.unwrap_or_default();
+                    plan.garbage = match self.garbage(&alike, &plan.needed) {
+                        Err(Error::Unreadable(..)) => Vec::new(),
+                        garbage => garbage?.unwrap_or_default(),
+                    };
                     dead.retain(|base| base.slots != slots);
                     1
                 }
@@ -122,37 +141,44 @@ impl Archive {
             && self.dead_bases(needed.1)?.is_empty())
     }
 
-    /// How many pieces a base has, if there is a copy of all that it needs. It leaves notes of whatever the listings lack.
-    fn check(&self, base: &Base) -> Result<Option<usize>, Error> {
-        match self.inspect(base)? {
-            Inspection::Chunks(count) => Ok(Some(count as usize)),
-            Inspection::Pieces { all, suspect } => {
-                Ok((!self.examine(&suspect)?.contains(&Flaw::Base(*base))).then_some(all.len()))
-            }
+    /// Looks for a sound copy of all that the listings lack or that has a note, and leaves notes of what it finds.
+    fn check(&self, base: &Base) -> Result<Fitness, Error> {
+        let flaw = Flaw::Base(*base);
+        match self.inspect(base) {
+            Ok(Inspection::Chunks(count)) => Ok(Fitness::Fit(count as usize)),
+            Ok(Inspection::Pieces { all, suspect }) => Ok(match self.examine(&suspect)? {
+                found if !found.lacks_a_piece => Fitness::Fit(all.len()),
+                found if found.unreadable.is_some() && !found.flaws.contains(&flaw) => Fitness::Unreadable,
+                _ => Fitness::Flawed,
+            }),
             // Another store may have pruned it meanwhile.
-            Inspection::Flawed if !self.catalogue()?.bases.contains(base) => Ok(None),
-            Inspection::Flawed => self.note_flaw(&Flaw::Base(*base)).map(|()| None),
+            Ok(Inspection::Flawed) if !self.catalogue()?.bases.contains(base) => Ok(Fitness::Flawed),
+            Ok(Inspection::Flawed) => self.attest(&Note::Damaged(flaw).name()).map(|()| Fitness::Flawed),
+            Err(Error::Unreadable(..)) => self.attest(&Note::Worn(flaw).name()).map(|()| Fitness::Unreadable),
+            Err(error) => Err(error),
         }
     }
 
-    /// Removes the manifests and notes that are past, and then some objects of the log. Returns how many of those.
+    /// Removes the manifests and notes that are past, and then some objects of the log and their marks. Returns how many of those.
     fn remove_log(&self, catalogue: &Catalogue, needed @ (_, log_from): &Needed) -> Result<usize, Error> {
         let is_dead = |base: &Base| is_replaced(base, catalogue, needed);
-        let is_past = |flaw: &&Flaw| match flaw {
-            Flaw::Log(number) => number < log_from,
-            Flaw::Base(base) => is_dead(base),
+        let is_past = |note: &Note| match note.subject() {
+            Flaw::Log(number) => number < *log_from,
+            Flaw::Base(base) => is_dead(&base),
             Flaw::Gap => false,
         };
         let manifests = self.bases_in(BASES)?.into_iter().filter(is_dead).map(|base| base.manifest());
-        let notes = catalogue.flaws.iter().filter(is_past).filter_map(Flaw::note);
-        let notes = notes.chain(catalogue.worn.iter().filter(|base| is_dead(base)).map(worn_note));
-        let names = manifests.chain(notes).chain(self.outdated_scrub_marks()?);
+        let notes = catalogue.flaws.iter().copied().map(Note::Damaged);
+        let notes = notes.chain(catalogue.worn.iter().copied().map(Note::Worn)).filter(is_past);
+        let ends = self.numbers(ENDS, 0..=log_from.saturating_sub(1), End::Lowest)?;
+        let names = manifests.chain(notes.map(|note| note.name())).chain(self.outdated_scrub_marks()?);
+        let names = names.chain(ends.iter().map(|number| numbered::name(ENDS, *number)));
         // `Archive::append` relies on the order: an object is gone before the removal of the next begins.
         let numbers = self.numbers(LOG, 0..=log_from.saturating_sub(1), End::Lowest)?;
         for name in names.chain(numbers.iter().copied().map(log::name)) {
             self.bucket.remove(&self.path(&name))?;
         }
-        Ok(numbers.len())
+        Ok(numbers.len() + ends.len())
     }
 
     /// The bases, finished or not, that were begun before this object of the log and still have objects of their own.
@@ -198,11 +224,13 @@ impl Archive {
         }
         let mut protected = BTreeSet::new();
         for base in bases.iter().filter(|base| !slots.intersection(&base.slots.into()).is_empty()) {
-            let listed = self.last_number(&format!("{INDEX}/{base}"), u64::MAX)?.unwrap_or(0);
             let pages = match if_sound(self.manifest(base))? {
                 Some(Manifest::Pages(pages)) => pages,
                 None if kept.contains(base) => return Ok(None),
-                Some(Manifest::Chunks(_)) | None => listed,
+                // Only the object that a base was begun after makes its index protect anything, and a stray's name has none.
+                None if base.anchor.is_none() || !base.follows(self.header(base.object)?.as_deref()) => continue,
+                Some(Manifest::Chunks(_)) => continue,
+                None => self.last_number(&format!("{INDEX}/{base}"), u64::MAX)?.unwrap_or(0),
             };
             let Some(index) = if_sound(self.read_pages(base, pages))? else { return Ok(None) };
             protected.extend(index.pieces.iter().map(|piece| piece.id));
@@ -214,7 +242,7 @@ impl Archive {
     /// The number and header of the first object that the log has.
     fn start_of_log(&self) -> Result<Option<(u64, Bytes)>, Error> {
         let Some(&number) = self.numbers(LOG, 0..=u64::MAX, End::Lowest)?.first() else { return Ok(None) };
-        Ok(self.header(&log::name(number))?.map(|header| (number, header)))
+        Ok(self.header(number)?.map(|header| (number, header)))
     }
 }
 

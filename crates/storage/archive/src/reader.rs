@@ -197,6 +197,14 @@ impl Reader {
         Self { bases: Some(Vec::new()), floor: after, ..Self::new(Slots { first: 0, last: 0 }, through, None) }
     }
 
+    /// What a scrub's reader has failed to read, and a reader of the objects of the log that it has yet to come to.
+    pub(crate) fn past_unreadable(&self) -> (Flaw, Option<Self>) {
+        match self.postponed.first() {
+            Some(reading) => (Flaw::Base(reading.base), None),
+            None => (Flaw::Log(self.through), Some(Self::of_log(self.floor, self.through - 1))),
+        }
+    }
+
     /// The next page, which may be empty, or `None` at the end. After an error it can be called again.
     pub fn read(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
         let mut next = self.clone();
@@ -207,7 +215,7 @@ impl Reader {
 
     fn step(&mut self, archive: &Archive) -> Result<Option<Page>, Error> {
         if self.bases.is_none() {
-            let header = archive.header(&log::name(self.through))?;
+            let header = archive.header(self.through)?;
             let newest = match &self.part {
                 Part::All => self.through,
                 // The rest is read from there back, so no newer base may stand in for the log after it.
@@ -297,7 +305,7 @@ impl Reader {
     fn read_pieces(&mut self, archive: &Archive, mut reading: Reading) -> Result<Page, Error> {
         let base = reading.base;
         if reading.manifest.is_none() {
-            reading.manifest = archive.fetch(&[base.manifest()])?.remove(0).readable()?;
+            reading.manifest = archive.fetch_one(&base.manifest())?.readable()?;
             reading.is_sound = reading.manifest.is_some();
         }
         let at_once = PIECES_AT_ONCE.max((self.bytes_max / PAGE_BYTES) as u64);
@@ -332,7 +340,7 @@ impl Reader {
 
     /// Reads the next pieces that an index lists, less those of slots that are not wanted.
     fn read_listed(&self, archive: &Archive, at: &mut Reading, bytes_max: usize) -> Result<Vec<Fetched<Bytes>>, Error> {
-        let page: Option<Index> = archive.fetch(&[page_name(&at.base, at.read + 1)])?.remove(0).readable()?;
+        let page: Option<Index> = archive.fetch_one(&page_name(&at.base, at.read + 1))?.readable()?;
         at.is_sound &= page.is_some();
         let (listed, mut pieces, mut bytes) = (page.unwrap_or_default().pieces, Vec::new(), 0);
         while let Some(piece) = listed.get(at.pieces as usize).filter(|_| pieces.len() < SMALL_PIECES_MAX) {

@@ -1,19 +1,18 @@
-//! Finds damage before a restore needs the object, and leaves a note of it beside the bases.
-//!
-//! Every node lists those notes. What a note names no longer counts, or is due for a new base, so the stores make up for it.
+//! Finds damage before a restore needs the object, and leaves a [note](crate::notes) of it. An object that the bucket fails to read
+//! gets a note too, and holds up no other.
 //!
 //! A scrub of some slots, or of the log, lists every object and reads a share of them. Each object has a fixed moment in a *cycle*
 //! of log time, and a scrub reads those whose moment has passed since the last scrub's *mark*. So a scrub that was missed or cut
 //! short is made up for by the next, whichever store runs that. The log has no second copy, so its new objects are all read too.
 
-use crate::base::{BASES, Base, Catalogue, worn_note};
+use crate::base::{Base, Catalogue};
 use crate::index::Inspection;
-use crate::log::{self, LOG, Tip};
+use crate::log::LOG;
+use crate::notes::Note;
 use crate::numbered::End;
 use crate::piece::Piece;
 use crate::reader::PAGE_BYTES;
-use crate::{Archive, Error, Fetched, Reader, Schedule};
-use borsh::{BorshDeserialize, BorshSerialize};
+use crate::{Archive, Error, Fetched, Flaw, Reader, Schedule};
 use std::collections::BTreeSet;
 use tallow_protocol::{SlotSet, Slots, Timestamp};
 
@@ -23,43 +22,6 @@ const MARKS: &str = "scrubs";
 const BLOCK: u64 = 64;
 /// How many pieces one step reads at most.
 const PIECES_MAX: usize = 32;
-
-/// Why a [`Reader`] cannot be sure of every record.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Flaw {
-    /// This object of the log is missing or damaged, or is not the one that the next follows.
-    Log(u64),
-    /// So is the manifest or the index of this base, or every copy of one of its pieces.
-    Base(Base),
-    /// The chain began after the bank did, and no base has the older records yet.
-    Gap,
-}
-
-impl From<Flaw> for Error {
-    fn from(flaw: Flaw) -> Self {
-        match flaw {
-            Flaw::Log(number) => Self::Damaged(log::name(number)),
-            Flaw::Base(base) => Self::DamagedBase(base.to_string()),
-            Flaw::Gap => Self::Incomplete,
-        }
-    }
-}
-
-impl Flaw {
-    /// The name of its note. Listings show a gap without one.
-    pub(crate) fn note(&self) -> Option<String> {
-        match self {
-            Self::Log(number) => Some(format!("{BASES}/{number:012}.damaged")),
-            Self::Base(base) => Some(format!("{BASES}/{base}.damaged")),
-            Self::Gap => None,
-        }
-    }
-
-    pub(crate) fn parse(note: &str) -> Option<Self> {
-        let subject = note.strip_suffix(".damaged")?;
-        subject.parse().ok().map(Self::Log).or_else(|| Base::parse(subject).map(Self::Base))
-    }
-}
 
 /// Says that a scrub has ended, which began when the log ended at this time and object.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -127,16 +89,17 @@ pub struct Scrub {
     schedule: Schedule,
     /// What is left, last first.
     steps: Vec<Step>,
+    unreadable: Option<Error>,
 }
 
 #[derive(Clone, Debug)]
-enum Step {
+pub(crate) enum Step {
     Plan,
     /// Lists the log from this number on.
     ListLog(u64),
     /// Reads some of the log, or of an earlier release's base, as a restore would.
     Walk(Box<Reader>),
-    /// Notes a flaw that listings show, if they show it again.
+    /// Notes that a base's index is bad, or that its chunks are not all listed, if that shows again.
     Inspect(Base),
     /// Reads these copies.
     Read(Vec<(Piece, usize)>),
@@ -147,22 +110,7 @@ impl Catalogue {
     /// A scrub of the bases of some slots, or with none of the present chain. One should follow in each [turn](Schedule::turn).
     pub fn scrub(&self, slots: Option<Slots>, schedule: Schedule) -> Scrub {
         let mark = Mark { time: self.tip.state.time, object: self.tip.number, slots };
-        Scrub { catalogue: self.clone(), mark, schedule, steps: vec![Step::Plan] }
-    }
-
-    /// Whether it counts on what the flaw names. It does not if that was pruned during a walk.
-    fn relies_on(&self, flaw: &Flaw) -> bool {
-        match flaw {
-            Flaw::Log(number) => self.reaches_genesis() || self.chained_bases().any(|base| base.object < *number),
-            Flaw::Base(base) => self.chained_bases().any(|it| it == base),
-            Flaw::Gap => false,
-        }
-    }
-
-    /// The first object of the present chain that a restore might read.
-    fn first_relied_on(&self) -> Option<u64> {
-        let first = self.tip.state.chain.filter(|_| self.reaches_genesis()).map(|chain| chain.first);
-        first.or_else(|| self.chained_bases().last().map(|base| base.object + 1))
+        Scrub { catalogue: self.clone(), mark, schedule, steps: vec![Step::Plan], unreadable: None }
     }
 }
 
@@ -172,9 +120,9 @@ impl Scrub {
         self.steps.len()
     }
 
-    /// Puts off the next step, so that an object which the bucket cannot read holds up no other. The mark still comes last.
-    pub fn postpone(&mut self) {
-        self.steps.iter().position(|step| !matches!(step, Step::Mark)).inspect(|at| self.steps[*at..].rotate_right(1));
+    /// Why the bucket has failed to read an object that it has left a note of since the last call, if it has.
+    pub fn take_unreadable(&mut self) -> Option<Error> {
+        self.unreadable.take()
     }
 }
 
@@ -182,26 +130,48 @@ impl Archive {
     /// Takes the next step of a scrub, and returns the flaws that it has left notes of. After an error it can be called again.
     pub fn scrub(&self, scrub: &mut Scrub) -> Result<Vec<Flaw>, Error> {
         let Some(step) = scrub.steps.last().cloned() else { return Ok(Vec::new()) };
-        let tip = &scrub.catalogue.tip;
         let (next, flaws) = match step {
             Step::Plan => (self.plan(scrub)?, Vec::new()),
-            Step::ListLog(from) => (self.list_log(from, tip.number)?, Vec::new()),
-            Step::Walk(reader) => self.walk(&reader, tip)?,
-            Step::Inspect(base) => match self.inspect(&base)? {
-                Inspection::Flawed => (Vec::new(), self.note_if_relied_on(Flaw::Base(base), tip)?),
-                _ => Default::default(),
+            Step::ListLog(from) => (self.list_log(from, scrub.catalogue.tip.number)?, Vec::new()),
+            Step::Walk(reader) => self.walk(&reader, scrub)?,
+            Step::Inspect(base) => match self.inspect(&base) {
+                Ok(Inspection::Flawed) => (Vec::new(), self.note_found(Flaw::Base(base), None, scrub)?),
+                Err(error @ Error::Unreadable(..)) => {
+                    (Vec::new(), self.note_found(Flaw::Base(base), Some(error), scrub)?)
+                }
+                inspection => inspection.map(|_| Default::default())?,
             },
             Step::Read(copies) => {
-                let mut suspect = Vec::new();
-                for ((piece, _), copy) in copies.iter().zip(self.fetch_copies(&copies)?) {
-                    suspect.extend(copy.readable()?.is_none().then_some(*piece));
-                }
-                (Vec::new(), self.examine(&suspect)?)
+                let bad =
+                    copies.iter().zip(self.fetch_copies(&copies)?).filter(|(_, it)| !matches!(it, Fetched::Sound(..)));
+                let found = self.examine(&Vec::from_iter(bad.map(|((piece, _), _)| *piece)))?;
+                scrub.unreadable = found.unreadable.or(scrub.unreadable.take());
+                (Vec::new(), found.flaws)
             }
-            Step::Mark => self.create(&scrub.mark.name(), &()).map(|_| Default::default())?,
+            Step::Mark => self.attest(&scrub.mark.name()).map(|()| Default::default())?,
         };
         scrub.steps.pop();
         scrub.steps.extend(next.into_iter().rev());
+        Ok(flaws)
+    }
+
+    /// Takes these steps, and those that they lead to, as a scrub would.
+    pub(crate) fn scrub_only(&self, steps: Vec<Step>) -> Result<(), Error> {
+        let mut scrub = Scrub { steps, ..self.catalogue()?.scrub(None, Schedule::default()) };
+        while scrub.steps_left() > 0 {
+            self.scrub(&mut scrub)?;
+        }
+        Ok(())
+    }
+
+    /// Leaves a note of damage and returns that, or else of an object that is `unreadable`.
+    fn note_found(&self, flaw: Flaw, unreadable: Option<Error>, scrub: &mut Scrub) -> Result<Vec<Flaw>, Error> {
+        let note = if unreadable.is_some() { Note::Worn(flaw) } else { Note::Damaged(flaw) };
+        if !self.note_if_relied_on(note, &scrub.catalogue.tip)? {
+            return Ok(Vec::new());
+        }
+        let flaws = Vec::from_iter(unreadable.is_none().then_some(flaw));
+        scrub.unreadable = unreadable.or(scrub.unreadable.take());
         Ok(flaws)
     }
 
@@ -230,7 +200,11 @@ impl Archive {
     ) -> Result<Vec<Step>, Error> {
         let (mut steps, mut seen, mut due) = (Vec::new(), BTreeSet::new(), Vec::new());
         for base in catalogue.chained_bases().filter(|base| base.slots.overlap(slots).is_some()) {
-            match self.inspect(base)? {
+            let inspection = match self.inspect(base) {
+                Err(Error::Unreadable(..)) => Inspection::Flawed,
+                inspection => inspection?,
+            };
+            match inspection {
                 Inspection::Flawed => steps.push(Step::Inspect(*base)),
                 Inspection::Chunks(count) if (slots.first..=slots.last).contains(&base.slots.first) => {
                     let blocks = (0..count.div_ceil(BLOCK)).filter(|it| of_singles.has(base.nonce, *it, 0));
@@ -274,72 +248,33 @@ impl Archive {
     }
 
     /// Reads the next page of a walk.
-    fn walk(&self, reader: &Reader, tip: &Tip) -> Result<(Vec<Step>, Vec<Flaw>), Error> {
+    fn walk(&self, reader: &Reader, scrub: &mut Scrub) -> Result<(Vec<Step>, Vec<Flaw>), Error> {
         let step = || {
             let mut next = Box::new(reader.clone());
-            Ok::<_, Error>(match next.read(self)? {
-                Some(page) if page.damage.is_empty() => Ok(vec![Step::Walk(next)]),
-                Some(page) => Err(page.damage[0]),
-                None => Ok(Vec::new()),
-            })
+            (next.read(self).map(|page| page.map(|page| page.damage.first().copied())), next)
         };
-        // A note costs a new base, for which the core system waits. So one garbled answer is not enough for it.
-        let again = match step()? {
-            Err(_) => step()?,
-            sound => sound,
+        // A note costs a new base, for which the core system may wait. So one garbled answer is not enough for it.
+        let (read, next) = match step() {
+            (Ok(Some(Some(_))) | Err(Error::Unreadable(..)), _) => step(),
+            first => first,
         };
-        Ok(match again {
-            Ok(next) => (next, Vec::new()),
-            Err(flaw) => (Vec::new(), self.note_if_relied_on(flaw, tip)?),
+        Ok(match read {
+            Ok(None) => Default::default(),
+            Ok(Some(None)) => (vec![Step::Walk(next)], Vec::new()),
+            Ok(Some(Some(flaw))) => (Vec::new(), self.note_found(flaw, None, scrub)?),
+            Err(error @ Error::Unreadable(..)) => {
+                let (flaw, rest) = reader.past_unreadable();
+                (Vec::from_iter(rest.map(|rest| Step::Walk(rest.into()))), self.note_found(flaw, Some(error), scrub)?)
+            }
+            Err(error) => return Err(error),
         })
-    }
-
-    fn note_if_relied_on(&self, flaw: Flaw, tip: &Tip) -> Result<Vec<Flaw>, Error> {
-        // The leader writes again what a bucket that has gone back lacks.
-        let counts = self.has_tip(tip)? && self.catalogue()?.relies_on(&flaw);
-        counts.then(|| self.note_flaw(&flaw).map(|()| flaw)).into_iter().collect()
-    }
-
-    /// Reads both copies of each of these pieces, and leaves notes of those that are bad and of the bases that list them. Such a base
-    /// is *worn* if it still has a copy of everything, and otherwise flawed. Returns the flaws.
-    pub(crate) fn examine(&self, suspect: &[Piece]) -> Result<Vec<Flaw>, Error> {
-        let (mut bad, mut lost, mut slots) = (BTreeSet::new(), BTreeSet::new(), SlotSet::default());
-        for piece in suspect {
-            let copies = self.fetch_copies(&[(*piece, 0), (*piece, 1)])?;
-            let damaged = copies.iter().filter(|copy| matches!(copy, Fetched::Damaged)).count();
-            if damaged > 0 {
-                slots = slots.union(&piece.span.slots().into());
-                bad.insert(piece.id);
-                lost.extend((damaged == copies.len()).then_some(piece.id));
-            }
-        }
-        let mut flaws = Vec::new();
-        if bad.is_empty() {
-            return Ok(flaws);
-        }
-        // A piece that no base lists has been pruned meanwhile.
-        for base in self.catalogue()?.bases.iter().filter(|it| !slots.intersection(&it.slots.into()).is_empty()) {
-            let pieces = crate::if_sound(self.index(base))?.flatten().unwrap_or_default().pieces;
-            let listed = Vec::from_iter(pieces.iter().map(|piece| piece.id).filter(|id| bad.contains(id)));
-            // The pieces' notes come first, so that the base which the next note brings about leaves them out.
-            listed.iter().try_for_each(|id| self.create(&id.note(), &()).map(drop))?;
-            if listed.iter().any(|id| lost.contains(id)) {
-                self.note_flaw(flaws.push_mut(Flaw::Base(*base)))?;
-            } else if !listed.is_empty() {
-                self.create(&worn_note(base), &())?;
-            }
-        }
-        Ok(flaws)
-    }
-
-    pub(crate) fn note_flaw(&self, flaw: &Flaw) -> Result<(), Error> {
-        flaw.note().map_or(Ok(()), |name| self.create(&name, &()).map(drop))
     }
 
     /// Newest first.
     fn scrub_marks(&self) -> Result<Vec<Mark>, Error> {
         let names = self.bucket.list(&self.path(MARKS))?;
-        Ok(BTreeSet::from_iter(names.iter().filter_map(|name| Mark::parse(name))).into_iter().rev().collect())
+        let marks = BTreeSet::from_iter(names.iter().filter_map(|name| Mark::parse(name)));
+        self.authentic(marks.into_iter().rev().collect(), Mark::name)
     }
 
     /// The objects of the log at which scrubs have begun, each with its log time.

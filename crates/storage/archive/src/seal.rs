@@ -15,7 +15,8 @@ use tallow_cashu::Hex;
 use tallow_protocol::Fingerprint;
 
 const MAGIC: &[u8; 8] = b"TALLOWAR";
-const VERSION: u32 = 3;
+/// Version 3 has the same encodings, but release 0.7.0 must not take the new kinds of entry for damage.
+const VERSION: u32 = 4;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + NONCE_LEN;
 /// How much longer an object is than its body.
 pub(crate) const OVERHEAD: usize = HEADER_BYTES + MAX_TAG_LEN;
@@ -35,6 +36,8 @@ pub(crate) trait Body: BorshDeserialize {
 
 /// The prefixes of a piece's rows.
 impl Body for Vec<u64> {}
+/// How far the log has got.
+impl Body for tallow_protocol::Mark {}
 /// A chunk of rows.
 impl Body for Bytes {}
 
@@ -94,7 +97,7 @@ impl Key {
         let body = self.cipher.open_in_place(nonce, Aad::from(associated_data(version, name)), &mut body);
         // The version is believed only once it is authentic, so damage to it is never taken for a later release.
         match body.map_err(|_| damaged())? {
-            body if version == VERSION => borsh::from_slice(body).map_err(|_| damaged()),
+            body if (3..=VERSION).contains(&version) => borsh::from_slice(body).map_err(|_| damaged()),
             body if version == 2 => T::from_v2(body).map_err(|_| damaged()),
             body if version == 1 => T::from_v1(body).map_err(|_| damaged()),
             _ => Err(Error::Version(name.into(), version)),
@@ -140,6 +143,6 @@ mod tests {
     #[test]
     fn an_object_of_a_later_release_is_not_taken_for_damage() {
         let key = Key::new(&[1; 32]);
-        assert!(matches!(key.open::<Bytes>("a", &key.seal_as(4, "a", &())), Err(Error::Version(_, 4))));
+        assert!(matches!(key.open::<Bytes>("a", &key.seal_as(5, "a", &())), Err(Error::Version(_, 5))));
     }
 }

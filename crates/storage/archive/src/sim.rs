@@ -1,4 +1,4 @@
-//! A bucket in memory, for tests and the simulator. It can be slow, down, full, damaged or rolled back.
+//! A bucket in memory, for tests and the simulator. It can be slow, down, full, damaged or rolled back, fail to read an object, or hold strays.
 
 use crate::{Archive, Bucket, Key};
 use bytes::Bytes;
@@ -42,6 +42,8 @@ struct State {
     originals: BTreeMap<String, Bytes>,
     /// The objects that it says it cannot read.
     unreadable: BTreeSet<String>,
+    /// The objects that the bank has not written.
+    strays: BTreeSet<String>,
     cut_off: BTreeSet<u32>,
     writes: u64,
     calls: u64,
@@ -51,6 +53,14 @@ struct State {
     /// What each job takes on top of that, by machine.
     delays: BTreeMap<u32, Duration>,
     time: Option<Duration>,
+}
+
+impl State {
+    /// Servers fail in many ways to read an object, so the error says nothing of its cause.
+    fn check_readable(&self, name: &str) -> io::Result<()> {
+        let fails = self.unreadable.contains(name) && self.objects.contains_key(name);
+        if fails { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) }
+    }
 }
 
 impl SimBucket {
@@ -84,12 +94,12 @@ impl SimBucket {
         Key::new(&[7; 32])
     }
 
-    /// Another bucket with the same objects, as they were written.
+    /// Another bucket with the same objects, as the bank wrote them.
     pub fn undamaged(&self) -> Self {
-        let State { objects, created, originals, .. } = &*self.lock();
+        let State { objects, created, originals, strays, .. } = &*self.lock();
         let original = |(name, bytes): (&String, &Bytes)| (name.clone(), originals.get(name).unwrap_or(bytes).clone());
-        let state =
-            State { objects: objects.iter().map(original).collect(), created: created.clone(), ..State::default() };
+        let objects = objects.iter().filter(|(name, _)| !strays.contains(*name)).map(original).collect();
+        let state = State { objects, created: created.clone(), ..State::default() };
         Self(Arc::new(Mutex::new(state)), self.1, 0)
     }
 
@@ -158,6 +168,20 @@ impl SimBucket {
         self.lock().unreadable.insert(name.into());
     }
 
+    /// Reads every object again.
+    pub fn make_readable(&self) {
+        self.lock().unreadable.clear();
+    }
+
+    /// Adds an object that the bank has not written, under this name of the archive's, unless that is taken.
+    pub fn add_stray(&self, name: &str) {
+        let (State { objects, strays, .. }, path) = (&mut *self.lock(), self.archive().path(name));
+        if !objects.contains_key(&path) {
+            objects.insert(path.clone(), Bytes::from_static(b"x"));
+            strays.insert(path);
+        }
+    }
+
     /// Forgets the objects that were created last.
     pub fn roll_back(&self, count: usize) {
         let State { objects, created, .. } = &mut *self.lock();
@@ -196,6 +220,8 @@ impl Bucket for SimBucket {
         if is_free {
             state.objects.insert(name.into(), bytes);
             state.originals.remove(name);
+            state.strays.remove(name);
+            state.unreadable.remove(name);
             state.created.push(name.into());
             state.writes += 1;
         }
@@ -204,9 +230,7 @@ impl Bucket for SimBucket {
 
     fn read(&self, names: &[String]) -> io::Result<Vec<Option<Bytes>>> {
         let mut state = self.reach()?;
-        if names.iter().any(|name| state.unreadable.contains(name) && state.objects.contains_key(name)) {
-            return Err(crate::UNREADABLE.into());
-        }
+        names.iter().try_for_each(|name| state.check_readable(name))?;
         let objects = Vec::from_iter(names.iter().map(|name| state.objects.get(name).cloned()));
         state.bytes_read += objects.iter().flatten().map(|bytes| bytes.len() as u64).sum::<u64>();
         Ok(objects)
@@ -214,6 +238,7 @@ impl Bucket for SimBucket {
 
     fn read_start(&self, name: &str, length: usize) -> io::Result<Option<Bytes>> {
         let mut state = self.reach()?;
+        state.check_readable(name)?;
         let start = state.objects.get(name).map(|bytes| bytes.slice(..length.min(bytes.len())));
         state.bytes_read += start.as_ref().map_or(0, |bytes| bytes.len() as u64);
         Ok(start)

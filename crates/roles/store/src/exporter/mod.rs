@@ -63,8 +63,10 @@ pub(crate) struct Exporter {
     /// When the next step of a scrub is due, and when all should have ended.
     scrub_at: Duration,
     scrubs_end_at: Duration,
-    /// Why the scrub makes no progress, and whether only one object is to blame. It is apart from `error`, which the next good look clears.
-    scrub_error: Option<(String, bool)>,
+    /// Why the scrub makes no progress. It is apart from `error`, which the next good look clears.
+    scrub_error: Option<String>,
+    /// What a scrub has failed to read, and when. It is forgotten once a later look shows that no base is due to replace that.
+    unreadable: Option<(String, Duration)>,
     error: Option<String>,
     bytes_written: u64,
 }
@@ -109,8 +111,8 @@ impl Exporter {
         }
         let pruning = self.look.as_ref().and_then(|(look, ..)| look.pruned.as_ref().err());
         let error = self.error.as_ref().map(|error| format!("it cannot use the archive: {error}"));
-        let error = error
-            .or_else(|| self.scrub_error.as_ref().map(|(error, _)| format!("it cannot check the archive: {error}")));
+        let unchecked = self.scrub_error.as_ref().or(self.unreadable.as_ref().map(|(error, _)| error));
+        let error = error.or_else(|| unchecked.map(|error| format!("it cannot check the archive: {error}")));
         error.or_else(|| pruning.map(|error| format!("it cannot prune the archive: {error}")))
     }
 
@@ -124,10 +126,11 @@ impl Exporter {
     }
 
     pub(crate) fn finish(&mut self, done: Done, replica: &mut Replica, now: Duration) {
+        let mut began_at = None;
         match done {
             Done::Heartbeat => {}
             Done::Scrubbed(..) => self.is_scrubbing = false,
-            _ => self.busy_since = None,
+            _ => began_at = self.busy_since.take(),
         }
         let result = match done {
             Done::Heartbeat => return self.is_beating = false,
@@ -137,20 +140,23 @@ impl Exporter {
                     let has_log = look.catalogue.tip.number > 0;
                     self.seen = self.archive.as_ref().filter(|_| has_log).map(Archive::fingerprint);
                     self.is_pruning = if has_pruned { !matches!(look.pruned, Ok(false)) } else { self.is_pruning };
+                    let is_replaced = look.catalogue.based_since(0).covers(Slots::ALL);
+                    self.unreadable.take_if(|(_, at)| is_replaced && began_at > Some(*at));
                     self.look = Some((look, now, replica.generation()));
                 })
             }
-            Done::Scrubbed(Err(error), mut scrub) => {
+            Done::Scrubbed(Err(error), scrub) => {
                 self.scrub_error.is_none().then(|| tracing::warn!(%error, "cannot check the archive"));
-                self.scrub_error = Some((error.to_string(), matches!(error, Error::Unreadable(..))));
-                self.scrub_at = now + LOOK_AGAIN;
-                // The other objects are read meanwhile.
-                scrub.postpone();
+                (self.scrub_error, self.scrub_at) = (Some(error.to_string()), now + LOOK_AGAIN);
                 return self.scrubs.insert(0, *scrub);
             }
-            Done::Scrubbed(Ok(flaws), scrub) => {
+            Done::Scrubbed(Ok(flaws), mut scrub) => {
+                if let Some(error) = scrub.take_unreadable() {
+                    tracing::warn!(%error, "new bases will replace an object of the archive");
+                    self.unreadable = Some((error.to_string(), now));
+                }
                 self.scrubs.extend((scrub.steps_left() > 0).then_some(*scrub));
-                self.scrub_error.take_if(|(_, is_of_one_object)| !*is_of_one_object || self.scrubs.is_empty());
+                self.scrub_error = None;
                 // A scrub that is not planned yet has one step, and may turn out to have as many as the present one.
                 let steps = self.scrubs.len() * self.scrubs.iter().map(Scrub::steps_left).max().unwrap_or(0);
                 let pause = self.scrubs_end_at.saturating_sub(now).div_f64(steps.max(1) as f64);

@@ -2,6 +2,10 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod copies;
+mod strays;
+mod unreadable;
+
 use proptest::prelude::*;
 use std::collections::BTreeSet;
 use tallow_archive::{
@@ -225,6 +229,27 @@ impl Bank {
 
     fn damage(&self, part: &str) {
         self.bucket.damage(&self.name(part), 30);
+    }
+
+    fn remove(&self, part: &str) {
+        self.bucket.names().iter().filter(|name| name.contains(part)).for_each(|it| self.bucket.remove(it).unwrap());
+    }
+
+    /// A bank with two bases that share pieces, and whose first objects of the log are pruned.
+    fn aged() -> (Self, [Base; 2]) {
+        let mut bank = Self::new();
+        let bases = [(); 2].map(|()| {
+            bank.run(12);
+            bank.finish(&bank.draft(Slots::ALL, |_| true)).unwrap()
+        });
+        bank.prune();
+        bank.run(6);
+        (bank, bases)
+    }
+
+    /// Whether the stores would write a new base, however young the last is.
+    fn is_due(&self) -> bool {
+        !self.archive.catalogue().unwrap().based_since(0).covers(Slots::ALL)
     }
 }
 
@@ -536,21 +561,13 @@ fn an_object_that_the_bucket_fails_to_read_is_never_damage() {
         bank.run(9);
         bank.base(Slots::ALL);
         bank.bucket.make_unreadable(&bank.name(part));
-        let catalogue = bank.archive.catalogue().unwrap();
-        let mut scrub = catalogue.scrub(part.starts_with('/').then_some(Slots::ALL), DAILY);
-        let mut failures = 0;
-        while failures < 50 {
-            failures += bank.archive.scrub(&mut scrub).map_or(1, |_| 0);
-            assert!(scrub.steps_left() > 0, "the scrub ended at {part}");
-            scrub.postpone();
-        }
+        assert!((0..50).all(|_| bank.scrub().is_empty()), "{part}");
         let found = bank.archive.verify(|_| true, drop).unwrap();
+        bank.archive.note_damage(&found).unwrap();
         assert!(found.damage.is_empty() && found.unreadable.len() == 1 && !found.is_sound() && bank.is_complete());
+        assert!(!bank.bucket.names().iter().any(|name| name.ends_with(".damaged")));
         bank.bucket.mend();
-        while scrub.steps_left() > 0 {
-            bank.archive.scrub(&mut scrub).unwrap();
-        }
-        assert!(!bank.bucket.names().iter().any(|name| name.contains("damaged") || name.contains("worn")));
+        assert!(bank.archive.verify(|_| true, drop).unwrap().is_sound());
     }
 }
 
@@ -615,7 +632,10 @@ fn damage_that_a_scrub_finds_leaves_the_archive_incomplete_until_a_new_base() {
     let base = bank.base(Slots::ALL);
     assert_eq!((bank.scrub(), bank.is_complete()), (vec![], true));
     bank.damage("/rows-1/");
-    assert_eq!((bank.scrub(), bank.is_complete(), bank.archive.catalogue().unwrap().worn), (vec![], true, vec![base]));
+    assert_eq!(
+        (bank.scrub(), bank.is_complete(), bank.archive.catalogue().unwrap().worn),
+        (vec![], true, vec![Flaw::Base(base)])
+    );
     bank.damage("/rows-2/");
     assert_eq!((bank.scrub(), bank.is_complete()), (vec![Flaw::Base(base)], false));
     for _ in 0..2 {
