@@ -10,7 +10,7 @@ use crate::job::{Done, Finished, Job, Work};
 use crate::leader::{Leader, Outbox, Table, time};
 use crate::local_follower::LocalFollower;
 use crate::relay::{self, Relays};
-use crate::shipper::Shipper;
+use crate::shipper::Shippers;
 use crate::trim::Trimmer;
 use crate::{Config, Context, Error, log, orders, voters};
 use std::collections::BTreeMap;
@@ -45,7 +45,7 @@ pub struct Sequencer {
     pub(crate) feed: Feed,
     pub(crate) trimmer: Trimmer,
     pub(crate) healer: Healer,
-    pub(crate) shipper: Shipper,
+    pub(crate) shipper: Shippers,
     archive_clock: ArchiveClock,
     pub(crate) relays: Relays,
     /// The last poll of each signer. A new leader answers it again, which spares the signer half a round trip and a wait.
@@ -89,7 +89,7 @@ impl Sequencer {
             group: Group::new(&config, recovered, cx),
             backfillers: Vec::new(),
             introductions: config.genesis.member(config.id).is_none().then(Introductions::default),
-            shipper: Shipper::new(config.archive.clone(), &config.genesis, cx.now),
+            shipper: Shippers::new(config.archive.clone(), &config.genesis, cx.now),
             healer: Healer::new(config.heal_after),
             config,
             leader: None,
@@ -292,7 +292,7 @@ impl Sequencer {
             cx.spawn(Job(Work::Table(self.config.recent_bytes)));
         }
         let is_ready = group.leads() && group.last().position == group.state().position();
-        if self.leader.is_none() && is_ready && self.shipper.may_serve(cx.now) {
+        if self.leader.is_none() && is_ready && self.shipper.may_serve(group, cx.now) {
             tracing::info!(term = group.term(), position = group.state().position(), "leading");
             let table = self.table.take().unwrap_or_else(|| Table::new(self.config.recent_bytes));
             self.leader = Some(Leader::new(&self.config, table, group, cx));

@@ -10,6 +10,8 @@ use tallow_archive::{Archive, Key, Schedule};
 use tallow_bucket::{Place, RealBucket, S3Access, S3Credentials, WebIdentity};
 
 pub(crate) const FILE: &str = "archive.json";
+/// In the vault, while the bank moves: the access to the archive that it is leaving.
+const FORMER_FILE: &str = "archive-former.json";
 
 /// Whoever has it can read the archive, and forge a restore.
 #[derive(PartialEq, Serialize, Deserialize)]
@@ -28,6 +30,9 @@ pub struct ArchiveAccess {
     /// Releases from 0.7.0 on set it. See [`Archive::unstamped`].
     #[serde(default)]
     pub is_stamped: bool,
+    /// In a sequencer's bundle, the archive that the bank writes to as well until this one is complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    former: Option<Box<Self>>,
 }
 
 impl ArchiveAccess {
@@ -56,27 +61,57 @@ impl ArchiveAccess {
             scrub_seconds: Some(planned.scrub_seconds),
             at_risk: planned.at_risk,
             is_stamped: true,
+            former: None,
         })
+    }
+
+    /// The same for a sequencer, which also gets the archive that the bank is leaving.
+    pub(crate) fn for_sequencer(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
+        let (own, mut former) = (Self::new(planned, vault)?, Self::former(vault)?);
+        // After a theft, the access key is replaced together with the archive's key.
+        former.iter_mut().filter(|it| it.is_at(planned)).for_each(|it| it.s3.clone_from(&own.s3));
+        Ok(Self { former: former.map(Box::new), ..own })
+    }
+
+    /// That of the archive which the bank is leaving, if the vault has [kept](Self::keep_as_former) one.
+    pub fn former(vault: &Vault) -> Result<Option<Self>, Error> {
+        Self::read_file(&vault.path.join(FORMER_FILE))
+    }
+
+    /// Has the sequencers' next bundles name this archive beside the plan's, or none.
+    pub fn keep_as_former(access: Option<&Self>, vault: &Vault) -> Result<(), Error> {
+        Self::write_file(access, &vault.path.join(FORMER_FILE))
     }
 
     /// That of a bundle, or of the vault, if the bank has an archive.
     pub fn read(folder: &Path) -> Result<Option<Self>, Error> {
-        let path = folder.join(FILE);
-        path.try_exists().at(&path)?.then(|| files::read_secret_json(&path)).transpose()
+        Self::read_file(&folder.join(FILE))
+    }
+
+    fn read_file(path: &Path) -> Result<Option<Self>, Error> {
+        path.try_exists().at(path)?.then(|| files::read_secret_json(path)).transpose()
     }
 
     pub(crate) fn write(access: Option<&Self>, folder: &Path) -> Result<(), Error> {
-        let path = folder.join(FILE);
+        Self::write_file(access, &folder.join(FILE))
+    }
+
+    fn write_file(access: Option<&Self>, path: &Path) -> Result<(), Error> {
         match access {
-            Some(access) => files::write_json(&path, access),
-            None if path.exists() => files::remove(&path),
+            Some(access) => files::write_json(path, access),
+            None if path.exists() => files::remove(path),
             None => Ok(()),
         }
     }
 
     /// Whether it names the place that a plan does.
-    pub fn is_at(&self, planned: &PlannedArchive) -> bool {
+    pub(crate) fn is_at(&self, planned: &PlannedArchive) -> bool {
         self.url == planned.url && self.s3.as_ref().map(|it| &it.endpoint) == planned.s3.as_ref().map(|it| &it.endpoint)
+    }
+
+    /// Whether it has the plan's key, by the vault in this folder.
+    pub(crate) fn has_planned_key(&self, planned: &PlannedArchive, vault: &Path) -> Result<bool, Error> {
+        Ok(self.key == crate::vault::read_archive_key(vault, planned.key_number)?)
     }
 
     /// The role that it takes, if it has no access key.
@@ -103,7 +138,11 @@ impl ArchiveAccess {
     /// It asks nothing of the bucket yet.
     pub fn open(&self) -> Result<Archive, Error> {
         let bucket = RealBucket::new(&self.url, self.s3.as_ref()).at(Path::new(&self.url))?;
-        Ok(Archive::new(Arc::new(bucket), Key::new(self.key.bytes())))
+        let archive = Archive::new(Arc::new(bucket), Key::new(self.key.bytes()));
+        Ok(match &self.former {
+            Some(former) => archive.after(former.open()?),
+            None => archive,
+        })
     }
 }
 

@@ -139,6 +139,8 @@ impl BankFolder {
             evidence::check_replaceable(folder, vault)?;
         }
         let archive = plan.archive.as_ref().map(|planned| ArchiveAccess::new(planned, vault)).transpose()?;
+        let sequencers =
+            plan.archive.as_ref().map(|planned| ArchiveAccess::for_sequencer(planned, vault)).transpose()?;
         vault.certify(&admin, Identity::admin(bank))?;
         ArchiveAccess::write(archive.as_ref(), &self.path.join(VAULT))?;
         // Release 0.5.0 kept it there, where its thief could forge a restore.
@@ -160,10 +162,12 @@ impl BankFolder {
             if member.role == Role::Signer && key_source.is_none() {
                 vault.keys.write(&path)?;
             }
-            ArchiveAccess::write(
-                archive.as_ref().filter(|_| matches!(member.role, Role::Sequencer | Role::Store)),
-                &path,
-            )?;
+            let access = match member.role {
+                Role::Sequencer => sequencers.as_ref(),
+                Role::Store => archive.as_ref(),
+                _ => None,
+            };
+            ArchiveAccess::write(access, &path)?;
             let settings = NodeSettings {
                 name: node.name.clone(),
                 listen: node.listen,
@@ -233,6 +237,12 @@ impl BankFolder {
 
     pub(crate) fn treasury_path(&self) -> PathBuf {
         self.path.join(TREASURY)
+    }
+
+    /// Whether this archive has the plan's place and key. Only the vault shows which key that is.
+    pub fn is_planned(&self, access: &ArchiveAccess, planned: &PlannedArchive) -> Result<bool, Error> {
+        let has_key = !self.can_read_vault() || access.has_planned_key(planned, &self.path.join(VAULT))?;
+        Ok(access.is_at(planned) && has_key)
     }
 
     /// The bank's archive, as the vault has it, or else an `admin/` that release 0.5.0 wrote.

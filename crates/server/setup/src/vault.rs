@@ -28,7 +28,20 @@ struct ArchiveSecret {
     first_key_number: u32,
 }
 
+fn archive_key(keys: &SignerKeys, secret: Option<&ArchiveSecret>, number: u32) -> Secret {
+    keys.archive_key(number, secret.filter(|secret| number >= secret.first_key_number).map(|secret| &secret.key))
+}
+
+/// A key of the archive from the vault in this folder. It takes no lock, so a check disturbs no other command.
+pub(crate) fn read_archive_key(path: &Path, number: u32) -> Result<Secret, Error> {
+    Ok(archive_key(&SignerKeys::read(path)?, ArchiveSecret::read(&path.join(ARCHIVE_SECRET))?.as_ref(), number))
+}
+
 impl ArchiveSecret {
+    fn read(file: &Path) -> Result<Option<Self>, Error> {
+        file.try_exists().at(file)?.then(|| files::read_secret_json(file)).transpose()
+    }
+
     fn fingerprint(&self) -> Fingerprint {
         tallow_signer::seed_fingerprint(self.key.bytes())
     }
@@ -36,7 +49,7 @@ impl ArchiveSecret {
 
 /// The folder `vault/`. With it and `bank.toml`, all else but the treasury's key and the nodes' data can be restored.
 pub struct Vault {
-    path: PathBuf,
+    pub(crate) path: PathBuf,
     /// The bank as it was created.
     pub genesis: View,
     /// The signers' secrets.
@@ -79,7 +92,7 @@ impl Vault {
         let authority_keys = read_authority_keys(&path)?;
         let (mut roster, authorities) = (Roster::read(&path)?, read_authorities(&path)?);
         let file = path.join(ARCHIVE_SECRET);
-        let archive_secret = file.try_exists().at(&file)?.then(|| files::read_secret_json(&file)).transpose()?;
+        let archive_secret = ArchiveSecret::read(&file)?;
         let found = archive_secret.as_ref().map(ArchiveSecret::fingerprint);
         if roster.archive_secret_fingerprint.is_some_and(|known| Some(known) != found) {
             return Err(Error::file(&file, "it is missing or damaged; take it from any backup of this vault"));
@@ -136,8 +149,7 @@ impl Vault {
     }
 
     pub(crate) fn archive_key(&self, number: u32) -> Secret {
-        let secret = self.archive_secret.as_ref().filter(|secret| number >= secret.first_key_number);
-        self.keys.archive_key(number, secret.map(|secret| &secret.key))
+        archive_key(&self.keys, self.archive_secret.as_ref(), number)
     }
 
     /// The key for receipts that follows from one of its seeds.

@@ -51,6 +51,7 @@ pub fn run(options: Options) -> Result<()> {
     refuse_strangers(&operator, &checked)?;
     let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
     plan.demand_choices(&folder.plan_path())?;
+    archive.refuse_during_restore(&options.without)?;
     let settings = settings(plan, &view, &archive);
     if !options.overwrite {
         drift::refuse(&settings, &checked.vault.roster.agreed)?;
@@ -93,7 +94,7 @@ pub fn run(options: Options) -> Result<()> {
             None => format!("Now copy machines/{machine} to that machine, and have `tallow start` run there."),
         })?;
     }
-    archive.carry_out(&Operator { patience: options.patience, ..operator.clone() })?;
+    archive.carry_out(&Operator { patience: options.patience, ..operator.clone() }, &vault)?;
     if let Some(planned) = plan.archive.as_ref().filter(|planned| planned.key_number > 1) {
         operator.acting_as(Role::Vault)?.run(tallow_admin::Change::RetireArchiveKeys(planned.key_number))?;
     }

@@ -37,7 +37,7 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
     // A restore would go by the plan.
     let planned = folder.plan().ok().and_then(|plan| plan.archive);
     ensure!(
-        planned.is_none_or(|planned| access.is_at(&planned)),
+        planned.map_or(Ok(true), |planned| folder.is_planned(&access, &planned))?,
         "the archive of vault/ is not the one in bank.toml, so neither was read; run `tallow apply`, or for a restore or a \
          drill `tallow bundles`"
     );
@@ -51,6 +51,9 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
     };
     let found = archive.verify(|chunk| tallow_store::is_sound_chunk(chunk), progress);
     let found = found.with_context(|| format!("cannot read {url}"))?;
+    if let Err(error) = archive.note_damage(&found) {
+        eprintln!("warning: the bank was not told of the damage, and mends it only once a scrub finds it: {error}");
+    }
     let (state, damage) = (&found.catalogue.tip.state, &found.damage);
     let end = (found.objects > 0 && found.catalogue.tip.number > 0).then_some((state.mark.position, state.time));
     let books_position = found.summary.as_ref().map(|summary| summary.history.head().position);
@@ -81,11 +84,11 @@ pub fn verify(VerifyOptions { bank, json }: VerifyOptions) -> Result<ExitCode> {
             }
         }
         print(match (books_position, found.restorable.covers(Slots::ALL)) {
-            _ if state.is_abandoned => format!("IT IS OUT OF DATE: {}.", Error::Abandoned),
-            (None, _) => "NO RESTORE IS POSSIBLE, since no copy of the books is left.".into(),
+            _ if state.is_abandoned => format!("IT IS OUT OF DATE: {}.", archive.why_abandoned(found.summary.as_ref())),
             _ if !found.unreadable.is_empty() => {
                 "THE BUCKET HAS FAILED TO READ SOME OBJECTS, which is no sign of damage; run this again.".into()
             }
+            (None, _) => "NO RESTORE IS POSSIBLE, since no copy of the books is left.".into(),
             (_, false) => format!(
                 "A RESTORE COULD LACK RECORDS: only {restorable:.1}% of the keys are sure to have all of theirs."
             ),
@@ -191,7 +194,7 @@ pub fn input_copy(
 /// the live bank's if it is not the one in the plan.
 fn refuse_other_places(operator: &Operator, access: &ArchiveAccess, options: &RecoverOptions) -> Result<()> {
     let others = match &operator.plan.archive {
-        Some(planned) if !access.is_at(planned) => vec!["vault/".into()],
+        Some(planned) if !operator.folder.is_planned(access, planned)? => vec!["vault/".into()],
         _ if options.accepted_loss.is_some() => operator.quietly(CheckBundles(Some(access.open()?.fingerprint())))?,
         _ => Vec::new(),
     };

@@ -39,6 +39,7 @@ impl Without {
         let unknown = Edition { generation: Generation { number: u32::MAX, nonce: 0 }, version: 0 };
         let log_end = run_with_vault(operator, vault, ReadLogEnd)?.unwrap_or(unknown);
         archive.probe().and_then(|()| archive.begin_anew(log_end)).with_context(|| cannot_write(&archive))?;
+        ArchiveAccess::keep_as_former(None, vault)?;
         let earlier = operator.folder.archive().ok().flatten().and_then(|access| access.open().ok());
         if earlier.is_some_and(|earlier| earlier.fingerprint() != archive.fingerprint()) {
             eprintln!("{UNTOLD}");
@@ -169,12 +170,31 @@ impl Change {
             .is_some_and(|used| Some(used.fingerprint) == self.target() && used.position > 0 && !used.is_abandoned)
     }
 
+    /// Whether the leader has the plan's archive in its bundle, and ends the move there by itself.
+    fn is_under_way(&self) -> bool {
+        let is_used = self.old.used.as_ref().is_some_and(|used| Some(used.fingerprint) == self.target());
+        is_used && self.old.next == Some(self.target()) && self.old.named.is_some_and(|it| Some(it) != self.target())
+    }
+
     fn must_leave(&self, without: &Without) -> bool {
-        self.is_needed() && !without.is_given() && (self.old.next.is_some() || !self.has_arrived())
+        let is_left = self.is_under_way() || self.old.next.is_none() && self.has_arrived();
+        self.is_needed() && !without.is_given() && !is_left
+    }
+
+    /// The stores read the rest of a restore from whichever archive their bundles name, and only the leader's has it.
+    pub fn refuse_during_restore(&self, without: &Without) -> Result<()> {
+        let known = [self.old.named, self.old.used.as_ref().map(|used| used.fingerprint)];
+        ensure!(
+            !self.old.is_restoring || self.new.is_some() && known.contains(&self.target()) || without.is_given(),
+            "the stores are still reading the rest of a restore from the archive, so nothing was changed. Change its `url`, \
+             `endpoint` or `key_number` once `tallow status` shows no alarm about the restore. Its access key can be replaced now."
+        );
+        Ok(())
     }
 
     /// `tallow bundles` commits nothing, and so cannot tell the old archive.
     pub fn refuse_move(&self, without: &Without) -> Result<()> {
+        self.refuse_during_restore(without)?;
         ensure!(self.new.is_some() || self.old.at_risk.is_none(), NEEDED_BY_LIMIT);
         ensure!(
             self.old.named.is_none() || !self.must_leave(without),
@@ -201,7 +221,8 @@ impl Change {
     pub fn settings(&self) -> [Setting; 2] {
         // A leader writes to a new bank's archive a moment before it names it.
         let begun = self.old.used.as_ref().filter(|used| !used.is_misplaced).map(|used| used.fingerprint);
-        settings((self.old.named.or(begun), self.old.at_risk), (self.target(), self.new_at_risk))
+        let in_bank = if self.is_under_way() { self.target() } else { self.old.named.or(begun) };
+        settings((in_bank, self.old.at_risk), (self.target(), self.new_at_risk))
     }
 
     pub fn describe(&self) -> Result<()> {
@@ -247,6 +268,9 @@ impl Change {
     /// Comes before the bundles are written, while the leader can still write to the old archive.
     pub fn leave(&self, operator: &Operator, vault: &Vault, without: &Without) -> Result<()> {
         let ArchiveFacts { named, next, used, .. } = &self.old;
+        if *named == self.target() || self.new.is_none() {
+            ArchiveAccess::keep_as_former(None, vault)?;
+        }
         if !self.must_leave(without) {
             if named.is_some() && self.new.is_none() {
                 eprintln!("{UNTOLD}");
@@ -260,17 +284,38 @@ impl Change {
              or if it is gone for good, add --without archive"
         );
         if let Some(archive) = self.new.as_ref().filter(|_| *named != self.target()) {
+            let former = self.former(operator, vault)?;
+            ensure!(
+                former.is_some() || needs_no_word,
+                "vault/ lacks the archive that the bank is to leave, and needs until the new one is complete. Apply a \
+                 bank.toml that names that one first, or if it is gone for good, add --without archive"
+            );
+            ArchiveAccess::keep_as_former(former.as_ref(), vault)?;
             archive.reserve().with_context(|| cannot_write(archive))?;
         }
         run_with_vault(operator, vault, LeaveArchive(self.target()))
     }
 
+    /// The access to the archive that the log names, if this folder has had that.
+    fn former(&self, operator: &Operator, vault: &Vault) -> Result<Option<ArchiveAccess>> {
+        let is_named =
+            |it: &ArchiveAccess| self.old.named.is_some_and(|named| it.open().is_ok_and(|it| it.is_named(named)));
+        Ok([operator.folder.archive()?, ArchiveAccess::former(vault)?].into_iter().flatten().find(is_named))
+    }
+
     /// The bundles must have been written.
-    pub fn carry_out(&self, operator: &Operator) -> Result<()> {
+    pub fn carry_out(&self, operator: &Operator, vault: &Vault) -> Result<()> {
         if self.is_needed() {
             print("Now copy machines/ to the machines; each node takes up the change of archive by itself.")?;
             let planned = operator.plan.nodes.iter().map(|node| node.name.clone()).collect();
             operator.run(SetArchive { to: self.target(), planned })?;
+            match operator.run(ReadArchive)?.next {
+                Some(_) => print(
+                    "The bank uses both archives until the stores have filled the new one. Keep the old one until \
+                     `tallow status` shows no alarm about the archive.",
+                )?,
+                None => ArchiveAccess::keep_as_former(None, vault)?,
+            }
         }
         if self.new_at_risk != self.old.at_risk {
             operator.run(SetAtRisk(self.new_at_risk))?;

@@ -36,6 +36,37 @@ fn the_old_archive_is_marked_after_a_mistyped_url_and_from_a_folder_that_never_k
     assert_eq!(verification(&bank)["sound"], true);
 }
 
+/// After a restore the log no longer leads back to the bank's first day, so the new place is incomplete until it has bases (ebb-3).
+#[test]
+fn a_region_that_is_lost_while_the_new_place_lacks_its_bases_loses_no_spend() {
+    let [old, new] = [(); 2].map(|()| Place::new());
+    let mut rig = Rig::take_over(limited_bank(&old, 0));
+    let early = Paid::new(&rig.client(), rig.issue(1));
+    let coins = rig.issue(1);
+    rig.erase("all");
+    rig.start("all");
+    rig.run(&["recover", "--archive-is-current"]);
+    // A file in place of this folder keeps the stores from writing any piece.
+    let key = fs::read_dir(old.folder()).unwrap().next().unwrap().unwrap().file_name();
+    fs::create_dir_all(new.folder().join(&key)).unwrap();
+    fs::write(new.folder().join(&key).join("rows-1"), []).unwrap();
+    rename(&rig, &old, &new);
+    assert!(rig.run(&["apply"]).contains("uses both archives"));
+    // No command has to wait for the end of the move, nor ends it early.
+    rig.run(&["apply"]);
+    rig.run(&["bundles"]);
+    let late = Paid::new(&rig.client(), coins);
+    rig.erase("all");
+    rig.start("all");
+    fail(rig.dir(), &["recover", "--accept-loss=0"], "the one that it was leaving has every spend");
+    rig.end("all", Signal::KILL);
+    rename(&rig, &new, &old);
+    rig.run(&["bundles"]);
+    rig.start("all");
+    rig.run(&["recover", "--accept-loss=0", "--skip-damaged-objects"]);
+    [early, late].iter().for_each(|paid| paid.still_stands(&rig.gateways()));
+}
+
 /// ark-11
 #[test]
 fn the_bank_does_not_move_to_a_place_in_which_a_drill_has_run() {
@@ -117,13 +148,16 @@ fn no_command_waits_for_an_archive_that_the_bank_has_stopped() {
     bank_with_stale_bundles(&place).run(&["pause", "payouts"]);
 }
 
-/// hoist-3
+/// hoist-3, cairn-8
 #[test]
 fn no_archive_is_verified_in_place_of_the_one_in_the_plan() {
     let [live, empty] = [(); 2].map(|()| Place::new());
     let bank = Bank::start(&[&live.flag()]);
     until("a sound archive", || verification(&bank)["sound"] == true);
     rename(&bank, &live, &empty);
+    fail(bank.dir(), &["verify-archive"], "is not the one in bank.toml");
+    rename(&bank, &empty, &live);
+    bank.edit_plan(|plan| plan.replace("[archive]\n", "[archive]\nkey_number = 2\n"));
     fail(bank.dir(), &["verify-archive"], "is not the one in bank.toml");
 }
 

@@ -254,7 +254,15 @@ fn the_newest_keysets_clear_while_an_older_one_gets_a_503_also_across_restarts()
     let is_base = |file: &std::path::PathBuf| file.extension().is_none();
     let bases = || Vec::from_iter(place.objects("bases").into_iter().filter(is_base));
     let before = [bases(), place.objects("log"), place.objects("rows-1")];
-    before[0].iter().for_each(|base| fs::write(base.with_extension("damaged"), []).unwrap());
+    assert_eq!(crate::archive::verification(&rig)["sound"], false);
+    assert!(place.objects("bases").iter().any(|file| !is_base(file)), "`verify-archive` has left no note");
+    // The stores would look for the rest under the new key, and the old one could never be taken up again (cairn-3).
+    let raised = "[archive]\nkey_number = 2\n";
+    rig.edit_plan(|plan| plan.replace("[archive]\n", raised));
+    ["apply", "bundles"]
+        .into_iter()
+        .for_each(|command| fail(rig.dir(), &[command], "still reading the rest of a restore"));
+    rig.edit_plan(|plan| plan.replace(raised, "[archive]\n"));
     let rival = |rig: &Rig| crate::bank::exchange(&rig.client().with_patience(Duration::from_secs(2)), &old.spent);
     for _ in 0..2 {
         assert!(matches!(rival(&rig), Outcome::Unknown(_)));

@@ -168,8 +168,7 @@ impl Shipper {
         Some(format!("the archive at {url} {what}"))
     }
 
-    pub fn report(&self, group: &Group, metrics: &mut Metrics) {
-        let status = self.status(group);
+    pub fn report(&self, status: Option<ArchiveStatus>, group: &Group, metrics: &mut Metrics) {
         metrics.gauge("archive_configured", "Whether the sequencer has an archive.", status.is_some().into());
         metrics.counter("archive_errors", "Calls to the archive that failed.", self.health.errors);
         let Some(status) = status.filter(|_| group.leads()) else { return };

@@ -7,6 +7,8 @@ use tallow_protocol::message::peer::LogEntry;
 #[derive(Debug)]
 pub(crate) struct Task {
     pub archive: Archive,
+    /// Whether it is for the place that the bank is leaving.
+    pub(super) is_former: bool,
     pub(super) call: Call,
 }
 
@@ -15,6 +17,7 @@ pub(crate) struct Task {
 pub(super) enum Call {
     Look,
     Probe,
+    Mark(Tip),
     /// Finds the end of the log, and then probes, unless the place is empty and must not be.
     Try {
         may_be_empty: bool,
@@ -29,27 +32,36 @@ pub(super) enum Call {
 }
 
 #[derive(Debug)]
-pub(crate) enum Done {
+pub(crate) struct Done {
+    pub(super) is_former: bool,
+    pub(super) outcome: Outcome,
+}
+
+#[derive(Debug)]
+pub(super) enum Outcome {
     Looked(Result<Box<Catalogue>, Error>),
     Probed(Result<(), Error>),
+    Marked(Result<(), Error>),
     Tried(Result<Box<Tip>, Error>),
     Appended(Result<Appended, Error>),
 }
 
 impl Task {
     pub fn run(self) -> Done {
-        let Self { archive, call } = self;
-        match call {
-            Call::Look => Done::Looked(archive.catalogue().map(Box::new)),
-            Call::Probe => Done::Probed(archive.probe()),
-            Call::Try { may_be_empty } => Done::Tried(archive.tip().and_then(|tip| match tip.number {
+        let Self { archive, is_former, call } = self;
+        let outcome = match call {
+            Call::Mark(tip) => Outcome::Marked(archive.mark_end(&tip)),
+            Call::Look => Outcome::Looked(archive.catalogue().map(Box::new)),
+            Call::Probe => Outcome::Probed(archive.probe()),
+            Call::Try { may_be_empty } => Outcome::Tried(archive.tip().and_then(|tip| match tip.number {
                 0 if !may_be_empty => Err(Error::Emptied),
                 _ => archive.probe().map(|()| Box::new(tip)),
             })),
             Call::Append { must_probe, tip, state, entries, summary } => {
                 let probed = if must_probe { archive.probe() } else { Ok(()) };
-                Done::Appended(probed.and_then(|()| archive.append(&tip, state, entries, summary)))
+                Outcome::Appended(probed.and_then(|()| archive.append(&tip, state, entries, summary)))
             }
-        }
+        };
+        Done { is_former, outcome }
     }
 }

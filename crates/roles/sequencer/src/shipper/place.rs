@@ -4,7 +4,8 @@
 //! put that in the log, and from then on no leader uses the old one. Only a bank's first archive is written before it is named.
 //!
 //! In a move, the operator reserves the new place and commits `MoveArchive`, from which on the old one says that it is left.
-//! Only then does a node get the new bundle, and the first leader that has it appends `SetArchive`.
+//! Only then does a node get the new bundle, and a leader that has it appends `SetArchive` once it has
+//! [filled](super::moving) the new place. Until then its objects there say that the bank has not arrived.
 
 use super::{Shipper, shuts_out};
 use crate::group::Group;
@@ -13,11 +14,11 @@ use tallow_archive::{Archive, Tip, TipState};
 use tallow_protocol::{Command, Fingerprint, Ledger, Mark};
 
 impl Shipper {
-    fn is_own(&self, named: Option<Fingerprint>) -> bool {
+    pub(super) fn is_own(&self, named: Option<Fingerprint>) -> bool {
         self.archive.as_ref().zip(named).is_some_and(|(archive, named)| archive.is_named(named))
     }
 
-    /// Whether the log and this node's bundle differ. It then writes nothing, and no commit counts on its archive.
+    /// Whether the log and this node's bundle differ. It then writes nothing that a restore takes, and no commit counts on its archive.
     pub(super) fn is_misplaced(&self, ledger: &Ledger) -> bool {
         match ledger.archive {
             None => self.archive.as_ref().is_some_and(|archive| !may_begin(archive, ledger)),
@@ -39,7 +40,7 @@ impl Shipper {
         // An archive that begins before the bank's first spend only lags, as any other does.
         let is_begun_late = tip.mark.position == 0 && ledger.spent() > 0;
         let is_arriving = (is_begun_late || tip.is_abandoned || tip.offered_at.is_some()) && *mark != replicated.mark();
-        is_arriving || ledger.next_archive.is_some_and(|next| !self.is_own(next))
+        is_arriving || self.is_misplaced(ledger) || ledger.next_archive.is_some_and(|next| !self.is_own(next))
     }
 
     /// The next command by which the bank takes up this node's archive, once that works. It also replaces the name that release
@@ -90,7 +91,7 @@ pub(super) fn may_be_empty(group: &Group) -> bool {
 
 /// Whether an operator has chosen a place that the log does not name, since the log last named one: by an offer, or by a recovery
 /// that closed it. How far it reaches proves nothing alone, since release 0.5.0 kept no position for its moves.
-fn may_stand_in(end: &TipState, ledger: &Ledger) -> bool {
+pub(super) fn may_stand_in(end: &TipState, ledger: &Ledger) -> bool {
     match end.offered_at {
         Some(edition) => edition >= ledger.archive_since,
         None => {

@@ -10,11 +10,10 @@
 //! A leader whose writes are only slow asks too, but hands over only to a follower whose trial was quick. Large objects may be
 //! as slow for that follower, so the former leader then rests for the whole time, however the archive grows (dusk-3).
 
-use super::job::{Call, Task};
+use super::job::Call;
 use super::{LOOK_AGAIN, Shipper, place};
 use crate::Context;
 use crate::group::{Group, Relief};
-use crate::job::{Job, Work};
 use std::time::Duration;
 use tallow_archive::Tip;
 
@@ -120,9 +119,8 @@ impl Shipper {
     fn try_archive(&mut self, group: &Group, cx: &mut Context) {
         let is_due =
             !self.trials.is_running && self.trials.last.as_ref().is_none_or(|(at, _)| cx.now >= *at + LOOK_AGAIN);
-        if let Some(archive) = self.archive.clone().filter(|_| is_due && self.successor.is_none()) {
-            let call = Call::Try { may_be_empty: place::may_be_empty(group) };
-            cx.spawn(Job(Work::Archive(Box::new(Task { archive, call }))));
+        if is_due && self.archive.is_some() && self.successor.is_none() {
+            self.spawn(Call::Try { may_be_empty: place::may_be_empty(group) }, cx);
             (self.trials.is_running, self.trials.began_at) = (true, cx.now);
         }
     }

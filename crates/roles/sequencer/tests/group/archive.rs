@@ -167,6 +167,33 @@ fn after_damage_to_its_last_object_the_archive_begins_again() {
     assert!(bucket.archive().verify(|_| true, |_| {}).unwrap().restorable.covers(Slots::ALL));
 }
 
+#[test]
+fn a_restore_refuses_a_log_that_has_lost_a_spend_at_its_end() {
+    let (mut rig, bucket) = bank(19);
+    rig.run(ms(1000));
+    let before = bucket.names();
+    rig.commit(0..3);
+    rig.run(ms(600));
+    let marks = || bucket.names().iter().filter(|name| name.contains("/ends/")).count();
+    let count = marks();
+    rig.run(ms(5000));
+    assert_eq!(marks(), count, "an idle bank pays for marks");
+    let is_late = |name: &String| name.contains("/log/") && !before.contains(name);
+    bucket.names().into_iter().filter(is_late).for_each(|name| bucket.remove(&name).unwrap());
+    assert!(!bucket.archive().verify(|_| true, drop).unwrap().is_sound());
+}
+
+#[test]
+fn a_stray_with_the_logs_highest_name_moves_nothing() {
+    let (mut rig, bucket) = bank(20);
+    rig.commit(0..1);
+    bucket.add_stray("log/999999/999/999");
+    restart_with(&mut rig, &bucket);
+    rig.commit(1..3);
+    assert_eq!(is_archived(&mut rig, 1000), Some(true));
+    assert_eq!(archived_keys(&bucket.undamaged()), sorted(keys_of(0..3)));
+}
+
 /// hole-1
 #[test]
 fn damage_to_one_object_leaves_the_books_as_of_the_last() {

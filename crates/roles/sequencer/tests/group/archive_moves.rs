@@ -25,7 +25,7 @@ pub fn begin_move(rig: &mut Rig, to: &SimBucket) {
 }
 
 /// As `tallow bundles --without archive` does.
-fn begin_anew(rig: &Rig, place: &SimBucket) {
+pub fn begin_anew(rig: &Rig, place: &SimBucket) {
     let version = VOTERS.map(|id| rig.status(id).last).into_iter().max().unwrap();
     place.archive().begin_anew(Edition { version, ..Edition::default() }).unwrap();
 }

@@ -26,7 +26,7 @@ fn count_commits(rig: &mut Rig, leader: u32, deposits: std::ops::Range<u64>) -> 
     deposits.filter(commits).count()
 }
 
-fn cut_power_everywhere(rig: &mut Rig) {
+pub fn cut_power_everywhere(rig: &mut Rig) {
     VOTERS.into_iter().for_each(|id| rig.cut_power(id));
     rig.inbox.clear();
     VOTERS.into_iter().for_each(|id| rig.start(id));

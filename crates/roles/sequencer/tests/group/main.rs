@@ -4,6 +4,7 @@
 
 mod adoption;
 mod archive;
+mod archive_filling;
 mod archive_moves;
 mod archive_relief;
 mod at_risk;

@@ -1,0 +1,51 @@
+//! [Marks](tallow_archive::Archive::mark_end) how far the archived log has got, beside its writes, so that no payment waits for that.
+
+use super::job::Call;
+use super::{SHIP_EVERY, Shipper};
+use crate::Context;
+use crate::packed::command;
+use std::time::Duration;
+use tallow_protocol::Command;
+use tallow_protocol::message::peer::LogEntry;
+
+#[derive(Debug, Default)]
+pub(super) struct Ends {
+    pub is_marking: bool,
+    /// Whether the object that is being written needs a mark, and whether one that is written does.
+    is_coming: bool,
+    is_due: bool,
+    /// Under `at_risk` there may be dozens of objects a second, and a bucket charges for each.
+    not_before: Duration,
+}
+
+impl Ends {
+    /// An idle bank's log has only the time, which no restore would miss.
+    pub fn begin_write(&mut self, entries: &[LogEntry]) {
+        self.is_coming = entries.iter().any(|entry| !matches!(command(&entry.payload), Some(Command::Time(_))));
+    }
+
+    /// A write that has failed may have been saved too.
+    pub fn finish_write(&mut self) {
+        self.is_due |= self.is_coming;
+    }
+
+    pub fn finish_mark(&mut self, has_failed: bool) {
+        (self.is_marking, self.is_due) = (false, self.is_due || has_failed);
+    }
+}
+
+impl Shipper {
+    /// Returns when it needs the next turn.
+    pub(super) fn mark_end(&mut self, cx: &mut Context) -> Duration {
+        let is_ready = self.ends.is_due && !self.ends.is_marking;
+        let Some(tip) = self.cursor.as_ref().filter(|tip| is_ready && tip.state.chain.is_some()) else {
+            return Duration::MAX;
+        };
+        if cx.now < self.ends.not_before {
+            return self.ends.not_before;
+        }
+        self.spawn(Call::Mark(tip.clone()), cx);
+        self.ends = Ends { is_marking: true, is_due: false, not_before: cx.now + SHIP_EVERY, ..self.ends };
+        Duration::MAX
+    }
+}

@@ -1,0 +1,176 @@
+//! During a move, one place always has every spend.
+//!
+//! The new place lacks the older records until the stores have written their bases there, which takes a large bank hours. So a
+//! sequencer's bundle names the former place too, and there is a [`Shipper`] for each. While the log names the former, that one
+//! is *in charge*, just as if the bundle had not changed: commits count on it. The other only fills the new place, with objects that a
+//! restore refuses, and has the log name that place once it is complete.
+
+use super::job::Outcome;
+use super::{Done, Shipper, place, shuts_out};
+use crate::Context;
+use crate::group::Group;
+use crate::state::State;
+use std::time::Duration;
+use tallow_archive::{Archive, TipState};
+use tallow_protocol::message::sequencer_admin::ArchiveStatus;
+use tallow_protocol::{Command, Incarnations, Ledger, Metrics, Peer, Position, View};
+
+/// What a shipper does in this turn.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Duty {
+    /// Everything.
+    InCharge,
+    /// It writes the log, and nothing counts on that.
+    Filling,
+    /// It writes nothing.
+    Watching,
+}
+
+/// The shippers of the place in the bundle, and of the place that the bank may still be leaving for that.
+#[derive(Debug)]
+pub(crate) struct Shippers {
+    own: Shipper,
+    former: Shipper,
+    /// How far the log had got when this leader began to fill the new place.
+    goal: Option<Position>,
+}
+
+impl Shippers {
+    pub fn new(archive: Option<Archive>, genesis: &View, now: Duration) -> Self {
+        let former =
+            Shipper { is_former: true, ..Shipper::new(archive.as_ref().and_then(Archive::former), genesis, now) };
+        Self { own: Shipper::new(archive, genesis, now), former, goal: None }
+    }
+
+    pub fn set_archive(&mut self, archive: Option<Archive>) {
+        self.former.successor = Some(archive.as_ref().and_then(Archive::former));
+        self.own.successor = Some(archive);
+    }
+
+    /// The bundle's own archive.
+    pub fn archive(&self) -> Option<&Archive> {
+        self.own.archive.as_ref()
+    }
+
+    /// The shipper of the former place, while that is in charge.
+    ///
+    /// An operator who has given that place up, or has recovered the bank without it, has ended its charge. After a drill it may
+    /// even be the live bank's.
+    fn former(&self, group: &Group) -> Option<&Shipper> {
+        self.former.archive.as_ref()?;
+        let is_given_up = self.own.end().is_some_and(|end| place::may_stand_in(end, &group.state().ledger));
+        let is_outdated = self.former.end().is_some_and(|end| end.fence < group.generation());
+        Some(&self.former).filter(|it| it.is_own(group.named_archives().0) && !is_given_up && !is_outdated)
+    }
+
+    fn in_charge(&self, group: &Group) -> &Shipper {
+        self.former(group).unwrap_or(&self.own)
+    }
+
+    /// See [`Shipper::is_required`].
+    pub fn is_required(&self, state: &State) -> bool {
+        self.own.is_required(state)
+    }
+
+    /// Whether it has given the archive its chance to show that the disks are old.
+    pub fn may_serve(&self, group: &Group, now: Duration) -> bool {
+        now >= self.own.wary_until.max(self.in_charge(group).wary_until)
+    }
+
+    /// The log after this position is still to be shipped to either place.
+    pub fn shipped(&self, group: &Group) -> Position {
+        self.own.shipped(group).min(self.in_charge(group).shipped(group))
+    }
+
+    /// The core system waits throughout a move, so the former place answers no query.
+    pub fn handle_query(&mut self, from: Peer, id: u64, group: &Group) {
+        self.own.handle_query(from, id, group);
+    }
+
+    pub fn handle_done(&mut self, Done { is_former, outcome }: Done, group: &mut Group, now: Duration) {
+        let has_looked = matches!(outcome, Outcome::Looked(_));
+        if is_former { &mut self.former } else { &mut self.own }.handle_done(outcome, group, now);
+        if has_looked {
+            let read = self.read_end(group);
+            read.iter().for_each(|(_, incarnations)| group.note_archive_read(incarnations.clone()));
+            let end = read.filter(|(it, _)| it.loss_bound().is_some() && !shuts_out(it, group));
+            // During a move, a place that it has not read may have later commits.
+            let next = group.named_archives().1;
+            let end = end.filter(|_| next.is_none_or(|next| self.former(group).is_some() && self.own.is_own(next)));
+            group.note_archive_end(end.map(|(it, incarnations)| (it.mark, incarnations)));
+        }
+    }
+
+    /// How the bank's archive ends, if the last looks have shown that, and the incarnations that were known before them.
+    fn read_end(&self, group: &Group) -> Option<(TipState, Incarnations)> {
+        let (own, incarnations) = self.own.seen.as_ref()?;
+        let Some(former) = self.former(group) else {
+            return self.own.seen.clone().filter(|_| !self.own.has_left(own, group));
+        };
+        // The former place says that the bank is leaving. But no commit counts on the new one while that says so too.
+        let (end, _) = former.seen.as_ref().filter(|(_, known)| known == incarnations && own.is_abandoned)?;
+        Some((TipState { is_abandoned: false, ..end.clone() }, incarnations.clone()))
+    }
+
+    /// See [`Shipper::check_fence`].
+    pub fn check_fence(&mut self, group: &mut Group, now: Duration) {
+        self.own.check_fence(group, now);
+        if self.former(group).is_some() {
+            self.former.check_fence(group, now);
+        }
+    }
+
+    /// Starts what is due, and answers the signers. Returns when it needs the next turn.
+    pub fn flush(&mut self, group: &mut Group, cx: &mut Context) -> Duration {
+        [&mut self.former, &mut self.own].into_iter().for_each(|shipper| shipper.take_successor(cx.now));
+        group.note_has_archive(self.own.archive.is_some());
+        if self.former(group).is_none() {
+            (self.goal, self.former.cursor) = (None, None);
+            return self.own.flush(Duty::InCharge, group, cx);
+        }
+        let replicated = group.replicated();
+        let is_next = self.own.is_own(replicated.ledger.next_archive.flatten()) && group.may_ship();
+        self.goal = is_next.then(|| self.goal.unwrap_or(replicated.position()));
+        let duty = if is_next { Duty::Filling } else { Duty::Watching };
+        self.former.flush(Duty::InCharge, group, cx).min(self.own.flush(duty, group, cx))
+    }
+
+    /// See [`Shipper::adoption`].
+    pub fn adoption(&self, ledger: &Ledger, group: &Group) -> Option<Command> {
+        let is_filled = || self.own.is_complete() && self.goal.is_some_and(|goal| self.own.shipped(group) >= goal);
+        (self.former(group).is_none() || is_filled()).then(|| self.own.adoption(ledger, group)).flatten()
+    }
+
+    /// That of the bundle's own archive, which is as far behind as either place.
+    pub fn status(&self, group: &Group) -> Option<ArchiveStatus> {
+        let own = self.own.status(group)?;
+        let Some(former) = self.former(group).and_then(|it| it.status(group)) else { return Some(own) };
+        Some(ArchiveStatus {
+            position: own.position.min(former.position),
+            seconds_behind: own.seconds_behind.zip(former.seconds_behind).map(|(own, former)| own.max(former)),
+            value_behind: own.value_behind.max(former.value_behind),
+            ..own
+        })
+    }
+
+    pub fn alarm(&self, group: &Group) -> Option<String> {
+        let own = self.own.alarm(group);
+        let Some(former) = self.former(group) else { return own };
+        if former.health.is_failing() || former.health.is_late() {
+            let way_out = "the bank needs it until the move has ended, so if it is gone for good, run `tallow bundles --without archive`";
+            return former.alarm(group).map(|alarm| format!("{alarm}; {way_out}"));
+        }
+        if self.goal.is_none() || self.own.health.is_failing() {
+            return own;
+        }
+        let (new, old) = (self.archive()?.url(), former.archive.as_ref()?.url());
+        Some(format!(
+            "the archive at {new} lacks some older records, so the bank keeps using the one at {old}, and the core system \
+             waits until the stores have written their bases"
+        ))
+    }
+
+    pub fn report(&self, group: &Group, metrics: &mut Metrics) {
+        self.in_charge(group).report(self.status(group), group, metrics);
+    }
+}
