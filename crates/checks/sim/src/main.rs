@@ -27,7 +27,7 @@ struct Options {
     /// Puts every seed's zones up to 100 ms apart or slows its disks, and adds cuts between roles and syncs of up to 1 s.
     #[arg(long, conflicts_with = "market")]
     spread: bool,
-    /// Gives the bank an archive, in a bucket that is slow, down, full, damaged or rolled back.
+    /// Gives the bank an archive, in a bucket that is slow, down, full, damaged, partly unreadable, cluttered or rolled back.
     #[arg(long, conflicts_with_all = ["market", "load"])]
     archive: bool,
     /// The same, and operators set `at_risk`, change it and lift it.

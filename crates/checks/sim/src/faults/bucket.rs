@@ -1,8 +1,8 @@
-//! Makes the archive's bucket slow, down, full, forgetful or out of one zone's reach, beside the faults of the nodes.
+//! Makes the archive's bucket slow, down, full, forgetful, cluttered or out of one zone's reach, beside the faults of the nodes.
 
 use crate::{Dice, World};
 use std::time::Duration;
-use tallow_archive::Condition;
+use tallow_archive::{Bucket, Condition, Error, SimBucket};
 
 #[derive(Clone, Copy, Debug)]
 enum Fault {
@@ -14,8 +14,14 @@ enum Fault {
     Damage,
     /// A bit flips in any object. Only a scrub or a restore finds that.
     Rot,
+    /// Every read of one object fails, for good.
+    Unreadable,
+    /// Someone adds an object under a name like one of the bank's.
+    Stray,
     /// The objects that were written last are gone.
     RollBack,
+    /// The last objects of the log are gone, and no others.
+    LostEnd,
 }
 
 #[derive(Default)]
@@ -32,6 +38,10 @@ impl BucketFaults {
             bucket.set_condition(Condition::Sound);
             bucket.cut_off([]);
             bucket.set_latency(world.random.millis(0, 10));
+            // No new leader writes past a last object that it cannot read, so the operator has to see to that one.
+            if matches!(bucket.archive().tip(), Err(Error::Unreadable(..))) {
+                bucket.make_readable();
+            }
             if bucket.writes() > 0 && bucket.archive().tip().expect("the bucket is sound").number == 0 {
                 // The bank does not refill a bucket that has lost everything until an operator says so.
                 bucket.archive().begin_anew(Default::default()).expect("the bucket is sound");
@@ -44,12 +54,15 @@ impl BucketFaults {
         let [down, full, lossy] = [Condition::Down, Condition::Full, Condition::LosesReplies].map(Fault::Failing);
         // What an archive has lost cannot be restored, so a run that must restore everything has no roll-back. It has damage
         // until the operator, who keeps sound copies, first turns to the archive.
-        let faults = [Fault::Slow, Fault::CutOff, down, full, lossy, Fault::Damage, Fault::Rot, Fault::RollBack];
         let was_offered = world.archive.as_ref().is_some_and(|archive| archive.was_offered);
-        let fault = world.random.pick(match world.setup.disaster {
-            Some(_) => &faults[..if was_offered { 5 } else { 7 }],
-            None => &faults,
-        });
+        let mut faults = vec![Fault::Slow, Fault::CutOff, down, full, lossy, Fault::Stray];
+        faults.extend((!was_offered).then_some(Fault::Unreadable));
+        match world.setup.disaster {
+            Some(_) if was_offered => {}
+            Some(_) => faults.extend([Fault::Damage, Fault::Rot]),
+            None => faults.extend([Fault::Damage, Fault::Rot, Fault::RollBack, Fault::LostEnd]),
+        }
+        let fault = world.random.pick(&faults);
         tracing::info!("the bucket meets {fault:?} at {:?}", world.now());
         world.coverage.hit(&format!("bucket: {fault:?}"));
         world.look_at_archive();
@@ -68,9 +81,28 @@ impl BucketFaults {
                     .into_iter()
                     .for_each(|name| bucket.damage(&name, world.random.usize(24..40)));
             }
+            Fault::Unreadable => world.random.choice(bucket.names()).iter().for_each(|it| bucket.make_unreadable(it)),
+            Fault::Stray => add_stray(&bucket, &mut world.random),
             Fault::RollBack => bucket.roll_back(world.random.usize(1..12)),
+            Fault::LostEnd => {
+                let log = bucket.undamaged().names().into_iter().rev().filter(|it| it.contains("/log/"));
+                log.take(world.random.usize(1..6)).for_each(|name| bucket.remove(&name).expect("the bucket is sound"));
+            }
         }
         let millis_max = if matches!(fault, Fault::CutOff) { 8000 } else { 3000 };
         (self.is_faulty, self.next_at) = (true, world.now() + world.random.millis(100, millis_max));
+    }
+}
+
+/// Makes a note of one of the bank's names, or raises a number in it far beyond any that the bank will reach.
+fn add_stray(bucket: &SimBucket, random: &mut fastrand::Rng) {
+    let Some(path) = random.choice(bucket.names()) else { return };
+    let (_, name) = path.split_once('/').expect("every object is under the key's fingerprint");
+    let starts = name.match_indices("/000000").map(|(at, _)| at + 1);
+    match random.choice(Vec::from_iter(starts)) {
+        Some(at) if !name.starts_with("bases/") || random.bool() => {
+            bucket.add_stray(&format!("{}{}{}", &name[..at], random.pick(&["000005", "999999"]), &name[at + 6..]));
+        }
+        _ => bucket.add_stray(&format!("{name}.{}", random.pick(&["damaged", "worn"]))),
     }
 }

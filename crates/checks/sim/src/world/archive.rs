@@ -70,7 +70,13 @@ impl World {
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
         // Damage that verifying calls harmless stays, and the judge then demands every record in spite of it.
         let found = bucket.archive().verify(|_| true, drop).expect("the bucket is sound");
-        if self.setup.disaster.is_some() && !(found.restorable.covers(Slots::ALL) && found.has_books()) {
+        let is_harmless = found.restorable.covers(Slots::ALL) && found.has_books();
+        if !is_harmless {
+            bucket.make_readable();
+        } else if !found.unreadable.is_empty() {
+            self.coverage.hit("recover: an object of the archive is unreadable");
+        }
+        if self.setup.disaster.is_some() && !is_harmless {
             bucket.mend();
         } else if !found.damage.is_empty() {
             self.coverage.hit("recover: the archive is damaged");
@@ -159,7 +165,7 @@ impl World {
         let is_commit = end.position > self.log().position() || self.log().holds(end);
         require!(is_commit, LogsDisagree, "the archive ends at {end:?}, which is not in the log");
         // A roll-back in the middle of a write leaves a hole, and one after a pruning can take what made that safe.
-        let is_spared = !self.coverage.0.contains_key("bucket: RollBack");
+        let is_spared = ["bucket: RollBack", "bucket: LostEnd"].iter().all(|it| !self.coverage.0.contains_key(*it));
         require!(!is_spared || found.is_sound(), NotSaved, "the archive is not sound: {:?}", found.damage);
         Ok(())
     }
