@@ -11,7 +11,7 @@ use tallow_protocol::{
     Fingerprint, Generation, History, Ledger, Mark, NodeId, Pooled, Position, Positions, SlotSet, Slots,
 };
 
-const VERSION: u16 = 7;
+const VERSION: u16 = 8;
 
 /// Why a store cannot start. Damage is no such reason: the store repairs that by itself.
 #[derive(Debug, thiserror::Error)]
@@ -172,7 +172,8 @@ impl Note {
             4 => borsh::from_slice(body).map(Self::from_v4).ok(),
             5 => v5::whole(body, |reader| Self::read_with(reader, v5::ledger, v5::pooled)).ok(),
             6 => v5::whole(body, |reader| Self::read_with(reader, v6::ledger, v6::pooled)).ok(),
-            VERSION => borsh::from_slice(body).ok(),
+            // Version 8 only adds variants to some enums.
+            7 | VERSION => borsh::from_slice(body).ok(),
             _ => None,
         };
         let mut note = note.ok_or(OpenError::Format)?;
@@ -219,6 +220,12 @@ mod tests {
         for bytes in [borsh::to_vec(&(2u16, v2)), borsh::to_vec(&(3u16, v3)), borsh::to_vec(&(4u16, v3, note.sealed))] {
             assert_eq!(Note::decode(&bytes.unwrap(), &config(10)).unwrap(), note);
         }
+    }
+
+    #[test]
+    fn a_note_of_version_7_is_read() {
+        let note = Note::genesis(&config(10));
+        assert_eq!(Note::decode(&borsh::to_vec(&(7u16, &note)).unwrap(), &config(10)).unwrap(), note);
     }
 
     proptest! {

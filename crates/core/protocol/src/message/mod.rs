@@ -22,7 +22,7 @@ use crate::Role;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The version of the encoding. Nodes of different versions refuse each other.
-pub const VERSION: u16 = 7;
+pub const VERSION: u16 = 8;
 
 /// The longest encoded message of a gateway, and the bound for any that is filled with clients' input or with records.
 pub const BYTES_MAX: usize = 16 << 20;

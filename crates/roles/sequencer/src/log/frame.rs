@@ -13,7 +13,8 @@ use tallow_protocol::message::peer::{LogEntry, LogId};
 use tallow_protocol::{Generation, Incarnations, Lineage, Mark, NodeId, Position};
 
 const MAGIC: [u8; 8] = *b"TALLOWLG";
-const VERSION: u32 = 7;
+/// Version 8 only adds variants to some enums, so a frame of version 7 reads as it is.
+const VERSION: u32 = 8;
 const HEADER_BYTES: usize = 64;
 pub(super) const BLOCK_BYTES: usize = 4096;
 
@@ -249,7 +250,7 @@ mod tests {
     #[test]
     fn another_version_is_refused() {
         let (mut bytes, _) = file(1, 5, &[10]);
-        assert!(unseal::<Header>(&bytes[..HEADER_BYTES]).unwrap().version > 6, "release 0.6.0 would open this log");
+        assert!(unseal::<Header>(&bytes[..HEADER_BYTES]).unwrap().version > 7, "release 0.7.0 would open this log");
         let header = Header { version: VERSION + 1, ..unseal(&bytes[..HEADER_BYTES]).unwrap() };
         bytes[..HEADER_BYTES].copy_from_slice(&seal(&header));
         assert!(matches!(scan(&bytes, 1, None), Err(Error::Version(version)) if version == VERSION + 1));
