@@ -32,13 +32,7 @@ impl LocalFollower {
     }
 
     /// Answers for all that has committed. `link` gives a signer's connection.
-    pub fn answer(
-        &mut self,
-        group: &mut Group,
-        has_archive: bool,
-        link: impl Fn(NodeId) -> Option<Peer>,
-        cx: &mut Context,
-    ) {
+    pub fn answer(&mut self, group: &mut Group, link: impl Fn(NodeId) -> Option<Peer>, cx: &mut Context) {
         while let Some(duty) = group.take_duty() {
             match duty {
                 Duty::Verdicts { signer, mut runs, floor, since } => {
@@ -52,7 +46,7 @@ impl LocalFollower {
                 Duty::ReadIndexes(answered) => {
                     while let Some((_, to, id)) = self.read_indexes.pop_front_if(|(question, ..)| *question <= answered)
                     {
-                        cx.reply(to, read_index_reply(id, group, has_archive));
+                        cx.reply(to, read_index_reply(id, group));
                     }
                 }
             }

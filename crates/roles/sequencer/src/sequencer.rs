@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::Disk;
+use tallow_protocol::message::archive::ArchiveReply;
 use tallow_protocol::message::claim::{Claims, ReadIndex};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
 use tallow_protocol::message::peer::LogEntry;
@@ -168,7 +169,11 @@ impl Sequencer {
             }
             Message::Unpooled(unpooled) => _ = self.unpooled.insert(from.node, unpooled),
             Message::ArchiveQuery(query) if self.is_on_our_log(&query.marks) => {
-                self.shipper.handle_query(from, query.id, &self.group);
+                if self.shipper.is_required(self.group.state()) {
+                    self.shipper.handle_query(from, query.id, &self.group);
+                } else if self.leader.is_some() {
+                    cx.reply(from, ArchiveReply { id: query.id, stamp: self.group.stamp(), is_archived: true });
+                }
             }
             Message::Progress(progress) => self.trimmer.handle_progress(from.node, progress, cx.now),
             Message::Heartbeat(heartbeat) => self.healer.hear(from.node, heartbeat, cx.now),
@@ -250,8 +255,7 @@ impl Sequencer {
         self.shipper.check_fence(&mut self.group, cx.now);
         self.follow_leadership(cx);
         if let Some(leader) = &mut self.leader {
-            let has_archive = self.shipper.is_required(self.group.state());
-            self.vitals.read_indexes += leader.answer(&self.group, has_archive, &mut self.outbox, cx);
+            self.vitals.read_indexes += leader.answer(&self.group, &mut self.outbox, cx);
             if self.stop_at.is_some() || self.group.outrun_for(cx.now) > WRITE_WAIT {
                 self.group.hand_over();
             }
@@ -270,8 +274,7 @@ impl Sequencer {
         let has_more = self.feed.push(&self.group, cx)?;
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
-        let has_archive = self.shipper.is_required(self.group.state());
-        self.local_follower.answer(&mut self.group, has_archive, |signer| Some(self.polls.get(&signer)?.0), cx);
+        self.local_follower.answer(&mut self.group, |signer| Some(self.polls.get(&signer)?.0), cx);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
         let ship_at = self.shipper.flush(&mut self.group, cx);

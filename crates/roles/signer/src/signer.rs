@@ -211,7 +211,6 @@ impl Signer {
                 self.claims.queued = self.intake.queued();
             }
             Message::ReadIndexReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
-                self.outside.has_archive = reply.has_archive;
                 self.read_indexes.handle(from.node, reply, &self.follower);
             }
             Message::ArchiveReply(reply) if self.follower.marks.accept_stamp(from.node, reply.stamp) => {
@@ -474,11 +473,10 @@ impl Signer {
             }
             Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
             Need::Leave(leavers, need) => self.leave_batch(id, leavers, need.map(|need| *need), cx),
-            Need::Reply(outcome) => {
-                if let Some(outcome) = self.outside.hold(id, running.task.operation(), outcome, cx.now) {
-                    self.finish(id, outcome, cx);
-                }
-            }
+            Need::Reply(outcome) => match self.outside.hold(id, running.task.operation(), outcome, cx.now) {
+                Some(outcome) => self.finish(id, outcome, cx),
+                None => running.awaits_leader = true,
+            },
         }
     }
 

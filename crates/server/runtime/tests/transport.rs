@@ -60,10 +60,7 @@ impl Machine for Recorder {
         match event {
             Event::Message(from, message) => {
                 if let Message::ReadIndex(ReadIndex { id, .. }) = message {
-                    cx.reply(
-                        from,
-                        ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false },
-                    );
+                    cx.reply(from, ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0 });
                 }
                 self.messages.push((from, message));
             }
@@ -199,9 +196,8 @@ fn messages_arrive_in_order_and_replies_take_the_same_link() {
         }
         for (signer, ids) in signers.iter().zip(ids) {
             signer.until(|recorder| recorder.messages.len() == 5000).await;
-            let expected = ids.map(|id| {
-                Message::from(ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0, has_archive: false })
-            });
+            let expected =
+                ids.map(|id| Message::from(ReadIndexReply { id, stamp: Default::default(), time: 0, version: 0 }));
             assert!(signer.messages().into_iter().eq(expected));
         }
         assert!(sequencer.handle.peek(|recorder| recorder.messages.iter().all(|(from, _)| from.node == SIGNER)));

@@ -104,20 +104,26 @@ impl World {
     pub(super) fn check_is_archived(&mut self, to: NodeId, message: &Message) -> Result<(), Violation> {
         let (Message::Replies(replies), Some(_)) = (message, &self.archive) else { return Ok(()) };
         for (id, outcome) in &replies.outcomes {
-            let Outcome::Treasury(answer) = outcome else { continue };
-            let (payout, deposit, entry) = match &**answer {
-                Answer::Payouts(page) => (page.page.last, 0, None),
-                Answer::Deposits(page) => (0, page.page.last, None),
-                Answer::Cancelled(_) | Answer::Deposited(_) | Answer::Recorded { .. } => {
+            let (payout, deposit, entry) = match outcome {
+                Outcome::Swapped(_) if self.observer.makes_money((to, *id)) => {
+                    self.coverage.hit("archive: an issue or a redemption is answered");
                     (0, 0, self.observer.entry_of((to, *id)))
                 }
+                Outcome::Treasury(answer) => match &**answer {
+                    Answer::Payouts(page) => (page.page.last, 0, None),
+                    Answer::Deposits(page) => (0, page.page.last, None),
+                    Answer::Cancelled(_) | Answer::Deposited(_) | Answer::Recorded { .. } => {
+                        (0, 0, self.observer.entry_of((to, *id)))
+                    }
+                    _ => continue,
+                },
                 _ => continue,
             };
             self.look_at_archive();
             self.coverage.hit("archive: the core system is answered");
             let Archived { furthest, last_payout, last_deposit, .. } = self.archive.as_ref().expect("it was just seen");
             let is_archived = payout <= *last_payout && deposit <= *last_deposit && entry <= Some(*furthest);
-            require!(is_archived, NotSaved, "the core system got {answer:?}, and the archive ends at {furthest:?}");
+            require!(is_archived, NotSaved, "the core system got {outcome:?}, and the archive ends at {furthest:?}");
         }
         Ok(())
     }

@@ -4,7 +4,8 @@ use super::view::Stamp;
 use crate::Mark;
 use borsh::{BorshDeserialize, BorshSerialize};
 
-/// Asks the leader to say when its whole log, as it is now, is archived. Any other sequencer ignores it.
+/// Asks the leader to say when its whole log, as it is now, is archived. In a bank without an archive, it says so at once.
+/// Any other sequencer ignores it.
 #[derive(Clone, Debug, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct ArchiveQuery {
     /// Comes back in the answer.

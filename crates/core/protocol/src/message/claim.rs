@@ -163,6 +163,4 @@ pub struct ReadIndexReply {
     pub time: Timestamp,
     /// The version of the view as of that position.
     pub version: Position,
-    /// Whether answers to the core system must [wait for the archive](super::archive).
-    pub has_archive: bool,
 }

@@ -315,7 +315,7 @@ impl Leader {
     /// Answers all that has committed, and returns the number of read indexes among it.
     ///
     /// We have led without a break since appending, so whatever holds a position is the entry that we put there.
-    pub fn answer(&mut self, group: &Group, has_archive: bool, outbox: &mut Outbox, cx: &mut Context) -> u64 {
+    pub fn answer(&mut self, group: &Group, outbox: &mut Outbox, cx: &mut Context) -> u64 {
         assert!(group.leads() && group.term() == self.term);
         let committed = group.state().position();
         let bytes_before = self.uncommitted_bytes;
@@ -336,7 +336,7 @@ impl Leader {
         while let Some((_, to, run)) = self.alarms.pop_front_if(|(round, ..)| is_due(*round)) {
             outbox.push(to, run);
         }
-        self.read_indexes.answer(group, has_archive, cx)
+        self.read_indexes.answer(group, cx)
     }
 
     /// Tells everyone who is waiting to look for the next leader.

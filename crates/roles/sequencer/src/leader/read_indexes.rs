@@ -39,12 +39,12 @@ impl ReadIndexes {
     }
 
     /// Returns how many it answered.
-    pub fn answer(&mut self, group: &Group, has_archive: bool, cx: &mut Context) -> u64 {
+    pub fn answer(&mut self, group: &Group, cx: &mut Context) -> u64 {
         let position = group.state().position();
         let is_met = |waiting: &mut Waiting| waiting.round <= group.round_confirmed() && waiting.last <= position;
         let mut count = 0;
         while let Some(Waiting { from, id, .. }) = self.waiting.pop_front_if(is_met) {
-            cx.reply(from, read_index_reply(id, group, has_archive));
+            cx.reply(from, read_index_reply(id, group));
             count += 1;
         }
         count
@@ -52,7 +52,7 @@ impl ReadIndexes {
 }
 
 /// The answer to a read index that has been met.
-pub(crate) fn read_index_reply(id: u64, group: &Group, has_archive: bool) -> ReadIndexReply {
+pub(crate) fn read_index_reply(id: u64, group: &Group) -> ReadIndexReply {
     let view = group.state().view();
-    ReadIndexReply { id, stamp: group.stamp(), time: view.time, version: view.version, has_archive }
+    ReadIndexReply { id, stamp: group.stamp(), time: view.time, version: view.version }
 }

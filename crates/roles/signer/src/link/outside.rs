@@ -1,12 +1,16 @@
-//! Holds back answers to the core system until the archive has the commits that they rest on.
+//! Holds back answers to the core system, and newly issued money, until the archive has the commits that they rest on.
 //!
 //! The core system moves real money on them. If a loss could take back a melt that it has paid, the same coins could be melted
 //! and paid again, and no total of the bank would show it.
+//!
+//! The leader is asked every time, even in a bank without an archive. A signer that has just started, or whose bank has
+//! just been given an archive, could not otherwise know that there is one.
 
 use super::Follower;
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
+use tallow_cashu::Backing;
 use tallow_cashu::treasury::Call;
 use tallow_protocol::message::archive::{ArchiveQuery, ArchiveReply};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -16,8 +20,6 @@ const RESEND_AFTER: Duration = Duration::from_millis(200);
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 pub(crate) struct Outside {
-    /// As the leader said in its latest read index. Every call that waits here has passed one.
-    pub has_archive: bool,
     next_id: u64,
     held: VecDeque<Held>,
     resend_at: Duration,
@@ -36,13 +38,12 @@ struct Held {
 impl Outside {
     pub fn new(random: &mut fastrand::Rng) -> Self {
         let (held, resend_at, released) = Default::default();
-        Self { has_archive: false, next_id: super::first_id(random), held, resend_at, released }
+        Self { next_id: super::first_id(random), held, resend_at, released }
     }
 
     /// Returns the outcome if it need not wait.
     pub fn hold(&mut self, task: TaskId, operation: &Operation, outcome: Outcome, now: Duration) -> Option<Outcome> {
-        let is_final = !matches!(outcome, Outcome::Unknown(_) | Outcome::Unauthorized(_));
-        if !(self.has_archive && is_final && moves_outside_money(operation)) {
+        if !moves_outside_money(operation, &outcome) {
             return Some(outcome);
         }
         self.held.push_back(Held { task, outcome, since: now, id_min: self.next_id });
@@ -69,9 +70,17 @@ impl Outside {
     }
 }
 
-/// Every call of the core system does, but for its exchange of marks. A new kind of call waits unless it is listed here.
-fn moves_outside_money(operation: &Operation) -> bool {
-    let Operation::Treasury(call) = operation else { return false };
+/// Every answer to the core system does, but for its exchange of marks. A new kind of call waits unless it is listed here.
+fn moves_outside_money(operation: &Operation, outcome: &Outcome) -> bool {
+    let call = match (operation, outcome) {
+        (_, Outcome::Unknown(_) | Outcome::Unauthorized(_)) => return false,
+        // Coins that were issued for the treasury's notes stay good after a restore, whose books would then lack them.
+        (Operation::Swap(swap), Outcome::Swapped(_)) => {
+            return swap.inputs.iter().any(|input| matches!(input.backing, Backing::Note(_)));
+        }
+        (Operation::Treasury(call), _) => call,
+        _ => return false,
+    };
     let is_quote =
         matches!(**call, Call::NewMintQuote(_) | Call::NewMeltQuote(_) | Call::MintQuote(_) | Call::MeltQuote(_));
     !is_quote && !matches!(**call, Call::Mint(_) | Call::Melt(_) | Call::Mark(_) | Call::ExpiredKeysets)

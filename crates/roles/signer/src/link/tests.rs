@@ -263,8 +263,7 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_read_index_has_
     read_indexes.flush(&follower, None, claims.is_late(&follower, cx.now), &mut cx);
     let [(_, Message::ReadIndex(read_index))] = &cx.messages[..] else { panic!("no read index was asked for") };
     assert!(ready.is_empty());
-    let reply =
-        ReadIndexReply { id: read_index.id, stamp: Default::default(), time: 0, version: 0, has_archive: false };
+    let reply = ReadIndexReply { id: read_index.id, stamp: Default::default(), time: 0, version: 0 };
     read_indexes.handle(follower.leader().unwrap().node, reply, &follower);
     claims.expire(&follower, &read_indexes, cx.now, &mut ready);
     assert_eq!(ready.len(), 100);

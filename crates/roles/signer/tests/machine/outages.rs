@@ -50,7 +50,7 @@ fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default() });
     let read_index =
         rig.sent.iter().rev().find_map(|it| if let Message::ReadIndex(it) = it { Some(it.id) } else { None });
-    rig.tell(LEADER, ReadIndexReply { id: read_index.unwrap(), stamp, time, version, has_archive: false });
+    rig.tell(LEADER, ReadIndexReply { id: read_index.unwrap(), stamp, time, version });
     rig.run(70);
     let poll = rig.sent.iter().rev().find_map(|it| if let Message::ViewQuery(it) = it { Some(it.id) } else { None });
 

@@ -7,6 +7,7 @@ use tallow_cashu::{Backing, BlindedMessage, Hex, KeysetId, Proof, StatusRequest,
 use tallow_curve::{Backend, schnorr, wallet};
 use tallow_disk::SimDisk;
 use tallow_protocol::flow::{Charge, Lane};
+use tallow_protocol::message::archive::ArchiveReply;
 use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::operation::{Operation, Outcome, Ping, Pong, Requests};
 use tallow_protocol::message::read::{Answer, ReadReply};
@@ -49,6 +50,8 @@ pub struct Rig {
     pub answers_polls: bool,
     pub answers_read_indexes: bool,
     pub read_indexes: usize,
+    /// Whether the leader says that its log is archived. Otherwise it leaves the question open.
+    pub is_archived: bool,
     /// What the signer has sent, and the model has not answered.
     pub sent: Vec<Message>,
     pub treasury: schnorr::SecretKey,
@@ -124,6 +127,7 @@ impl Rig {
             answers_polls: true,
             answers_read_indexes: true,
             read_indexes: 0,
+            is_archived: true,
             sent: Vec::new(),
             treasury,
             next_request: 0,
@@ -186,14 +190,13 @@ impl Rig {
         let Log { view, .. } = &self.log;
         Some(match message {
             Message::ViewQuery(query) if to == LEADER && self.answers_polls => self.log.view_reply(query.id).into(),
-            Message::ReadIndex(read_index) if self.answers_read_indexes => ReadIndexReply {
-                id: read_index.id,
-                stamp: self.log.stamp(),
-                time: view.time,
-                version: view.version,
-                has_archive: false,
+            Message::ReadIndex(read_index) if self.answers_read_indexes => {
+                ReadIndexReply { id: read_index.id, stamp: self.log.stamp(), time: view.time, version: view.version }
+                    .into()
             }
-            .into(),
+            Message::ArchiveQuery(query) if self.is_archived && self.answers_polls => {
+                ArchiveReply { id: query.id, stamp: self.log.stamp(), is_archived: true }.into()
+            }
             Message::Read(read) => ReadReply {
                 id: read.id,
                 mark: self.stores_at,

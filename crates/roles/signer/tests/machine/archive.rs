@@ -1,0 +1,46 @@
+//! The answers that wait for the archive.
+
+use crate::rig::{LEADER, Rig};
+use tallow_cashu::treasury::{Call, Redemption};
+use tallow_cashu::{Backing, Hex};
+use tallow_protocol::message::claim::{Verdict, VerdictRun, Verdicts};
+use tallow_protocol::message::operation::{Operation, Outcome};
+use tallow_protocol::{Command, Message};
+
+/// The request has no outcome until the leader says that its log is archived.
+fn await_archive(rig: &mut Rig, request: u64) -> Option<Outcome> {
+    rig.run(500);
+    assert_eq!(rig.outcome(request), None, "the answer did not wait for the archive");
+    rig.is_archived = true;
+    rig.run(500);
+    rig.outcome(request)
+}
+
+/// A restore would otherwise leave coins in circulation that the books never issued (novice-3).
+#[test]
+fn an_issue_waits_for_the_archive() {
+    let mut rig = Rig::new();
+    rig.is_archived = false;
+    let issue = rig.swap();
+    let request = rig.ask(issue);
+    let claims = rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it) } else { None }).unwrap();
+    let run = VerdictRun { chain: claims.claims.chain(), ..VerdictRun::new(claims.first_tag, 1, Verdict::Committed) };
+    rig.tell(LEADER, Verdicts { stamp: Some(rig.log.stamp()), runs: vec![run], floor: Default::default() });
+    assert!(matches!(await_archive(&mut rig, request), Some(Outcome::Swapped(_))));
+}
+
+/// A restore would otherwise let a coin be redeemed twice (ebb-1). This signer has had no read index since its start.
+#[test]
+fn a_signer_that_has_just_started_holds_the_answer_to_a_redemption() {
+    let mut rig = Rig::new();
+    let Operation::Swap(mut swap) = rig.swap() else { unreachable!() };
+    swap.inputs[0].backing = Backing::Coin(swap.outputs[0].b);
+    rig.log.view.apply(90, &Command::Time(rig.log.view.epochs[0].expires_at));
+    (rig.is_archived, rig.answers_read_indexes) = (false, false);
+    rig.restart();
+    rig.run(300);
+    // A redemption without outputs is refused at once, and a refusal waits like any other answer.
+    let redemption = Redemption { inputs: swap.inputs, outputs: Vec::new(), signature: Hex([0; 64]) };
+    let request = rig.ask(Operation::Treasury(Box::new(Call::Redeem(redemption))));
+    assert!(matches!(await_archive(&mut rig, request), Some(Outcome::Refused(_))));
+}
