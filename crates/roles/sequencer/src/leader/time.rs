@@ -55,12 +55,15 @@ pub(super) struct Pace {
     look_at: Duration,
     /// How far log time could have got by now in a history that had no outage. Our clock stands in for a quorum's at first.
     pub reachable: Timestamp,
+    /// The wall clocks' time when this leader first heard them, or less if they have gone back. A lost history ended before
+    /// then. It may have got that far even if no uptime here bears it out, since an operator may have confirmed its time.
+    led_from: Timestamp,
 }
 
 impl Pace {
     pub fn new(group: &Group, cx: &Context) -> Self {
         let reachable = read(group, cx).map_or(cx.wall_clock.as_secs(), |readings| seconds(readings.wall_max()));
-        Self { ticked_at: cx.now, look_at: cx.now, reachable }
+        Self { ticked_at: cx.now, look_at: cx.now, reachable, led_from: Timestamp::MAX }
     }
 
     /// The commands to append now to a log that ends in this state.
@@ -76,8 +79,10 @@ impl Pace {
             let limit = limit.min(readings.wall_earliest());
             let due = agreed(group, cx).unwrap_or(0).min(seconds(limit));
             let next = due.min(step_end(&ledger.view));
-            self.reachable = if timekeeping.outage.is_some() { seconds(readings.wall_max()) } else { due };
-            let is_regained = ledger.may_lack_time() && timekeeping.outage.is_none() && due <= time;
+            self.led_from = self.led_from.min(seconds(readings.wall));
+            self.reachable =
+                if timekeeping.outage.is_some() { seconds(readings.wall_max()) } else { due.max(self.led_from) };
+            let is_regained = ledger.may_lack_time() && timekeeping.outage.is_none() && self.reachable <= time;
             // A log time that was never measured gets no benefit of the doubt.
             let lead_max = if ledger.timekeeping.anchors.is_empty() { SECOND } else { LEAD_MAX };
             // Log time is never ahead of the anchors at any position, since that would pass for a reboot.
@@ -136,11 +141,13 @@ pub(crate) fn present(group: &Group, cx: &Context) -> Option<Timestamp> {
     judge(&group.state().ledger, &read(group, cx)?).present.map(seconds)
 }
 
-/// Whether log time has yet to make up for an outage, which may have been a restore, in which epochs would have opened.
+/// Whether log time has yet to make up for a loss, or for an outage that may have been a restore, in which epochs would
+/// have opened.
 pub(crate) fn may_lack_epochs(view: &View, group: &Group, cx: &Context) -> bool {
     let Some(readings) = read(group, cx) else { return view.may_lack_epochs_at(cx.wall_clock.as_secs()) };
+    let ledger = &group.state().ledger;
     view.may_lack_epochs_at(seconds(readings.wall))
-        && judge(&group.state().ledger, &readings).timekeeping.outage.is_some()
+        && (ledger.may_lack_time() || judge(ledger, &readings).timekeeping.outage.is_some())
 }
 
 /// What operators should know about the clocks.
