@@ -219,7 +219,7 @@ class AgedBank(Bank):
                 shutil.rmtree(data / name)
             self.start(*sequencers)
             with timed("Recovering from the loss of every log"):
-                self.run("recover", "--accept-loss=0")
+                self.run("recover", "--accept-loss=0", "--changes-are-current")
             self.run("status", "--wait=2min")
         self.stop(*restored)
         for name in restored:
@@ -236,11 +236,11 @@ class AgedBank(Bank):
             (backup / name).rename(data / name)
         self.start(*restored)
         with timed("Recovering without a zone"):
-            self.run("recover", "--accept-loss=0")
+            self.run("recover", "--accept-loss=0", "--changes-are-current")
         self.start(*(name for name in NODES if name not in restored))
         wait_for("the alarms", lambda: self.run("status", check=False).count("the bank may lack") > 1, 120)
         with timed("Pooling its fork, with a recount of at most 30 s"):
-            self.run("recover", "--accept-loss=0")
+            self.run("recover", "--accept-loss=0", "--changes-are-current")
         with timed("From then until every zone is whole"):
             wait_for("the copies", lambda: all(map(self.is_ready, STORES)), self.args.patience)
 
@@ -263,7 +263,7 @@ class AgedBank(Bank):
         shutil.rmtree(self.folder / "data")
         self.start(*NODES)
         with timed("Restoring, until payments clear"):
-            self.run("recover", "--accept-loss=0")
+            self.run("recover", "--accept-loss=0", "--changes-are-current")
         with timed("From then until every zone is whole"):
             wait_for("the copies", lambda: all(map(self.is_ready, STORES)), self.args.patience)
         self.describe()

@@ -222,7 +222,7 @@ def restore(options: argparse.Namespace, port: int) -> None:
                 nodes = json.loads((folder / "cluster.json").read_text())["nodes"]
             with emptied(nodes):
                 began_at = time.monotonic()
-                run(options.tallow, folder, "recover", "--accept-loss=0")
+                run(options.tallow, folder, "recover", "--accept-loss=0", "--changes-are-current")
                 seconds, records = time.monotonic() - began_at, 15 * rate * options.seconds
                 run(options.tallow, folder, "audit")
             row(source, records, f"{seconds:.1f}", round(records / seconds))
@@ -299,7 +299,7 @@ def model(options: argparse.Namespace, port: int) -> None:
         link.shared[LIMIT] = options.mbits * 1e6 / 8
         with emptied(nodes):
             began_at = time.monotonic()
-            run(tallow, folder, "recover", "--accept-loss=0", *["--newest-first"] * options.newest_first)
+            run(tallow, folder, "recover", "--accept-loss=0", "--changes-are-current", *["--newest-first"] * options.newest_first)
             seconds = time.monotonic() - began_at
             label = f"Restore at {options.mbits} Mbit/s, until payments clear, s"
             row(label, f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")

@@ -325,6 +325,7 @@ class Scenario:
         spend_again = "wallet -w early-thief --patience 2s receive --file -"
         assert "exited with 4" in refusal(lambda: tallow(spend_again, stdin=self.spent[-1]))
         tallow("recover --accept-loss 0 --last-payout 0")
+        tallow("resume payments")
         tallow("resume-mints")
         self.await_bank()
 
@@ -338,6 +339,7 @@ class Scenario:
             lambda: sum('"message":"opened the' in self.log_of(pod) for pod in self.pods()) == count,
         )
         tallow("recover --accept-loss 0 --last-payout 0")
+        tallow("resume payments")
         tallow("resume-mints")
         self.await_bank()
 

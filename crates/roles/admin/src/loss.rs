@@ -10,6 +10,9 @@ use tallow_protocol::{Command, Context, FeedGap, Loss, NoJob};
 pub(crate) const MINTS_HELD: &str = "No deposit can be minted, since the loss may have taken its cancellation. Run `tallow \
     resume-mints` once your core system has sent its recent cancellations, rejections and reports again.";
 
+pub(crate) const DRILL: &str = "This bank is a restore drill. It answers queries and retries, and records nothing, since any \
+    coin that it signed would be money at the real bank.";
+
 pub(crate) const UNCOVERED: &str = "The amount only limits how far keysets can be overdrawn. It does not cover lost payouts: \
     the coins of a payout that your core system has paid can be spent again, and no total of the bank shows that.";
 

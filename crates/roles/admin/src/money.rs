@@ -137,6 +137,9 @@ impl fmt::Display for Money {
                 show(self.frozen, &self.unit)
             )?;
         }
+        if self.paused.contains(&tallow_protocol::Service::Drill.name()) {
+            return write!(f, "\n{}", loss::DRILL);
+        }
         self.paused.iter().try_for_each(|what| write!(f, "\nThe bank has paused {what}, until `tallow resume {what}`."))
     }
 }

@@ -9,8 +9,8 @@ use tallow_curve::schnorr;
 use tallow_protocol::message::peer::Membership;
 use tallow_protocol::message::sequencer_admin::Outcome;
 use tallow_protocol::{
-    Attribution, Changes, Command, Edition, Mark, Member, NodeId, Peer, Placement, Position, Role, Terms, Timestamp,
-    View, consent_digest, day_of,
+    Attribution, Changes, Command, Edition, Mark, Member, NodeId, Peer, Placement, Position, Role, Service, Terms,
+    Timestamp, View, consent_digest, day_of,
 };
 
 /// Appends an operator's command if it passes its checks, in which case `order` is answered when it commits.
@@ -149,6 +149,9 @@ fn check(command: &Command, view: &View, membership: &Membership) -> Result<(), 
             Err("each stage of an epoch must last from 1 s to 100 years".into())
         }
         Command::RaiseBooks(_) => Err("only a recount brings the books to the records".into()),
+        Command::Pause { service: Service::Drill, .. } => {
+            Err("only a restore makes a bank a drill, or a real one".into())
+        }
         Command::Removed => Err("only the leader notes a removal".into()),
         Command::Unpooled(_) => Err("only the leader notes spends that the bank lacks".into()),
         Command::Overdrawn(_) => Err("only the leader notes an overdraft".into()),

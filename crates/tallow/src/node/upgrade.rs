@@ -120,7 +120,10 @@ impl Upgrade {
         tokio::task::spawn_local(async move {
             let is_ready = async || {
                 let reports = remote.reports().await.unwrap_or_default();
-                reports.iter().filter(|it| it.ready && matches!(it.stoppage, None | Some(Stoppage::Frozen))).count()
+                reports
+                    .iter()
+                    .filter(|it| it.ready && matches!(it.stoppage, None | Some(Stoppage::Frozen | Stoppage::Paused)))
+                    .count()
                     == threads
             };
             _ = timeout(HOLD_MAX, async {

@@ -13,7 +13,7 @@ use tallow_admin::{
 use tallow_cashu::amount::Typed;
 use tallow_disk::OsDisk;
 use tallow_protocol::message::recover::InputCopy;
-use tallow_protocol::{Fingerprint, Role};
+use tallow_protocol::{Fingerprint, Ledger, Role, Service};
 use tallow_runtime::{block_on, identify};
 use tallow_setup::{Kept, PlannedNode};
 use tokio::task::JoinSet;
@@ -47,6 +47,14 @@ pub struct Options {
     /// Never give it for a copy of the bucket, a bucket that was restored, or one that the bank had given up.
     #[arg(long)]
     archive_is_current: bool,
+    // Payments clear as soon as the command ends, and not after one more. It is off since a wrong answer lets a thief's
+    // coins clear, so turn it on only when you know what every operator has done. See journal/holds-after-a-loss.md.
+    /// No operator has lately frozen, revoked or rotated anything, so do not pause payments after an unknown loss
+    #[arg(long, requires = "accept_loss")]
+    changes_are_current: bool,
+    /// Rehearse a restore from a copy of the archive. The restored bank answers queries and retries, and never signs a new coin
+    #[arg(long, requires = "accept_loss", conflicts_with_all = ["disks_are_current", "archive_is_current", "without"])]
+    drill: bool,
     /// Keep the records in this copy of a store's or sequencer's data folder. May be given for several
     ///
     /// The folder is only read. Whoever could change it can forge money, so give none from a machine that was stolen.
@@ -94,7 +102,8 @@ fn parse_amount(text: &str) -> Result<Amount> {
 
 pub fn run(options: Options) -> Result<ExitCode> {
     let (skips_damage, archive_is_current) = (options.skip_damaged_objects, options.archive_is_current);
-    let newest_first = options.newest_first;
+    let (newest_first, changes_are_current, is_drill) =
+        (options.newest_first, options.changes_are_current, options.drill);
     let Options { bank, dry_run, accept_loss, last_payout, disks_are_current, store_backup, without, json, .. } =
         options;
     let folder = bank.open()?;
@@ -109,7 +118,15 @@ pub fn run(options: Options) -> Result<ExitCode> {
         Some(Amount::Whole(amount)) => Some(amount),
         None => None,
     };
-    let options = RecoverOptions { dry_run, accepted_loss, last_payout, disks_are_current, archive_is_current };
+    let options = RecoverOptions {
+        dry_run,
+        accepted_loss,
+        last_payout,
+        disks_are_current,
+        archive_is_current,
+        changes_are_current,
+        is_drill,
+    };
     let mut recover = prepare(&operator, role, options, &store_backup)?;
     let (archives, nodes): (Vec<_>, Vec<_>) = without.into_iter().partition(|name| name == "archive");
     for name in nodes {
@@ -130,8 +147,12 @@ pub fn run(options: Options) -> Result<ExitCode> {
     if archives.is_empty() && !is_named {
         match archive::input_copy(&operator, &options, skips_damage, &trouble)? {
             Some(archive) => {
+                if is_drill {
+                    refuse_live_archive(&operator, &archive.summary().ledger)?;
+                }
                 recover.add_input_copy(Box::new(if newest_first { archive.newest_first() } else { archive }))
             }
+            None if is_drill => bail!("a drill restores from a copy of the archive, and bank.toml names none"),
             // The sequencers may have been too late to say that there is one.
             None if accepted_loss.is_some() || disks_are_current => recover.expect_no_archive(),
             None => {}
@@ -141,6 +162,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
     ensure!(
         !is_named || report.ending != Ending::Declined,
         "more is wrong than a power cut, and nothing was changed; run `tallow recover` beside admin/ and vault/"
+    );
+    ensure!(
+        !is_drill || report.is_drill || matches!(report.ending, Ending::Declined | Ending::Possible),
+        "this bank was not restored as a drill, so its coins are real money; erase its disks, and restore it with `--drill`"
     );
     // A run that records no loss of its own raises the sum, whether or not the bank had a leader when it looked.
     let is_running = matches!(report.ending, Ending::Healthy | Ending::Recovered | Ending::Resumed);
@@ -171,6 +196,18 @@ pub fn run(options: Options) -> Result<ExitCode> {
         bail!("{why}; see `tallow status`, and run `tallow recover` again with every backup");
     }
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// A restore takes its archive over, so a drill on the bank's own would stop the bank. `ledger` is the archived one.
+fn refuse_live_archive(operator: &Operator, ledger: &Ledger) -> Result<()> {
+    let archive = operator.folder.archive()?.context("vault/ names no archive")?.open()?;
+    let is_named = ledger.archive.into_iter().chain(ledger.next_archive.flatten()).any(|it| archive.is_named(it));
+    ensure!(
+        !is_named || ledger.view.paused.contains(&Service::Drill),
+        "{} is the real bank's own archive, so nothing was changed; copy it, name the copy in bank.toml, and run `tallow bundles`",
+        archive.url()
+    );
+    Ok(())
 }
 
 /// Only the vault's certificate may write a history. Without it, the command still looks, and stops before its first change.

@@ -119,21 +119,26 @@ enum Pausable {
     Deposits,
     /// Quotes for payouts, and melts
     Payouts,
+    /// Every new spend and every new coin, as after an unknown loss
+    Payments,
 }
 
 /// `tallow pause` and `tallow resume`.
 pub fn pause(PauseOptions { bank, what }: PauseOptions, paused: bool) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
     let mut done = Vec::new();
+    // After a restore the archive can be incomplete for days. A loss that took this change would pause payments anyway.
+    let awaits_archive = paused || !matches!(what[..], [Pausable::Payments]);
     for each in what {
         let service = match each {
             Pausable::Deposits => Service::Deposits,
             Pausable::Payouts => Service::Payouts,
+            Pausable::Payments => Service::Payments,
         };
         operator.run(Change::Pause { service, paused })?;
         done.push(format!("The bank has {} {}.", if paused { "paused" } else { "resumed" }, service.name()));
     }
     // Every change comes first, so that neither the archive nor a closed output can stop one.
     print(done.join("\n"))?;
-    operator.await_archive()
+    if awaits_archive { operator.await_archive() } else { Ok(()) }
 }

@@ -189,7 +189,12 @@ fn a_copy_of_an_archive_that_was_being_left_can_be_restored_on_an_operators_word
     rig.run(&["bundles"]);
     rig.start("all");
     let mut recover = Command::new(TALLOW);
-    recover.current_dir(rig.dir()).args(["recover", "--accept-loss=0", "--skip-damaged-objects"]);
+    recover.current_dir(rig.dir()).args([
+        "recover",
+        "--accept-loss=0",
+        "--changes-are-current",
+        "--skip-damaged-objects",
+    ]);
     let mut recover = tallow::Process::spawn(&mut recover).unwrap();
     until("the recovery to end", || !recover.is_running());
     paid.still_stands(&rig.gateways());

@@ -524,7 +524,10 @@ fn two_restores_of_one_backup_under_a_slow_clock_use_no_payout_number_twice() {
         await_loss(&rig);
         // Nothing remembers the first recovery when the second is made.
         let mut command = Command::new("env");
-        command.args(clock.environment()).args([TALLOW, "recover", "--accept-loss=0"]).current_dir(rig.dir());
+        command
+            .args(clock.environment())
+            .args([TALLOW, "recover", "--accept-loss=0", "--changes-are-current"])
+            .current_dir(rig.dir());
         assert!(command.output().unwrap().status.success());
         melt(&rig, &coins, customer);
         listed(&rig, "payouts", 0)[0]["number"].take()

@@ -183,6 +183,8 @@ impl Rescuer {
                 dry_run: world.random.percent(15),
                 accepted_loss: case.accepted,
                 last_payout: None,
+                changes_are_current: false,
+                is_drill: false,
                 disks_are_current: case.vouches && !world.observer.outage.is_restore,
             };
             world.observer.outage.has_word |= options.disks_are_current && !options.dry_run;

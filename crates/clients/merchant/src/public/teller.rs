@@ -262,7 +262,7 @@ impl Teller {
     fn restriction(&self, service: Service, amount: u64) -> Option<Problem> {
         let (why, nut, what) = match service {
             Service::Deposits => (self.client.restriction_on_deposit(amount, &self.unit)?, "4", "top-ups"),
-            Service::Payouts => (self.client.restriction_on_payout(amount, &self.unit)?, "5", "payouts"),
+            _ => (self.client.restriction_on_payout(amount, &self.unit)?, "5", "payouts"),
         };
         let info = self.client.attempt("/v1/info", None, INFO_PATIENCE).ok();
         let info: Value = info.and_then(|(_, body)| serde_json::from_slice(&body).ok()).unwrap_or_default();

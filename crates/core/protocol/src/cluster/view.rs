@@ -347,6 +347,7 @@ impl View {
         match service {
             Service::Deposits => within(self.terms.limits.deposit, amount, Restriction::Deposit)?,
             Service::Payouts => within(self.terms.limits.payout, amount, Restriction::Payout)?,
+            Service::Payments | Service::Drill => {}
         }
         if self.paused.contains(&service) { Err(Restriction::Paused(service)) } else { Ok(()) }
     }

@@ -67,7 +67,7 @@ impl Ledger {
         if let Some(limit) = self.view.terms.limits.outstanding {
             metrics.gauge("money_outstanding_limit", "The most that the liabilities may be.", limit as f64);
         }
-        for service in [Service::Deposits, Service::Payouts] {
+        for service in [Service::Deposits, Service::Payouts, Service::Payments] {
             let is_paused = self.view.paused.contains(&service);
             metrics
                 .gauge("paused", "Whether an operator has paused it.", is_paused.into())

@@ -5,6 +5,18 @@ use crate::{BOOKS, CANCELLED, Claim, Kind, Ledger, PayoutStep, Restriction, Serv
 use tallow_cashu::treasury::MeltQuote;
 
 impl Ledger {
+    /// Checks a claim against the pauses that hold even plain swaps.
+    #[cold]
+    pub(crate) fn check_stoppage(&self, claim: &Claim) -> Result<(), Restriction> {
+        let is_paused = |service| self.view.paused.contains(&service);
+        if is_paused(Service::Drill) {
+            return Err(Restriction::Drill);
+        }
+        // The spend of a retry has cleared, and its signatures are out.
+        let is_payment = !claim.provisos.is_retry && claim.writes.iter().any(|it| self.view.epoch(it.epoch).is_some());
+        if is_payment && is_paused(Service::Payments) { Err(Restriction::Paused(Service::Payments)) } else { Ok(()) }
+    }
+
     /// Checks a claim that has a note or writes to the books. No other can meet a restriction.
     #[cold]
     pub(crate) fn check_limits(&self, claim: &Claim) -> Result<(), Restriction> {

@@ -180,7 +180,7 @@ impl From<Doubt> for Unanswered {
             Doubt::TooOld => Reason::Archived,
             Doubt::Frozen => Reason::Frozen,
             Doubt::Alarm => Reason::Books,
-            Doubt::Restricted(Restriction::Paused(_)) => Reason::Paused,
+            Doubt::Restricted(Restriction::Paused(_) | Restriction::Drill) => Reason::Paused,
             Doubt::Restricted(_) => Reason::Limit,
         };
         let opens_at = if let Doubt::NotYet(time) = doubt { Some(time) } else { None };

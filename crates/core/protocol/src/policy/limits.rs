@@ -25,6 +25,12 @@ pub enum Service {
     Deposits,
     /// Quotes for payouts, and melts.
     Payouts,
+    /// Every new spend of a coin, and every new coin. An unknown loss pauses these, since it may have undone a freeze, a
+    /// revocation or a new key.
+    Payments,
+    /// Every claim, in a bank that was restored as a drill. Its signers have the real bank's seeds, so any coin that they
+    /// signed would be money there. No command ends this pause.
+    Drill,
 }
 
 impl Service {
@@ -33,6 +39,8 @@ impl Service {
         match self {
             Self::Deposits => "deposits",
             Self::Payouts => "payouts",
+            Self::Payments => "payments",
+            Self::Drill => "drill",
         }
     }
 }
@@ -55,6 +63,9 @@ pub enum Restriction {
     /// [`Limits::outstanding`].
     #[error("the amount would take the bank above its limit of {0} outstanding")]
     Outstanding(u64),
+    /// [`Service::Drill`].
+    #[error("this bank is a restore drill, so it records nothing")]
+    Drill,
 }
 
 pub(crate) fn within(limit: Option<u64>, amount: u128, restriction: fn(u64) -> Restriction) -> Result<(), Restriction> {
@@ -85,6 +96,25 @@ mod tests {
     fn melt(amount: u64) -> Claim {
         let quote = MeltQuote { amount, nonce: Hex([0; 16]), destination: String::new() };
         Claim { payout: Some(PayoutStep::Owe(quote).into()), ..spend(1, BOOKS, amount) }
+    }
+
+    fn as_retry(claim: Claim) -> Claim {
+        Claim { provisos: crate::Provisos { is_repair: true, is_retry: true, ..Default::default() }, ..claim }
+    }
+
+    #[test]
+    fn a_pause_of_payments_holds_every_new_coin_and_spend_and_a_drill_holds_every_claim() {
+        let claims = [spend(1, 1, 4), issue(4), spend(BOOKS, 1, 4), melt(4), deposit(4), as_retry(spend(1, 1, 4))];
+        for (service, restriction, held) in
+            [(Service::Payments, Restriction::Paused(Service::Payments), 4), (Service::Drill, Restriction::Drill, 6)]
+        {
+            let mut ledger = Ledger::new(fixture::view(1));
+            [issue(16), deposit(16)].iter().for_each(|claim| ledger.apply_claim(claim));
+            ledger.apply_command(2, &Command::Pause { service, paused: true });
+            for (index, claim) in claims.iter().enumerate() {
+                assert_eq!(ledger.check(claim), if index < held { Err(restriction.into()) } else { Ok(()) }, "{index}");
+            }
+        }
     }
 
     /// A bank that has 16 in coins and 16 in deposits.

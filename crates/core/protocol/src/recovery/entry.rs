@@ -72,6 +72,15 @@ pub struct Amendment {
     pub at_risk: Option<u64>,
 }
 
+impl Amendment {
+    /// One that leaves this view as it is.
+    pub fn of(view: View) -> Self {
+        let View { treasury_keys, epochs, members, placement, terms, paused, later_receipt_keys, controls, .. } = view;
+        let (terms, at_risk) = (Some(terms), None);
+        Self { treasury_keys, epochs, members, placement, terms, paused, later_receipt_keys, controls, at_risk }
+    }
+}
+
 impl Recovery {
     /// One that loses nothing, and after which the log goes on.
     pub fn new(term: Term, voters: Vec<NodeId>) -> Self {

@@ -117,8 +117,14 @@ impl Look<'_> {
     }
 }
 
-/// Says how freezing stops all payments, if it does: they have nowhere to go, or nothing to spend.
+/// Says how a pause or a freeze stops all payments, if it does: they have nowhere to go, or nothing to spend.
 fn freeze(ledger: &Ledger) -> Option<String> {
+    if ledger.view.paused.contains(&Service::Drill) {
+        return Some("this bank is a restore drill".into());
+    }
+    if ledger.view.paused.contains(&Service::Payments) {
+        return Some("payments are paused (`tallow resume payments`)".into());
+    }
     if let Some(stoppage) = Stoppage::of(&ledger.view) {
         return Some(format!(
             "{stoppage} (`tallow unfreeze {}`, or `tallow rotate seed`)",

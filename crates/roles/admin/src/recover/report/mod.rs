@@ -10,7 +10,7 @@ use super::survey::{Known, Silent};
 use crate::{LostPayouts, Raised};
 use serde::Serialize;
 use tallow_protocol::message::sequencer_admin::Status;
-use tallow_protocol::{EpochState, Generation, NodeId, Role, Totals, View};
+use tallow_protocol::{EpochState, Generation, NodeId, Role, Service, Totals, View};
 
 /// How a recovery ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -48,7 +48,12 @@ pub(super) fn unlisted(silent: &[Silent]) -> Vec<String> {
 
 pub(super) fn in_force(view: &View) -> Vec<String> {
     let frozen = view.epochs.iter().filter(|epoch| epoch.frozen && epoch.state <= EpochState::Retired);
-    let paused = view.paused.iter().map(|service| format!("{} are paused", service.name()));
+    // The report says more of the other two.
+    let paused = view
+        .paused
+        .iter()
+        .filter(|it| matches!(it, Service::Deposits | Service::Payouts))
+        .map(|service| format!("{} are paused", service.name()));
     frozen.map(|epoch| format!("epoch {} is frozen", epoch.number)).chain(paused).collect()
 }
 
@@ -117,6 +122,13 @@ pub struct RecoveryReport {
     pub doubtful_payouts: usize,
     /// Whether mints wait for `tallow resume-mints`: in the leader's ledger, or else in the history to keep.
     pub mints_held: bool,
+    /// Whether payments wait for `tallow resume payments`, in the same ledger.
+    pub payments_paused: bool,
+    /// Whether the bank is a restore drill, in the same ledger.
+    pub is_drill: bool,
+    /// Present if the archive is the furthest copy: the `at_risk` under which it was written, unless that was unlimited.
+    #[serde(skip)]
+    pub archive_at_risk: Option<Option<u64>>,
     /// Whether the books have yet to be raised to records that were pooled, which the next audit does.
     pub awaits_recount: bool,
     /// Whether the stores are still reading the older keysets from the archive.
@@ -245,6 +257,9 @@ impl RecoveryReport {
             lost_payouts: LostPayouts::list(choice.unfinished.iter().map(|loss| &loss.feed_gap).chain([&feed_gap])),
             doubtful_payouts: choice.parent.ledger.payouts.doubtful().len() + feed_gap.doubtful.len(),
             mints_held: choice.parent.ledger.mint_hold.is_some(),
+            payments_paused: view.paused.contains(&Service::Payments),
+            is_drill: view.paused.contains(&Service::Drill),
+            archive_at_risk: known.is_archive(choice.origin).then_some(choice.parent.ledger.at_risk),
             awaits_recount: false,
             is_restoring: false,
             is_unchecked: false,
@@ -309,6 +324,9 @@ impl RecoveryReport {
             lost_payouts: Vec::new(),
             doubtful_payouts: 0,
             mints_held: status.ledger.mint_hold.is_some(),
+            payments_paused: status.ledger.view.paused.contains(&Service::Payments),
+            is_drill: status.ledger.view.paused.contains(&Service::Drill),
+            archive_at_risk: None,
             awaits_recount: false,
             is_restoring: false,
             is_unchecked: false,

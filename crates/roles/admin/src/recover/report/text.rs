@@ -7,8 +7,11 @@ use std::fmt;
 use tallow_cashu::amount::show;
 
 const SEND_AGAIN: &str = "Have your core system send again each recent cancellation that got a 200, with `treasury cancel --again` \
-                          or `\"again\": true`, and only then each recent deposit that got one. \
+                          or `\"again\": true`, and only then each recent deposit and redemption that got one. \
                           No deposit can be minted until you then run `tallow resume-mints`.";
+const PAUSED: &str = "Payments are paused, since the loss may have undone a freeze, a revocation or a new key. Follow \"After \
+    `recover`\" in docs/recovery.md, which repeats those and then runs `tallow resume payments`. In a drill, do not resume: \
+    its coins would be real money, which `tallow recover --drill` rules out.";
 
 const UNCHECKED: &str = "The stores report no loss, but the only copy of some records has not passed a recount. Keep \
     every backup until `tallow audit --recount` passes.";
@@ -50,11 +53,17 @@ impl RecoveryReport {
         self.may_be_power_cut && self.ending == Ending::Declined
     }
 
+    /// Whether the furthest copy is an archive that payments did not wait for. A loss is then likely, though nothing shows it.
+    fn is_archive_behind(&self) -> bool {
+        self.archive_at_risk.is_some_and(|at_risk| at_risk != Some(0))
+    }
+
     /// What happened.
     fn opening(&self) -> String {
         let Self { position, written_at, .. } = self;
         match (self.ending, self.loss) {
             (Ending::Healthy, _) => format!("The bank is running, at position {position}. There is nothing to recover."),
+            (Ending::Recovered | Ending::Resumed, _) if self.is_drill || self.payments_paused => "The bank is running again.".into(),
             (Ending::Recovered | Ending::Resumed, _) => "Payments clear again.".into(),
             (Ending::Possible, _) => "The bank can be recovered as you asked. Nothing was changed.".into(),
             _ if self.is_power_cut() => format!(
@@ -64,6 +73,9 @@ impl RecoveryReport {
             _ if self.is_running && self.rivals.is_empty() => "The bank is running, but a node stays out until it is recovered.".into(),
             _ if self.is_running => "The bank is running, but some nodes know of spends that it may lack. They keep their data and stay out, and until it is pooled those coins can be spent again.".into(),
             (_, Exposure::AtMost(_)) => "The bank is stopped, and the records of some spends are lost.".into(),
+            _ if self.is_archive_behind() && self.rivals.is_empty() => {
+                format!("The bank is stopped. Its archive ends at {written_at}, and any later payment is lost.")
+            }
             _ if self.may_be_whole => "The bank is stopped. No spend is known to be lost, but nothing proves that none is.".into(),
             _ if !self.rivals.is_empty() => "The bank is stopped, because its nodes hold more than one history.".into(),
             _ => "The bank is stopped, and some spends may be lost.".into(),
@@ -100,10 +112,20 @@ impl RecoveryReport {
             (Ending::Declined, loss) => {
                 let start =
                     about(&self.wanted, |names| format!("Start {names} if you can, and run this again. Otherwise"));
-                let amount = if let Exposure::AtMost(bound) = loss { bound } else { least };
+                let amount = match (loss, self.archive_at_risk) {
+                    (Exposure::AtMost(bound), _) => bound.to_string(),
+                    (_, Some(Some(at_risk))) => at_risk.to_string(),
+                    (_, Some(None)) => "AMOUNT\n\nAMOUNT is the value of all payments since the archive ends.".into(),
+                    (_, None) => least.to_string(),
+                };
                 (start.unwrap_or("To keep every record in reach and go on".into()), format!("--accept-loss {amount}"))
             }
-            _ => return self.mints_held.then(|| SEND_AGAIN.into()),
+            _ if self.is_drill => return Some(loss::DRILL.into()),
+            _ => {
+                let holds = [(self.payments_paused, PAUSED), (self.mints_held, SEND_AGAIN)];
+                let steps = Vec::from_iter(holds.into_iter().filter_map(|(is_held, step)| is_held.then_some(step)));
+                return Some(steps.join("\n\n"));
+            }
         };
         Some(format!("{condition}, run:\n\n    tallow recover {flags}"))
     }
@@ -137,7 +159,7 @@ impl RecoveryReport {
             Exposure::Unknown => {
                 let mut lines = vec![format!("The loss is unknown: {}.", self.reasons.join("; "))];
                 let none = "No node that answers knows of a spend that is missing, so there may be none.";
-                lines.extend(self.may_be_whole.then(|| none.into()));
+                lines.extend((self.may_be_whole && !self.is_archive_behind()).then(|| none.into()));
                 lines.push("The coins of any lost spend can be spent again, and payouts that your core system has not yet read may be gone.".into());
                 lines.push(self.uncovered() + &loss::describe_doubtful(self.doubtful_payouts));
                 let numbers = "The amount can be raised later. Add `--last-payout NUMBER`, the last that your core system has saved, or payout numbers will jump ahead.";

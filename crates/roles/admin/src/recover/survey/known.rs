@@ -158,6 +158,11 @@ impl Known {
         self.folders.get(&id).map_or(Some(id), |writer| writer.as_ref().ok().copied())
     }
 
+    /// Whether this is the id of the archive, which is the only input copy that no node wrote.
+    pub fn is_archive(&self, id: NodeId) -> bool {
+        self.writer_of(id).is_none()
+    }
+
     /// Whether a sequencer or store that answers has seen the node's removal, and so refuses its certificate.
     pub fn is_shunned(&self, node: NodeId) -> bool {
         self.shunned.contains(&node)

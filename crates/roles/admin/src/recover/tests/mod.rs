@@ -4,6 +4,7 @@ mod adoption;
 mod changes;
 mod choices;
 mod endings;
+mod pauses;
 mod pooling;
 mod proof;
 mod safeguards;
@@ -350,11 +351,11 @@ fn a_longer_fork_that_one_store_is_on_does_not_pass_for_the_rest_of_the_log() {
 }
 
 #[test]
-fn a_bank_whose_every_disk_is_empty_has_lost_an_unknown_amount() {
+fn a_bank_whose_every_disk_is_empty_is_not_recovered_as_a_blank_one() {
     let mut bank = Bank::new(20, 0);
     assert_eq!(bank.verdict().1, Exposure::Nothing, "a new bank has nothing to lose");
     (1..=3).for_each(|id| bank.log(id, 0, 0).report.lost = Some(LogId::MAX));
-    assert_eq!(bank.verdict().1, Exposure::Unknown);
+    assert!(matches!(bank.plan(), Err(Blocker::Blank)), "every spent coin would clear again (cairn-6)");
 }
 
 #[test]
