@@ -2,6 +2,7 @@
 
 use crate::Error;
 use crate::group::membership;
+use crate::log::Log;
 use crate::packed::{Unpacked, unpack};
 use borsh::{BorshDeserialize, BorshSerialize};
 use std::collections::VecDeque;
@@ -62,6 +63,17 @@ impl State {
 
     pub fn summary(&self) -> Summary {
         Summary { history: self.history.clone(), ledger: self.ledger.clone() }
+    }
+
+    /// The last entry of the log's tail that one of these commits names, if any.
+    ///
+    /// A commit reaches a log's disk only with the next write, so a store or a signer often knows of more than the log does.
+    pub fn last_marked(&self, log: &Log, commits: &[Mark]) -> Option<Position> {
+        let tail = log.entries_after(self.position()).scan(self.mark(), |mark, entry| {
+            *mark = mark.next(entry.opens(), entry.hash);
+            Some(*mark)
+        });
+        tail.filter(|mark| commits.contains(mark)).last().map(|mark| mark.position)
     }
 
     /// Applies the next entry.

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::recover::{Holdings, InputCopy, Parcel};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, MergeJob, NodeId, Slots};
+use tallow_protocol::{Fingerprint, Lineage, MergeJob, NodeId, Slots};
 use tallow_runs::{Chunk, Cursor, Engine, Error};
+use tallow_seen::Contents;
 
 /// It answers no look-up, so it needs no room for filters.
 const MEMORY_BYTES: u64 = 64 << 20;
@@ -22,6 +23,8 @@ const CHUNK_BYTES: usize = 1 << 20;
 pub struct Backup {
     replica: Replica,
     remains: Frozen,
+    /// The furthest commit that the store had met, which can be seconds past its checkpoint.
+    seen: Contents,
 }
 
 impl Backup {
@@ -31,15 +34,16 @@ impl Backup {
         let no_checkpoint =
             || Error::from(io::Error::new(io::ErrorKind::NotFound, "it holds no checkpoint of a store"));
         let config = tallow_runs::Config { memory_bytes: MEMORY_BYTES, ..Default::default() };
-        let engine = match Engine::open(disk, config) {
+        let engine = match Engine::open(disk.clone(), config) {
             // An engine writes a manifest if it finds none.
             Err(Error::Io(error)) if error.kind() == io::ErrorKind::ReadOnlyFilesystem => Err(no_checkpoint()),
             opened => opened,
         }?;
         let note = Note::read(engine.note().ok_or_else(no_checkpoint)?)?;
         note.check_owner(note.store, bank)?;
+        let seen = Contents::read(&*disk, bank, note.store).map_err(Error::from)?;
         let replica = Replica::new(engine, note);
-        let mut backup = Self { remains: replica.freeze_remains(), replica };
+        let mut backup = Self { remains: replica.freeze_remains(), replica, seen };
         let mut next = Some(Cursor::START);
         while let Some(cursor) = next {
             next = backup.export(Slots::ALL, cursor).map_or(next, |chunk| chunk.next());
@@ -71,7 +75,11 @@ impl InputCopy for Backup {
     }
 
     fn seen(&self) -> Seen {
-        Seen { marks: vec![self.replica.head()], lineage: self.replica.history().lineage(), ..Seen::default() }
+        let head = self.replica.head();
+        let furthest = self.seen.furthest().max(head);
+        let mut lineage = Lineage::new(furthest.generation(), []);
+        [&self.seen.lineage, &self.replica.history().lineage()].into_iter().for_each(|it| lineage.merge(it));
+        Seen { marks: vec![furthest], lineage, ..Seen::default() }
     }
 
     fn holdings(&self) -> Holdings {

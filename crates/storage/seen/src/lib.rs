@@ -38,6 +38,14 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// What the folder of a node that is not running holds. It changes nothing there.
+    pub fn read(disk: &dyn Disk, bank: Fingerprint, node: NodeId) -> io::Result<Self> {
+        match disk.open(NAME) {
+            Err(error) if error.kind() == ErrorKind::NotFound || is_damage(&error) => Ok(Self::default()),
+            opened => Ok(read_slots(&*opened?, bank, node)?.1),
+        }
+    }
+
     /// The furthest of the marks.
     pub fn furthest(&self) -> Mark {
         self.marks.values().copied().max().unwrap_or_default()
@@ -90,19 +98,7 @@ impl SeenFile {
             opened => opened?,
         };
         file.sync()?;
-        let mut slots = Vec::new();
-        for (index, bytes) in (0..2).zip(file.salvage(u64::MAX)?.bytes.chunks(SLOT_BYTES)) {
-            slots.extend(decode(bytes, bank, node)?.map(|(sequence, found)| (sequence, index, found)));
-        }
-        // Version 2 has no sequence numbers, so there the marks show which is the newer.
-        slots.sort_by_key(|(sequence, _, found)| (*sequence, found.furthest()));
-        let (sequence, mut contents) = slots
-            .pop()
-            .map_or_else(Default::default, |(sequence, index, found)| (sequence.unwrap_or(index) + 1, found));
-        for (_, _, older) in slots {
-            contents.fence = contents.fence.max(older.fence);
-            contents.incarnations.merge(&older.incarnations);
-        }
+        let (sequence, contents) = read_slots(&*file, bank, node)?;
         let (written, write_at, sync_at) = ((Contents::default(), true), Duration::ZERO, Duration::ZERO);
         Ok((Self { file, written, sequence, busy_since: None, write_at, sync_at }, contents))
     }
@@ -168,6 +164,23 @@ impl Write {
         self.file.write_at(&self.bytes, self.offset)?;
         if self.syncs { self.file.sync().and_then(|()| self.file.keep_name()) } else { Ok(()) }
     }
+}
+
+/// The next sequence number, and what the newer slot holds.
+fn read_slots(file: &dyn File, bank: Fingerprint, node: NodeId) -> io::Result<(u64, Contents)> {
+    let mut slots = Vec::new();
+    for (index, bytes) in (0..2).zip(file.salvage(u64::MAX)?.bytes.chunks(SLOT_BYTES)) {
+        slots.extend(decode(bytes, bank, node)?.map(|(sequence, found)| (sequence, index, found)));
+    }
+    // Version 2 has no sequence numbers, so there the marks show which is the newer.
+    slots.sort_by_key(|(sequence, _, found)| (*sequence, found.furthest()));
+    let (sequence, mut contents) =
+        slots.pop().map_or_else(Default::default, |(sequence, index, found)| (sequence.unwrap_or(index) + 1, found));
+    for (_, _, older) in slots {
+        contents.fence = contents.fence.max(older.fence);
+        contents.incarnations.merge(&older.incarnations);
+    }
+    Ok((sequence, contents))
 }
 
 fn encode(contents: &Contents, sequence: u64, bank: Fingerprint) -> Vec<u8> {

@@ -127,6 +127,9 @@ pub trait InputCopy {
     /// The commits that it knows of, and their lineage.
     fn seen(&self) -> Seen;
 
+    /// Tells it of commits that other copies know of. A log's [`Tail`] then begins after any of those that it holds.
+    fn note_commits(&mut self, _: &[Mark]) {}
+
     /// What it has. A log's holdings come with its [`Tail`].
     fn holdings(&self) -> Holdings;
 

@@ -11,13 +11,15 @@ use tallow_disk::{Disk, Sidestep, Untouched};
 use tallow_protocol::message::peer::{LogEntry, Report};
 use tallow_protocol::message::recover::{Holdings, InputCopy, LogHoldings, Parcel};
 use tallow_protocol::message::view::Seen;
-use tallow_protocol::{Fingerprint, MergeJob, NodeId, Position, Records};
+use tallow_protocol::{Fingerprint, Mark, MergeJob, NodeId, Position, Records};
 
 /// A sequencer's log, as that sequencer would find it at a start.
 pub struct Backup {
     disk: Arc<dyn Disk>,
     replay: Replay,
     holdings: LogHoldings,
+    /// Of the folder as it was opened, whatever commits it has heard of since.
+    fingerprint: Fingerprint,
     /// The stretches of positions that cannot be read, in order.
     unreadable: Vec<(Position, Position)>,
     /// The old segment that was read last.
@@ -51,7 +53,7 @@ impl Backup {
             lost: lost.max(promises.lost),
             ..holdings.report
         };
-        let mut backup = Self { disk, replay, holdings, unreadable: Vec::new(), loaded: None };
+        let mut backup = Self { disk, replay, holdings, fingerprint: bank, unreadable: Vec::new(), loaded: None };
         for at in backup.replay.log.trimmed() + 1..=backup.replay.log.hot_after {
             if backup.entry(at).is_none() {
                 let before = backup.unreadable.pop_if(|(_, last)| *last + 1 == at);
@@ -62,6 +64,7 @@ impl Backup {
             (backup.holdings.after_min, backup.holdings.adopted_after) = (position, None);
             backup.holdings.report.lost = backup.holdings.report.lost.or(Some(Default::default()));
         }
+        backup.fingerprint = backup.holdings().fingerprint(backup.replay.node, &backup.unreadable);
         Ok(backup)
     }
 
@@ -94,7 +97,19 @@ impl InputCopy for Backup {
     }
 
     fn fingerprint(&self) -> Option<Fingerprint> {
-        Some(self.holdings().fingerprint(self.replay.node, &self.unreadable))
+        Some(self.fingerprint)
+    }
+
+    fn note_commits(&mut self, commits: &[Mark]) {
+        let Replay { log, state, .. } = &mut self.replay;
+        let Some(position) = state.last_marked(log, commits) else { return };
+        const APPLIED: &str = "the whole tail was applied when the folder was opened";
+        let count = (position - state.position()) as usize;
+        log.entries_after(state.position()).take(count).for_each(|entry| state.apply(entry).expect(APPLIED));
+        let settled = state.holdings(log, state.through_end_of(log).expect(APPLIED), true);
+        let LogHoldings { report, after_min, adopted_after, .. } = self.holdings.clone();
+        let report = Report { committed: Some(state.mark()), ..report };
+        self.holdings = LogHoldings { report, after_min, adopted_after, ..settled };
     }
 
     /// It gives what can be read before a damaged file too, unless the source has got past that.

@@ -18,6 +18,7 @@ mod feed;
 mod gathering;
 mod holds;
 mod hung_disks;
+mod last_commits;
 mod late_hellos;
 mod links;
 mod local_followers;

@@ -291,6 +291,16 @@ fn a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it() {
     assert!(finds_all(&mut rig, 10, &[spend]));
 }
 
+/// Only that mark may show that the last entry of a killed log was committed (ebb-5).
+#[test]
+fn a_backup_shows_the_commits_that_its_store_met_after_its_last_checkpoint() {
+    let (mut rig, ..) = damaged(|_, _, _, _| ());
+    rig.run(1000);
+    let backup = Backup::open(rig.disk(11).copy().mount(), rig.log.ledger().view.charter.bank).unwrap();
+    let Holdings::Records(held) = backup.holdings() else { panic!("it is a store's") };
+    assert!(backup.seen().marks.iter().any(|mark| *mark > held.head()));
+}
+
 /// heir-2, bolt-2
 #[test]
 fn a_backup_shows_its_damage_and_gives_the_rest() {
