@@ -575,6 +575,7 @@ paths:
               properties:
                 inputs: { $ref: "#/components/schemas/Swap/properties/inputs" }
                 outputs: { $ref: "#/components/schemas/Swap/properties/outputs" }
+                again: { type: boolean, description: "It has cleared before, and an accepted loss may have taken its record." }
                 signature: { $ref: "#/components/schemas/Schnorr" }
       responses:
         "200": { $ref: "#/components/responses/Signed" }

@@ -5,16 +5,19 @@
 //! again, and let it be recorded anew.
 
 use crate::treasury_mark::Treasury;
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
-use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapResponse, lock};
+use tallow_cashu::treasury::ExpiredKeyset;
+use tallow_cashu::{
+    BlindedMessage, Digest, Hex, KeysetId, KeysetInfo, Proof, RestoreRequest, StatusRequest, SwapResponse, lock,
+};
 use tallow_client::{Answer, Call, Failure, Keyset, Output, Swap, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
@@ -117,6 +120,11 @@ fn path_in(folder: &BankFolder) -> PathBuf {
     folder.treasury_key_path().with_file_name("redeemed")
 }
 
+fn read(path: &Path) -> Result<Attempt> {
+    let attempt = fs::read(path).map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?));
+    attempt.with_context(|| format!("cannot read {}", path.display()))
+}
+
 impl<'a> Attempts<'a> {
     pub fn open(treasury: &'a Treasury, folder: &BankFolder) -> Result<Self> {
         let path = path_in(folder);
@@ -132,16 +140,15 @@ impl<'a> Attempts<'a> {
 
     /// The saved attempts that pass a test.
     pub fn find(&self, is_wanted: impl Fn(&Attempt) -> bool) -> Result<Vec<Attempt>> {
+        self.paths()?.iter().map(|path| read(path)).filter(|it| it.as_ref().map_or(true, &is_wanted)).collect()
+    }
+
+    fn paths(&self) -> Result<Vec<PathBuf>> {
         let mut paths = fs::read_dir(&self.path)?.map(|it| Ok(it?.path())).collect::<Result<Vec<_>>>()?;
         // A write that was interrupted leaves a file without this ending.
         paths.retain(|path| path.extension().is_some_and(|it| it == "json"));
         paths.sort();
-        let mut found = Vec::new();
-        for path in paths {
-            let attempt = fs::read(&path).map_err(anyhow::Error::from).and_then(|it| Ok(serde_json::from_slice(&it)?));
-            found.extend(Some(attempt.with_context(|| format!("cannot read {}", path.display()))?).filter(&is_wanted));
-        }
-        Ok(found)
+        Ok(paths)
     }
 
     pub fn save(&self, attempt: &Attempt) -> Result<()> {
@@ -151,7 +158,7 @@ impl<'a> Attempts<'a> {
 
     /// Sends an attempt, and saves its first answer. One that has cleared is sent too, since the bank may have lost it.
     pub fn send(&self, attempt: &mut Attempt) -> Result<(), Failure> {
-        match (self.treasury.ask(|core| core.redeem(&attempt.inputs, &attempt.outputs)), &attempt.reply) {
+        match (self.ask(attempt), &attempt.reply) {
             (Err(Failure::Refused(refused)), Some(_)) => {
                 if !self.record_lost_part(attempt)? {
                     eprintln!("warning: the bank has lost a redemption, and cannot record it again: {refused}");
@@ -198,20 +205,48 @@ impl<'a> Attempts<'a> {
     }
 
     fn clears(&self, attempt: &Attempt) -> Result<bool, Failure> {
-        match self.treasury.ask(|core| core.redeem(&attempt.inputs, &attempt.outputs)) {
+        match self.ask(attempt) {
             Err(Failure::Refused(_)) => Ok(false),
             answer => answer.map(|_| true),
         }
     }
+
+    fn ask(&self, Attempt { inputs, outputs, reply, .. }: &Attempt) -> Result<SwapResponse, Failure> {
+        self.treasury
+            .ask(|core| if reply.is_some() { core.redeem_again(inputs, outputs) } else { core.redeem(inputs, outputs) })
+    }
+
+    /// Sends an attempt that has cleared, and fails if any of its coins could then be redeemed again.
+    fn repeat(&self, attempt: &mut Attempt, listed: &[KeysetInfo], expired: &[ExpiredKeyset]) -> Result<()> {
+        let is_revoked = |input: &&Proof| expired.iter().any(|it| it.id == input.id && it.revoked);
+        let names = BTreeSet::from_iter(attempt.inputs.iter().filter(|it| !is_revoked(it)).map(name));
+        let is_closed = || Ok::<_, Failure>(spent_among(self.treasury, &names)? == names);
+        // The bank answers no retry whose outputs are archived, and needs none if it has the coins on record.
+        if attempt.outputs.iter().any(|output| listed.iter().all(|it| it.id != output.id)) && is_closed()? {
+            return Ok(());
+        }
+        self.send(attempt)?;
+        ensure!(is_closed()?, "the bank refuses it, and some of its coins are unspent");
+        Ok(())
+    }
 }
 
-/// Sends again each redemption that has cleared and is noted in `treasury/`, if that is here.
-pub fn repeat_redemptions(folder: &BankFolder) -> Result<()> {
+/// Sends again each redemption that has cleared and is noted in `treasury/`, if that is here, and returns what their coins
+/// are worth. It fails unless all of those coins are then closed to another redemption.
+pub fn repeat_redemptions(folder: &BankFolder) -> Result<u128> {
     if !path_in(folder).try_exists()? {
-        return Ok(());
+        return Ok(0);
     }
     let treasury = Treasury::open(folder)?;
     let attempts = Attempts::open(&treasury, folder)?;
-    let cleared = attempts.find(|attempt| attempt.reply.is_some())?;
-    Ok(cleared.into_iter().try_for_each(|mut attempt| attempts.send(&mut attempt))?)
+    let (listed, expired) = (treasury.ask(|core| core.client.keysets())?, treasury.ask(|core| core.expired_keysets())?);
+    let mut amounts = BTreeMap::new();
+    for path in attempts.paths()? {
+        let mut attempt = read(&path)?;
+        if attempt.reply.is_some() {
+            attempts.repeat(&mut attempt, &listed, &expired).with_context(|| path.display().to_string())?;
+            amounts.extend(attempt.inputs.iter().map(|input| (name(input), u128::from(input.amount))));
+        }
+    }
+    Ok(amounts.values().sum())
 }

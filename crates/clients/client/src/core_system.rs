@@ -151,11 +151,20 @@ impl CoreSystem<'_> {
     ///
     /// Like a swap's, the refusal is not signed. So keep the outputs' secrets even after one.
     pub fn redeem(&self, inputs: &[Proof], outputs: &[BlindedMessage]) -> Outcome<SwapResponse> {
+        self.post_redemption(inputs, outputs, false)
+    }
+
+    /// Repeats a redemption that has cleared, so that a bank which has lost it records it again.
+    pub fn redeem_again(&self, inputs: &[Proof], outputs: &[BlindedMessage]) -> Outcome<SwapResponse> {
+        self.post_redemption(inputs, outputs, true)
+    }
+
+    fn post_redemption(&self, inputs: &[Proof], outputs: &[BlindedMessage], again: bool) -> Outcome<SwapResponse> {
         let ys = crate::serials(inputs.iter().map(|input| &input.secret));
         let coins = side_digest(inputs.iter().zip(ys).map(|(input, y)| (input.id, input.amount, y)));
         let spend = Redemption::spend_id(&coins, &side_digest(outputs.iter().map(|it| (it.id, it.amount, it.b))));
-        let signature = self.sign(Redemption::digest(&self.bank, &spend));
-        let redemption = Redemption { inputs: inputs.into(), outputs: outputs.into(), signature };
+        let signature = self.sign(Redemption::digest(&self.bank, &spend, again));
+        let redemption = Redemption { inputs: inputs.into(), outputs: outputs.into(), again, signature };
         self.post("/v1/treasury/redeem", &redemption, Form::Doubtful)
     }
 

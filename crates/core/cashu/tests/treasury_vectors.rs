@@ -77,11 +77,11 @@ fn digests(bank: &Point, vector: &Value) -> Vec<Digest> {
             }
         }
         "redeem" => {
-            let Redemption { inputs, outputs, .. } = read(request);
+            let Redemption { inputs, outputs, again, .. } = read(request);
             let inputs =
                 side_digest(inputs.iter().map(|it| (it.id, it.amount, Hex(hash_to_curve(it.secret.as_bytes())))));
             let outputs = side_digest(outputs.iter().map(|it| (it.id, it.amount, it.b)));
-            vec![Redemption::digest(bank, &Redemption::spend_id(&inputs, &outputs))]
+            vec![Redemption::digest(bank, &Redemption::spend_id(&inputs, &outputs), again)]
         }
         other => panic!("{other} is no call"),
     }

@@ -54,7 +54,7 @@ pub use procedure::{Error, Procedure, Progress, Step};
 pub use read_view::{ReadAnyView, ReadChanges, ReadView};
 pub use recover::{Ending, Exposure, LostKeyset, Recover, RecoverOptions, RecoveryReport, RivalHistory};
 pub use replace_sequencer::ReplaceSequencer;
-pub use resume_mints::{ReadHold, ResumeMints};
+pub use resume_mints::{Hold, ReadHold, ResumeMints};
 pub use statements::ReadStatements;
 pub use status::{ArchiveReport, Health, Margin, NodeStatus, RoleMargin, Status, StatusReport, ZoneStatus};
 pub use stores::ChangeStores;

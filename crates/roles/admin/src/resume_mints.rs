@@ -1,17 +1,33 @@
-//! Ending the hold that an accepted loss puts on mints.
+//! Ending the hold that an accepted loss puts on mints and redemptions.
 
 use crate::{Error, Procedure, Step, Survey};
-use tallow_protocol::{Command, Context, HoldId, NoJob, old};
+use tallow_protocol::message::sequencer_admin::Status;
+use tallow_protocol::{Command, Context, Epoch, EpochState, HoldId, NoJob, old};
 
-/// Reads which hold is on mints, if any.
+/// Reads which hold is on mints and redemptions, if any.
 #[derive(Debug)]
 pub struct ReadHold;
 
-impl Procedure for ReadHold {
-    type Output = Option<HoldId>;
+/// What [`ReadHold`] finds.
+#[derive(Clone, Copy, Debug)]
+pub struct Hold {
+    /// Names it.
+    pub id: HoldId,
+    /// Whether any keyset has expired, by log time or by the operator's clock. Otherwise no history has redeemed a coin.
+    pub may_have_redeemed: bool,
+    /// The value of the redemptions that the books have.
+    pub redeemed: u128,
+}
 
-    fn step(&mut self, bank: &mut Survey, _: &mut Context<NoJob>) -> Result<Step<Option<HoldId>>, Error> {
-        Ok(bank.leader().map_or_else(|| Step::waiting_for_leader(bank), |(_, it)| Step::Done(it.ledger.mint_hold)))
+impl Procedure for ReadHold {
+    type Output = Option<Hold>;
+
+    fn step(&mut self, bank: &mut Survey, cx: &mut Context<NoJob>) -> Result<Step<Option<Hold>>, Error> {
+        let Some((_, Status { ledger, .. })) = bank.leader() else { return Ok(Step::waiting_for_leader(bank)) };
+        let latest = cx.wall_clock.as_secs().max(ledger.furthest_time);
+        let has_expired = |epoch: &Epoch| epoch.state >= EpochState::Expired || epoch.expires_at <= latest;
+        let may_have_redeemed = ledger.view.epochs.iter().any(has_expired);
+        Ok(Step::Done(ledger.mint_hold.map(|id| Hold { id, may_have_redeemed, redeemed: ledger.redeemed() })))
     }
 }
 
@@ -52,7 +68,7 @@ mod tests {
     use crate::Admin;
     use std::time::Duration;
     use tallow_cashu::Hex;
-    use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome, Replica, Standing, Status};
+    use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outcome, Replica, Standing};
     use tallow_protocol::{Event, Machine, Message, NodeId, fixture};
 
     const HELD: HoldId = Hex([2; 8]);

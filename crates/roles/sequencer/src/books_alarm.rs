@@ -23,6 +23,8 @@ impl BooksAlarm {
         match objection {
             // Any customer can bring these about, and the ledger shows them.
             Objection::MintsHeld | Objection::HadExpired | Objection::Restricted(_) => false,
+            // The treasury's caller is told, and no customer waits.
+            Objection::NothingLost => false,
             Objection::Overdraft(epoch) if view.epoch(epoch).is_some() => self.reported.insert(epoch),
             _ => self.latest.replace((objection, now)).is_none_or(|(last, _)| last != objection),
         }

@@ -2,8 +2,8 @@
 
 use super::Operator;
 use crate::terminal::{Folder, print};
-use anyhow::{Context, Result};
-use tallow_admin::{CorrectDeposits, ReadHold, ResumeMints};
+use anyhow::{Context, Result, ensure};
+use tallow_admin::{CorrectDeposits, Hold, ReadHold, ResumeMints};
 use tallow_protocol::{HoldId, Role};
 
 #[derive(Debug, clap::Args)]
@@ -13,9 +13,19 @@ pub struct Options {
     /// The hold to end, as `status --json` gives it. Without this, the one that `recover` last reported in this folder
     #[arg(long, value_name = "ID")]
     hold: Option<HoldId>,
+    // It is off since a redemption that nobody has repeated can be paid again, so turn it on only when you know where every
+    // redemption was made. There is no gain to measure. See journal/holds-after-a-loss.md.
+    /// Every redemption that is not noted in this treasury/ has been sent again, or there was none
+    #[arg(long)]
+    redemptions_repeated: bool,
 }
 
-pub fn resume(Options { bank, hold }: Options) -> Result<()> {
+const REDEMPTIONS_ELSEWHERE: &str = "mints and redemptions stay held, since coins have expired, and the loss may have taken \
+    redemptions that are not noted in treasury/redeemed/ here. Run this beside the treasury/ that redeems. Or add \
+    `--redemptions-repeated`, if your core system has sent each again or has made none";
+
+/// Ending the hold comes after every repeat, so no failure leaves a cancelled deposit mintable or a paid coin redeemable.
+pub fn resume(Options { bank, hold, redemptions_repeated }: Options) -> Result<()> {
     let folder = bank.open()?;
     let meant = if hold.is_some() { hold } else { folder.mint_hold()? };
     let operator = Operator::open(folder)?.acting_as(Role::Admin)?;
@@ -24,20 +34,23 @@ pub fn resume(Options { bank, hold }: Options) -> Result<()> {
             "mints stay held, since the cancellations in treasury/cancelled/ could not be repeated; run this again, or \
              move that folder away once the core system has repeated them",
         )?;
+        let noted = crate::treasury_attempts::repeat_redemptions(&operator.folder).context(
+            "mints and redemptions stay held, since a redemption in treasury/redeemed/ is not on record. Confirm the time, \
+             resume payments, and run this again. To give one up, so that its coins can be redeemed twice, move its file away",
+        )?;
+        // A folder that lacks some of the books' redemptions, or has none, may not be the one that made the lost ones.
+        let has_all = |hold: Hold| !hold.may_have_redeemed || noted >= hold.redeemed.max(1);
+        ensure!(redemptions_repeated || operator.quietly(ReadHold)?.is_none_or(has_all), REDEMPTIONS_ELSEWHERE);
     }
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;
-    // The bank takes no redemption during the hold, and until these are repeated it would redeem their coins again. So they
-    // come at once: adding up the deposits can take long, and begins anew at each cancellation.
-    let repeated = crate::treasury_attempts::repeat_redemptions(&operator.folder)
-        .context("the redemptions in treasury/redeemed/ are not all repeated yet; run this again");
-    let corrected = operator.change(CorrectDeposits::default());
-    repeated.and(corrected.context("the totals of deposits are not corrected yet; run this again"))
+    operator.change(CorrectDeposits::default()).context("the totals of deposits are not corrected yet; run this again")
 }
 
 /// Notes the hold that `recover` is about to report. A full disk must not make a recovery look failed.
 pub fn note_hold(operator: &Operator) {
-    let save = |hold: Option<HoldId>| Ok(hold.into_iter().try_for_each(|hold| operator.folder.save_mint_hold(hold))?);
+    let save =
+        |hold: Option<Hold>| Ok(hold.into_iter().try_for_each(|hold| operator.folder.save_mint_hold(hold.id))?);
     if let Err(error) = operator.quietly(ReadHold).and_then(save) {
         eprintln!("warning: `tallow resume-mints` may need `--hold`, since the hold was not noted: {error:#}");
     }

@@ -53,7 +53,8 @@ impl Crowd {
         let amounts = Denomination::split(inputs.iter().map(|input| input.proof.amount).sum());
         let outputs = amounts.map(|it| Output::new(keyset, it.amount(), new_secret(world), world.random.bytes()));
         let mut spend = Spend::new(Form::Redemption, inputs, outputs.collect(), standing);
-        spend.signature = Some(Hex(key.sign(&Redemption::digest(&world.genesis.charter.receipt_key, &spend.id).0)));
+        spend.signature =
+            Some(Hex(key.sign(&Redemption::digest(&world.genesis.charter.receipt_key, &spend.id, false).0)));
         self.submit(world, spend);
         Some(())
     }

@@ -68,7 +68,7 @@ fn spend_call(spend: &Spend, spoiled: bool, sent: &mut Vec<BlindedMessage>, worl
         Form::Swap => swap_call(&SwapRequest { inputs, outputs, sale: sale.map(Into::into) }),
         Form::Redemption => {
             let signature = spend.signature.expect("a redemption is signed");
-            Call::post("/v1/treasury/redeem", &Redemption { inputs, outputs, signature })
+            Call::post("/v1/treasury/redeem", &Redemption { inputs, outputs, again: false, signature })
         }
         Form::Deposit { order, .. } => Call::post("/v1/treasury/deposit", &order),
         Form::Cancel(_, order) => Call::post("/v1/treasury/cancel", &order),

@@ -12,6 +12,10 @@ pub struct Redemption {
     pub inputs: Vec<Proof>,
     /// They add up to the coins' value.
     pub outputs: Vec<BlindedMessage>,
+    /// The treasury's word that it has cleared before, and that a loss may have taken its record. It then passes the hold
+    /// that follows a loss, and its outputs' keyset need no longer be signing.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub again: bool,
     /// By a treasury key, over [`Redemption::digest`]. A retry needs none.
     #[serde(default = "no_signature", deserialize_with = "read_signature")]
     pub signature: Signature,
@@ -26,8 +30,8 @@ impl Redemption {
     }
 
     /// What the treasury signs. It binds the coins to the outputs.
-    pub fn digest(bank: &Point, spend: &SpendId) -> Digest {
-        digest("Tallow_Redemption_v1", &(bank, spend))
+    pub fn digest(bank: &Point, spend: &SpendId, again: bool) -> Digest {
+        digest(if again { "Tallow_RedeemAgain_v1" } else { "Tallow_Redemption_v1" }, &(bank, spend))
     }
 }
 

@@ -33,8 +33,13 @@ impl Ledger {
         if write.kind != Kind::Coin || !keyset.is_some_and(allows) {
             return Err(Objection::Epoch(write.epoch));
         }
-        // The loss may have taken the record that this coin was spent or redeemed.
-        if self.mint_hold.is_some() && !is_retry { Err(Objection::MintsHeld) } else { Ok(()) }
+        match is_retry {
+            // A retry meets no limit, so the treasury's word must not make one of a new redemption.
+            true if self.losses.is_empty() => Err(Objection::NothingLost),
+            // The loss may have taken the record that this coin was spent or redeemed.
+            false if self.mint_hold.is_some() => Err(Objection::MintsHeld),
+            _ => Ok(()),
+        }
     }
 
     /// The value of all coins that expired unspent and were redeemed.
@@ -102,9 +107,10 @@ mod tests {
     #[test]
     fn after_an_accepted_loss_redemptions_wait_for_an_operator_and_exceed_the_cap_by_that_loss_at_most() {
         let (mut ledger, hold) = (ledger(0), Hex([1; 8]));
+        let provisos = crate::Provisos { is_repair: true, is_retry: true, ..Default::default() };
+        assert_eq!(ledger.check(&Claim { provisos, ..redeem(4, &ledger) }), Err(Objection::NothingLost));
         ledger.apply_command(2, &Command::AcceptLoss { sum: 8, hold });
         assert_eq!(ledger.check(&redeem(4, &ledger)), Err(Objection::MintsHeld));
-        let provisos = crate::Provisos { is_repair: true, is_retry: true, ..Default::default() };
         assert_eq!(ledger.check(&Claim { provisos, ..redeem(4, &ledger) }), Ok(()), "its spend has cleared already");
         ledger.apply_command(3, &Command::ResumeMints(hold));
         assert_eq!(ledger.check(&redeem(16, &ledger)), Ok(()));

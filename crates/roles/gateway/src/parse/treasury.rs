@@ -86,14 +86,16 @@ pub(crate) fn redeem(body: &[u8]) -> Result<Parsed, Refusal> {
     struct Body<'a> {
         inputs: Items<Input<'a>>,
         outputs: Items<Output<'a, Amount>>,
+        #[serde(default)]
+        again: bool,
         signature: Option<Text<'a>>,
     }
 
-    let Body { inputs, outputs, signature } = json(body)?;
+    let Body { inputs, outputs, again, signature } = json(body)?;
     let inputs = inputs.convert(Code::TooManyInputs, "inputs", Input::convert)?;
     // A signature that is missing or cannot be read gets the answer for bad credentials, since zeros verify under no key.
     let signature = signature.and_then(|text| text.0.parse().ok()).unwrap_or(Hex([0; 64]));
-    Ok(Call::Redeem(Redemption { inputs, outputs: outputs.outputs()?, signature }).into())
+    Ok(Call::Redeem(Redemption { inputs, outputs: outputs.outputs()?, again, signature }).into())
 }
 
 /// Refuses a call whose text is longer than any that a signer would take.

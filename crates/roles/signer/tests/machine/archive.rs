@@ -40,7 +40,7 @@ fn a_signer_that_has_just_started_holds_the_answer_to_a_redemption() {
     rig.restart();
     rig.run(300);
     // A redemption without outputs is refused at once, and a refusal waits like any other answer.
-    let redemption = Redemption { inputs: swap.inputs, outputs: Vec::new(), signature: Hex([0; 64]) };
+    let redemption = Redemption { inputs: swap.inputs, outputs: Vec::new(), again: false, signature: Hex([0; 64]) };
     let request = rig.ask(Operation::Treasury(Box::new(Call::Redeem(redemption))));
     assert!(matches!(await_archive(&mut rig, request), Some(Outcome::Refused(_))));
 }

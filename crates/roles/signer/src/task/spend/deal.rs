@@ -120,6 +120,11 @@ impl<'a> Deal<'a> {
         matches!(self, Self::Redemption(_))
     }
 
+    /// Whether it is a redemption that the treasury says has cleared before.
+    pub(in crate::task) fn is_repeated_redemption(self) -> bool {
+        matches!(self, Self::Redemption(Redemption { again: true, .. }))
+    }
+
     /// The outputs to sign, apart from change.
     pub(in crate::task) fn outputs(self) -> &'a [BlindedMessage] {
         match self {

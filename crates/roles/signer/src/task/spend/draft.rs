@@ -232,6 +232,9 @@ impl Draft {
     pub fn to_claim(&self, deadline: Option<Timestamp>, remnants: &[Key], deal: Deal) -> Claim {
         let mut claim = self.claim.clone();
         claim.provisos.deadline = deadline;
+        if deal.is_repeated_redemption() {
+            (claim.provisos.is_repair, claim.provisos.is_retry) = (true, true);
+        }
         if let Some(change_record) = &self.change_record {
             change_record::fill(&mut claim.writes, &change_record.encode(&self.points[deal.inputs().len()..]));
         }

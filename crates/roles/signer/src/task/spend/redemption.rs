@@ -3,6 +3,9 @@
 //! A redemption is a swap whose inputs are filed in their keysets' [epochs of redemptions](redemptions_of). Retries, rivals,
 //! locks and twins therefore work as in any swap. This module adds what differs: each coin must also be absent from its own
 //! keyset, as of a position at which that keyset had expired and so could take no more spends.
+//!
+//! A redemption that the treasury repeats after a loss is verified like a new one. But its holder has the new coins already,
+//! so it is claimed as a retry, which passes the hold on redemptions and may write to a keyset that no longer signs.
 
 use crate::keyring::KeyName;
 use crate::task::spend::deal::Deal;
@@ -12,7 +15,9 @@ use tallow_cashu::treasury::{self as api, ExpiredKeyset, ExpiredKeysets};
 use tallow_cashu::{Backing, Code, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{Claim, EpochState, EpochTable, Table, View, Write, redeemed_keyset, redemptions_of};
+use tallow_protocol::{
+    Claim, EpochState, EpochTable, Restriction, Service, Table, View, Write, redeemed_keyset, redemptions_of,
+};
 
 /// A note is no coin, and a blinding factor serves only a revoked keyset.
 pub(in crate::task) fn check_inputs(deal: Deal) -> Result<(), Refusal> {
@@ -57,6 +62,9 @@ pub(in crate::task) fn objection(deal: Deal, names: &[KeyName], view: &View) -> 
         Some(Outcome::Refused(Refusal::new(Code::KeysetRevoked, "an input's keyset is revoked")))
     } else if !keysets().all(|keyset| keyset.is_some_and(|it| it.is_redeemable())) {
         Some(Outcome::Unknown(Doubt::NotExpired))
+    } else if deal.is_repeated_redemption() && view.paused.contains(&Service::Payments) {
+        // The leader lets a retry's claim pass. This one rests on a treasury key, whose replacement the loss may have undone.
+        Some(Outcome::Unknown(Restriction::Paused(Service::Payments).into()))
     } else {
         (deal.is_redemption() && view.freezes_redemptions()).then_some(Outcome::Unknown(Doubt::Frozen))
     }
@@ -65,7 +73,11 @@ pub(in crate::task) fn objection(deal: Deal, names: &[KeyName], view: &View) -> 
 /// The treasury's signature on a redemption.
 pub(in crate::task) fn authority(deal: Deal, claim: &Claim, view: &View) -> Option<Check> {
     let Deal::Redemption(it) = deal else { return None };
-    Some(Check::treasury(view, api::Redemption::digest(&view.charter.receipt_key, &claim.spend), it.signature))
+    Some(Check::treasury(
+        view,
+        api::Redemption::digest(&view.charter.receipt_key, &claim.spend, it.again),
+        it.signature,
+    ))
 }
 
 /// The reply that lists the expired keysets.

@@ -121,7 +121,8 @@ fn bar(draft: &Draft, answers: &Answers, found_by: Position, deal: Deal, known: 
         Some(Bar(known.position, Outcome::Refused(Refusal::new(Code::SaleExpired, "the sale has expired"))))
     } else {
         let objection = redemption::objection(deal, &draft.names, view);
-        objection.or_else(|| epoch_objection(draft, deal, view)).map(|outcome| Bar(view.version, outcome))
+        let of_epochs = || epoch_objection(draft, deal, view).filter(|_| !deal.is_repeated_redemption());
+        objection.or_else(of_epochs).map(|outcome| Bar(view.version, outcome))
     }
 }
 

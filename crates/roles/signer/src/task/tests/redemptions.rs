@@ -1,6 +1,7 @@
 //! Expired coins that the treasury redeems.
 
 use super::*;
+use crate::task::spend::deal::Deal;
 use tallow_cashu::lock::{self, Condition};
 use tallow_cashu::treasury::Redemption;
 use tallow_cashu::{StatusRequest, side_digest};
@@ -24,9 +25,22 @@ impl Rig {
         let output = self.new_output(to, coin.amount);
         let sides =
             [(coin.id, coin.amount, serial(coin)), (output.id, output.amount, output.b)].map(|it| side_digest([it]));
-        let digest = Redemption::digest(&self.view.charter.receipt_key, &Redemption::spend_id(&sides[0], &sides[1]));
+        let digest =
+            Redemption::digest(&self.view.charter.receipt_key, &Redemption::spend_id(&sides[0], &sides[1]), false);
         let (inputs, outputs, signature) = (vec![coin.clone()], vec![output], Hex(key.sign(&digest.0)));
-        deposits::call(Call::Redeem(Redemption { inputs, outputs, signature }))
+        deposits::call(Call::Redeem(Redemption { inputs, outputs, again: false, signature }))
+    }
+
+    /// The same redemption as a repeat. Unless `is_signed`, the signature is still that of the first.
+    fn repeat(&self, first: &Operation, is_signed: bool) -> Operation {
+        let Some(Deal::Redemption(first)) = Deal::of(first) else { unreachable!() };
+        let ([coin], [output]) = (&first.inputs[..], &first.outputs[..]) else { unreachable!() };
+        let sides =
+            [(coin.id, coin.amount, serial(coin)), (output.id, output.amount, output.b)].map(|it| side_digest([it]));
+        let spend = Redemption::spend_id(&sides[0], &sides[1]);
+        let signature =
+            Hex(self.treasury.sign(&Redemption::digest(&self.view.charter.receipt_key, &spend, is_signed).0));
+        deposits::call(Call::Redeem(Redemption { again: true, signature, ..first.clone() }))
     }
 
     pub(super) fn redeem(&mut self, coin: &Proof, to: &str) -> Outcome {
@@ -145,4 +159,26 @@ fn a_locked_secret_needs_its_witness_and_is_opened_once_whichever_twin_is_redeem
             assert_eq!(code(rig.run(swap(&twins[0], &rig))), Code::AlreadySpent);
         }
     }
+}
+
+/// Otherwise its coin would stay unspent, and could be redeemed a second time (ebb-2).
+#[test]
+fn a_lost_redemption_is_recorded_again_though_its_new_coins_keyset_has_stopped_signing() {
+    let mut rig = Rig::new();
+    let coin = rig.coin("a", 8);
+    rig.expire();
+    let request = rig.redeem_as(&rig.treasury, &coin, "b");
+    let first = rig.run(request.clone());
+    rig.records.clear();
+    rig.view.generation.number += 1;
+    rig.pass(rig.view.active_epoch().ends_at + 5 - fixture::START, EXPIRED_AT + 1);
+    assert_eq!(code(rig.run(request.clone())), Code::KeysetInactive);
+
+    assert!(matches!(rig.run(rig.repeat(&request, false)), Outcome::Unauthorized(_)));
+    let pause = |paused| Command::Pause { service: tallow_protocol::Service::Payments, paused };
+    rig.apply(EXPIRED_AT + 2, &pause(true));
+    assert!(matches!(rig.run(rig.repeat(&request, true)), Outcome::Unknown(Doubt::Restricted(_))));
+    rig.apply(EXPIRED_AT + 3, &pause(false));
+    assert_eq!(rig.run(rig.repeat(&request, true)), first);
+    assert_eq!(code(rig.redeem(&coin, "c")), Code::AlreadySpent);
 }
