@@ -22,6 +22,7 @@ pub(crate) fn kind(operation: &Operation, outcome: &Outcome) -> &'static str {
                     | Doubt::Behind
                     | Doubt::NotActive
                     | Doubt::NotExpired
+                    | Doubt::Ambiguous
             )
         ) =>
         {

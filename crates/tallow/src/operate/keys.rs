@@ -126,10 +126,19 @@ fn treasury(operator: &Operator) -> Result<()> {
     let view = operator.run(ReadView)?;
     operator.folder.add_successors(&view.later_receipt_keys)?;
     let key = rotation.next_key(&view.treasury_keys)?;
+    let has_vault = matches!(warrant, Warrant::Vault);
     warrant.make(Change::TreasuryKeys(vec![key]), operator)?;
     rotation.finish()?;
+    // A restore trusts no treasury key that only the archive knows, since any store could have written that.
+    if has_vault {
+        operator.folder.keep_last_seen_in_vault()?;
+    }
     operator.await_archive()?;
-    print("Only the new key in treasury/ can issue money now.")
+    print("Only the new key in treasury/ can issue money now.")?;
+    print(match has_vault {
+        true => "Back up vault/ again, so that a restore keeps this key.",
+        false => "vault/ does not know this key, so after a restore from the archive, run this again beside vault/.",
+    })
 }
 
 /// A new key is on disk before the log names it, and the log has each step before any bundle does.

@@ -157,6 +157,11 @@ pub enum Doubt {
     /// The redemption will be allowed once its coins have expired.
     #[error("not yet: an input's keyset has not expired, so swap it instead")]
     NotExpired,
+    /// It may be the retry of a spend of which only records are left that do not name it.
+    #[error(
+        "the bank cannot answer now: since a recovery, it cannot tell whether it has signed these outputs for this request or for another; restore them"
+    )]
+    Ambiguous,
 }
 
 impl From<Objection> for Doubt {
@@ -173,7 +178,9 @@ impl From<Doubt> for Unanswered {
     fn from(doubt: Doubt) -> Self {
         let reason = match doubt {
             Doubt::Busy => Reason::Overloaded,
-            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived => Reason::Unavailable,
+            Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived | Doubt::Ambiguous => {
+                Reason::Unavailable
+            }
             Doubt::NotActive | Doubt::CatchingUp | Doubt::NotExpired => Reason::Early,
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,

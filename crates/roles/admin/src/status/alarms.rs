@@ -12,7 +12,10 @@ impl Look<'_> {
         let slow = self.bank.elected().filter(|_| self.pace == Some(Pace::Slow)).map(|(leader, _)| {
             format!("{}: its entries take seconds to commit, so payments are slow", self.bank.name(leader))
         });
-        self.view.members.iter().flat_map(named).chain(slow).collect()
+        let keyless =
+            "no treasury key works, so the core system is shut out; run `tallow rotate treasury` beside vault/";
+        let keyless = self.view.treasury_keys.is_empty().then(|| keyless.into());
+        self.view.members.iter().flat_map(named).chain(slow).chain(keyless).collect()
     }
 
     fn alarms_of(&self, member: &Member) -> Vec<String> {

@@ -116,3 +116,18 @@ fn only_a_recovered_banks_signer_says_that_keysets_may_be_missing_while_log_time
         assert_eq!(rig.pong().may_lack_keysets, is_recovered && is_behind);
     }
 }
+
+/// The rest of the bank may have ended the freeze, or cleared this very request (annal-4).
+#[test]
+fn a_signer_without_a_leader_blames_no_state_of_a_keyset() {
+    let mut rig = Rig::new();
+    let swap = rig.swap();
+    rig.log.view.apply(90, &Command::Freeze { epoch: 1, frozen: true });
+    rig.run(300);
+    let request = rig.ask(swap.clone());
+    assert_eq!(rig.outcome(request), Some(Outcome::Unknown(Doubt::Frozen)));
+    rig.reach_leader(false);
+    let request = rig.ask(swap);
+    rig.run(2000);
+    assert_eq!(rig.outcome(request), Some(Outcome::Unknown(Doubt::NoLeader)));
+}

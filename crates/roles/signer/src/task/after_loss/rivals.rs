@@ -18,6 +18,9 @@ pub(in crate::task) struct RivalSearch {
     next: Vec<Lookup>,
     /// The inputs' records were written by this position, and so was every stand-in for them.
     position: Position,
+    /// Whether the spend's outputs are on record without its name. Release 0.6.0 may then have noted it beside a holder
+    /// that no record names either.
+    is_ambiguous: bool,
 }
 
 /// Where a search stands after a read.
@@ -28,15 +31,22 @@ pub(in crate::task) enum Finding {
     Displaced(Position),
     /// The spend never took any of its inputs.
     Outspent,
+    /// No record can tell.
+    Ambiguous,
     Unavailable,
 }
 
 impl RivalSearch {
     /// `held` are the records that other spends have left of the inputs of `spend`.
-    pub fn new<'a>(held: impl Iterator<Item = &'a Record> + Clone, spend: SpendId, position: Position) -> Self {
+    pub fn new<'a>(
+        held: impl Iterator<Item = &'a Record> + Clone,
+        spend: SpendId,
+        position: Position,
+        is_ambiguous: bool,
+    ) -> Self {
         let open = held.clone().flat_map(|held| lookups(held, spend)).collect();
         let held = held.filter(|held| lookups(held, spend).next().is_some());
-        Self { spend, open, next: held.map(Taker::first_lookup).collect(), position }
+        Self { spend, open, next: held.map(Taker::first_lookup).collect(), position, is_ambiguous }
     }
 
     pub fn read(&self) -> Need {
@@ -64,7 +74,11 @@ impl RivalSearch {
             self.next.extend(record.key.next_kin().map(|key| Lookup { key, ..*lookup }));
         }
         self.open = take(&mut self.next);
-        if self.open.is_empty() { Finding::Outspent } else { Finding::Unfinished }
+        match self.open.is_empty() {
+            false => Finding::Unfinished,
+            true if self.is_ambiguous => Finding::Ambiguous,
+            true => Finding::Outspent,
+        }
     }
 }
 

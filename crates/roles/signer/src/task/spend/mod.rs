@@ -129,6 +129,7 @@ impl Drafted {
                 Finding::Unfinished => Ok(search.read()),
                 Finding::Displaced(found_by) => Ok(self.repeat(found_by, deal, setting)),
                 Finding::Outspent => Err(deal.input_taken().into()),
+                Finding::Ambiguous => Err(Doubt::Ambiguous.into()),
                 Finding::Unavailable => Err(Doubt::Unavailable.into()),
             },
             (Stage::CheckingSignatures(permit) | Stage::CheckingLocks(permit), Progress::Checked(results)) => {

@@ -13,7 +13,7 @@ use std::collections::BTreeSet;
 use tallow_cashu::{Code, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::Answer;
-use tallow_protocol::{Epoch, Key, Kind, Position, Timestamp, View, Write};
+use tallow_protocol::{Epoch, Key, Kind, Position, Timestamp, View, Write, is_money};
 
 /// What the records mean for a spend.
 pub(in crate::task) enum Verdict {
@@ -73,7 +73,8 @@ pub(in crate::task) fn decide(
             return Verdict::ReadEveryInput;
         }
         let held = records.map(|record| &**record);
-        return Verdict::Displaced(RivalSearch::new(held, draft.claim.spend, reading.found_by).into());
+        let is_ambiguous = may_have_paid_for(draft, answers.outputs, known);
+        return Verdict::Displaced(RivalSearch::new(held, draft.claim.spend, reading.found_by, is_ambiguous).into());
     }
     if inputs.iter().any(|answer| *answer != Answer::Absent) {
         return Verdict::Refuse(Doubt::TooOld.into());
@@ -93,9 +94,8 @@ pub(in crate::task) fn decide(
         return Verdict::Wait(position_min, barred.map(Box::new));
     }
     match barred {
-        // In a zone that was cut off through a recovery, its grounds may be in the history that was given up.
-        Some(Bar(_, refusal @ Outcome::Refused(_))) => Verdict::Refuse(Stop::Unsure(refusal)),
-        Some(Bar(_, doubt)) => Verdict::Refuse(Stop::Reply(doubt)),
+        // In a zone that is cut off, its grounds may be out of date, or in a history that a recovery has given up.
+        Some(Bar(_, outcome)) => Verdict::Refuse(Stop::Unsure(outcome)),
         None => match permit(draft, &answers, reading.absent_at, deal, known) {
             Ok(permit) => Verdict::Claim(Permit { remnants, ..permit }),
             Err(stop) => Verdict::Refuse(stop),
@@ -114,6 +114,8 @@ fn bar(draft: &Draft, answers: &Answers, found_by: Position, deal: Deal, known: 
         // After "already spent", a wallet would ask about its own coin, hear "unspent", and try again for ever.
         let twin = Refusal::new(Code::ProofInvalid, "a locked input's secret is spent under another keyset");
         Some(Bar(found_by, Outcome::Refused(twin)))
+    } else if may_have_paid_for(draft, outputs, known) {
+        Some(Bar(found_by, Outcome::Unknown(Doubt::Ambiguous)))
     } else if let Some(epoch) = outputs.iter().find_map(epoch_found) {
         Some(Bar(found_by, Outcome::Refused(deal.output_taken(epoch))))
     } else if deal.sale().is_some_and(|sale| sale.first.has_expired(view.time)) {
@@ -175,6 +177,23 @@ fn permit(draft: &Draft, answers: &Answers, absent_at: Position, deal: Deal, kno
 fn has_twin(draft: &Draft, twins: &[Answer]) -> bool {
     let keys: BTreeSet<_> = draft.unbound.iter().map(|&index| draft.points[index].key).collect();
     keys.len() < draft.unbound.len() || twins.iter().any(|answer| *answer != Answer::Absent)
+}
+
+/// Whether some of its outputs are on record, and nothing shows whether this spend or another paid for them.
+///
+/// Up to release 0.6.0 an output's record did not name its spend, and a recovery may have lost or displaced the inputs' records
+/// that do. A refusal would make the wallet of a spend that has cleared drop its new coins.
+fn may_have_paid_for(draft: &Draft, outputs: &[Answer], known: &Known) -> bool {
+    let writes = draft.claim.writes[draft.input_count()..].iter().map(Some).chain(std::iter::repeat(None));
+    let mut found = outputs.iter().zip(writes).filter(|(answer, _)| matches!(answer, Answer::Found(_))).peekable();
+    let is_nameless = |(answer, write): (&Answer, Option<&Write>)| match (answer, write) {
+        (Answer::Found(record), Some(write)) => {
+            let names_nobody = record.spend.is_none() && record.witness.is_none();
+            names_nobody && is_money(record.epoch) && record.denomination == write.denomination
+        }
+        _ => false,
+    };
+    known.may_have_lost_records() && found.peek().is_some() && found.all(is_nameless)
 }
 
 /// Finds the outputs that a loss has left of this spend. If there are any, also returns the answers with those as absent.

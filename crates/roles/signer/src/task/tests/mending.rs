@@ -397,6 +397,18 @@ fn a_pause_stops_every_melt_that_is_not_proven_to_be_a_retry() {
     assert_eq!(ledger.check(&claim), Ok(()));
 }
 
+/// A refusal would contradict the first answer, and make the wallet drop its new coins (relic-19).
+#[test]
+fn a_request_that_may_be_the_retry_of_an_earlier_releases_spend_is_not_refused() {
+    let mut rig = Rig::new();
+    swap(&mut rig);
+    lose(&mut rig, is_input);
+    rig.records.iter_mut().for_each(|output| output.witness = None);
+    assert_eq!(swap(&mut rig), Outcome::Unknown(Doubt::Ambiguous));
+    rig.view.generation = Default::default();
+    assert_eq!(code(swap(&mut rig)), Code::AlreadySigned, "a bank that was never recovered has every input");
+}
+
 #[test]
 #[ignore = "known bug: relic-19"]
 #[should_panic(expected = "a retry is refused for its own output")]

@@ -43,3 +43,17 @@ fn a_store_that_is_behind_hides_no_displaced_spend() {
         assert_eq!(rig.finish(&mut task, need), history("a").0, "{lagging_read}");
     }
 }
+
+/// Release 0.6.0 merged `a` into `b`, and both into `c`. No record names `b`, so none leads to the stand-in of `a` (quake-2).
+#[test]
+fn a_spend_whose_stand_in_cannot_be_found_is_not_refused() {
+    let ([b, c], mut rig) = (["b", "c"].map(|it| history(it).1), Rig::new());
+    rig.run(Operation::Swap(rig.swap("coin", "a")));
+    let a = std::mem::replace(&mut rig.records[0], c.clone());
+    rig.records[1].witness = None;
+    rig.records.extend(displaced::rival(&b, a.spend.unwrap()).take(1));
+    rig.records.extend(displaced::rival(&c, b.spend.unwrap()).take(1));
+    rig.view.generation.number += 1;
+    assert_eq!(rig.run(Operation::Swap(rig.swap("coin", "a"))), Outcome::Unknown(Doubt::Ambiguous));
+    assert_eq!(code(rig.run(Operation::Swap(rig.swap("coin", "e")))), Code::AlreadySpent);
+}
