@@ -14,6 +14,7 @@ mod clocks;
 mod creation;
 mod data_folders;
 mod dev;
+mod drills;
 mod front;
 mod gateway_memory;
 mod healing;

@@ -1,6 +1,6 @@
 //! Redemptions of expired coins, across a loss or a failed output.
 
-use crate::bank::{Bank, TALLOW, exchange, read_token, tallow, until};
+use crate::bank::{Bank, TALLOW, exchange, fail, read_token, tallow, until};
 use crate::pooling::{await_alarms, recover};
 use crate::rig::Rig;
 use crate::treasury::money;
@@ -106,6 +106,16 @@ fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
     for request in [swap_of(&rig, &tokens[0].coins), tokens[1].to_string()] {
         assert_eq!(tallow(rig.dir(), &["treasury", "redeem", "--order=1", &request]).status.code(), Some(3));
     }
+    // Until they are on record again, no mishap may end the hold (ebb-2).
+    let (noted, elsewhere) = (rig.dir().join("treasury/redeemed"), rig.dir().join("elsewhere"));
+    std::fs::rename(&noted, &elsewhere).unwrap();
+    fail(rig.dir(), &["resume-mints"], "--redemptions-repeated");
+    std::fs::rename(&elsewhere, &noted).unwrap();
+    std::fs::write(noted.join("0.json"), "").unwrap();
+    fail(rig.dir(), &["resume-mints", "--redemptions-repeated"], "0.json");
+    assert_eq!(rig.led_status()["mints_held"], true);
+    std::fs::remove_file(noted.join("0.json")).unwrap();
+    rig.run(&["rotate", "seed"]);
     rig.run(&["resume-mints"]);
     let ys = tokens.iter().map(|token| serial(&token.coins[0].secret)).collect();
     let states = rig.client().status(&StatusRequest { ys, keyset: None, receipts: false }).into_result().unwrap();
@@ -128,7 +138,7 @@ fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
     rig.put_back(&backup, "a b");
     rig.start("a b");
     recover(&rig, &[]);
-    rig.run(&["resume-mints"]);
+    rig.run(&["resume-mints", "--redemptions-repeated"]);
     crate::bank::confirm_time(rig.dir());
     await_expiry(&rig, &tokens);
     rig.run(&["treasury", "redeem", "--order=1", &tokens[0].to_string()]);

@@ -146,18 +146,32 @@ fn a_sequencer_that_returns_with_remedies_but_no_spend_of_its_own_is_pooled() {
     remedies_return_with("c-sequencer");
 }
 
+/// No recovery can keep such a freeze, so nothing clears until the operator has had the chance to repeat it (ebb-9).
 #[test]
-#[ignore = "known bug: kb-24"]
-#[should_panic(expected = "a freeze is lost")]
-fn a_recovery_keeps_a_freeze_that_nobody_in_reach_remembers() {
+fn payments_wait_for_a_freeze_that_nobody_in_reach_remembers() {
     let mut rig = crate::rig::Rig::new(&[]);
+    let coins = rig.issue(1);
+    rig.run(&["audit"]);
     let backup = rig.back_up("all");
     rig.await_health();
     let old = copy_of(&rig, &["admin", "vault"]);
     rig.run(&["freeze", "1"]);
     rig.restore(&backup);
-    until("the recovery", || tallow(old.path(), &["recover", "--accept-loss=0"]).status.success());
-    assert!(BankFolder::new(old.path()).unwrap().known_view().unwrap().epochs[0].frozen, "a freeze is lost");
+    until("the recovery", || crate::bank::exactly(old.path(), &["recover", "--accept-loss=0"]).status.success());
+    let client = rig.client();
+    let keyset = client.active_keyset().into_result().unwrap().info.id;
+    let swap = serde_json::json!(tallow_wallet::Swap::exchange(&coins, keyset, 1, tallow_wallet::random).request());
+    let reason = || {
+        let (_, body) = client.attempt("/v1/swap", Some(swap.to_string().as_bytes()), crate::bank::PATIENCE).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&body).unwrap()["reason"].take()
+    };
+    until("a definite answer", || ![serde_json::json!("unavailable"), "overloaded".into()].contains(&reason()));
+    assert_eq!(reason(), "paused");
+    crate::bank::succeed(old.path(), &["freeze", "1"]);
+    crate::bank::succeed(old.path(), &["resume", "payments"]);
+    until("the freeze to hold the coin", || reason() == "frozen");
+    crate::bank::succeed(old.path(), &["unfreeze", "1"]);
+    until("the coin to clear", || reason().is_null());
 }
 
 /// lever-9

@@ -2,7 +2,7 @@
 
 use super::{Health, Look, Pace, STALL, ZoneStatus};
 use crate::EpochStatus;
-use tallow_protocol::{Ledger, Member, NodeId, Range, Role, Stoppage};
+use tallow_protocol::{Ledger, Member, NodeId, Range, Role, Service, Stoppage};
 
 impl Look<'_> {
     /// Every reason why no payment could clear now.

@@ -23,7 +23,7 @@ fn settled(holdings: Holdings) -> (Mark, bool) {
 
 fn inspect(rig: &mut Rig, node: u32, fence: Option<Fence>, marks: Vec<Mark>) -> (Mark, bool) {
     let id = rig.next_id();
-    rig.post(ADMIN, node, Inspect { id, fence, marks, wants_tail: false });
+    rig.post(CLIENT, node, Inspect { id, fence, marks, wants_tail: false });
     let answer = |message: &Message| match message {
         Message::Inspected(answer) if answer.id == id => Some(answer.holdings.clone()),
         _ => None,

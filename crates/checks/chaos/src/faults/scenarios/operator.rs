@@ -109,16 +109,21 @@ pub fn is_held(status: &Output) -> bool {
     text(status).contains("the disks may be backups")
 }
 
-/// `tallow recover` may succeed only once payments clear.
+/// `tallow recover` may succeed only once payments clear, or wait for nothing but the operator after a loss.
 pub fn run_recover(stage: &Stage, flags: &[&str]) -> Result<()> {
     stage.bank.command(&[&["recover"], flags].concat())?;
+    let accepts_loss = flags.iter().any(|flag| flag.starts_with("--accept-loss"));
+    if accepts_loss {
+        stage.bank.command(&["resume", "payments"])?;
+    }
     ensure!(stage.recorder.can_pay(), "`tallow recover` has succeeded, but no payment clears");
-    if flags.iter().any(|flag| flag.starts_with("--accept-loss")) { resume_mints(stage) } else { Ok(()) }
+    if accepts_loss { resume_mints(stage) } else { Ok(()) }
 }
 
-/// Ends the hold that an accepted loss puts on mints.
+/// Ends the holds that an accepted loss puts on payments and on mints. The recorder's core system redeems nothing.
 pub fn resume_mints(stage: &Stage) -> Result<()> {
-    stage.bank.command(&["resume-mints"]).map(drop)
+    stage.bank.command(&["resume", "payments"])?;
+    stage.bank.command(&["resume-mints", "--redemptions-repeated"]).map(drop)
 }
 
 /// Runs `tallow recover` without `--accept-loss`, and with too small an amount. It must refuse both.

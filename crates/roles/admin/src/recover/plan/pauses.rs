@@ -18,8 +18,8 @@ impl Plan {
         }
         if options.is_drill {
             paused.insert(Service::Drill);
-        } else if inventory.known.is_archive(self.choice.origin) {
-            // A drill's copy of the bucket may be the last one left, so a real restore from it must be possible.
+        } else if inventory.input_copies().all(|it| inventory.known.is_archive(it.node) || it.last().position == 0) {
+            // A drill's copy of the bucket may be the last one left, so a real restore from it alone must be possible.
             paused.remove(&Service::Drill);
         }
         if paused == view.paused {

@@ -1,0 +1,61 @@
+//! Restores from a copy of the vault: a rehearsal, and a real one after a new treasury key.
+
+use crate::archive::{Place, await_archived};
+use crate::bank::{PATIENCE, Paid, copy_folder, exactly, fail, until};
+use crate::rig::Rig;
+use rustix::process::Signal;
+use serde_json::{Value, json};
+use tallow_wallet::{Swap, random};
+
+/// A drill's signers have the real seeds, so whatever they signed would be money at the real bank (novice-2).
+#[test]
+fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
+    let [live, copy] = [(); 2].map(|()| Place::new());
+    let mut rig = Rig::new(&[&live.flag()]);
+    let (unspent, spent) = (rig.issue(1), rig.issue(1));
+    let keyset = rig.client().active_keyset().into_result().unwrap().info.id;
+    let [new, old] =
+        [unspent, spent].map(|coins| json!(Swap::exchange(&coins, keyset, 1, random).request()).to_string());
+    let first = crate::bank::answer(&rig.client(), old.as_bytes());
+    await_archived(&rig);
+    rig.erase("all");
+    copy_folder(&live.folder(), &copy.folder());
+    rig.start("all");
+    let drill = ["recover", "--accept-loss=0", "--drill"];
+    fail(rig.dir(), &drill, "the real bank's own archive");
+
+    rig.end("all", Signal::KILL);
+    rig.edit_plan(|plan| plan.replace(&live.url(), &copy.url()));
+    rig.run(&["bundles"]);
+    rig.start("all");
+    assert!(rig.run(&drill).contains("restore drill"));
+    rig.run(&["apply"]);
+    rig.run(&["resume", "payments"]);
+    assert_eq!(crate::bank::answer(&rig.client(), old.as_bytes()), first);
+    until("the drill to turn a new swap away", || {
+        let (status, body) = rig.client().attempt("/v1/swap", Some(new.as_bytes()), PATIENCE).unwrap();
+        assert_eq!(status, 503);
+        serde_json::from_slice::<Value>(&body).unwrap()["reason"] == "paused"
+    });
+    rig.run(&["audit", "--recount"]);
+}
+
+/// A restore trusts no treasury key that only the archive knows (novice-1).
+#[test]
+fn a_restore_from_a_vault_that_has_rotated_the_treasury_key_keeps_that_key() {
+    let place = Place::new();
+    let mut rig = Rig::new(&[&place.flag()]);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    rig.run(&["rotate", "treasury"]);
+    await_archived(&rig);
+    rig.erase("all");
+    std::fs::remove_file(rig.dir().join("admin/seen.json")).unwrap();
+    rig.start("all");
+    let report = exactly(rig.dir(), &["recover", "--accept-loss=0"]);
+    let said = String::from_utf8_lossy(&report.stdout);
+    assert!(report.status.success() && said.contains("tallow resume payments"), "{said}");
+    assert!(!said.contains("no treasury key works"), "{said}");
+    rig.run(&["resume", "payments"]);
+    paid.still_stands(&rig.gateways());
+    rig.issue(1);
+}
