@@ -15,9 +15,7 @@ use std::path::{Path, PathBuf};
 use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::ExpiredKeyset;
-use tallow_cashu::{
-    BlindedMessage, Digest, Hex, KeysetId, KeysetInfo, Proof, RestoreRequest, StatusRequest, SwapResponse, lock,
-};
+use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapResponse, lock};
 use tallow_client::{Answer, Call, Failure, Keyset, Output, Swap, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
@@ -217,12 +215,12 @@ impl<'a> Attempts<'a> {
     }
 
     /// Sends an attempt that has cleared, and fails if any of its coins could then be redeemed again.
-    fn repeat(&self, attempt: &mut Attempt, listed: &[KeysetInfo], expired: &[ExpiredKeyset]) -> Result<()> {
+    fn repeat(&self, attempt: &mut Attempt, listed: &[KeysetId], expired: &[ExpiredKeyset]) -> Result<()> {
         let is_revoked = |input: &&Proof| expired.iter().any(|it| it.id == input.id && it.revoked);
         let names = BTreeSet::from_iter(attempt.inputs.iter().filter(|it| !is_revoked(it)).map(name));
         let is_closed = || Ok::<_, Failure>(spent_among(self.treasury, &names)? == names);
         // The bank answers no retry whose outputs are archived, and needs none if it has the coins on record.
-        if attempt.outputs.iter().any(|output| listed.iter().all(|it| it.id != output.id)) && is_closed()? {
+        if attempt.outputs.iter().any(|output| !listed.contains(&output.id)) && is_closed()? {
             return Ok(());
         }
         self.send(attempt)?;
@@ -239,7 +237,8 @@ pub fn repeat_redemptions(folder: &BankFolder) -> Result<u128> {
     }
     let treasury = Treasury::open(folder)?;
     let attempts = Attempts::open(&treasury, folder)?;
-    let (listed, expired) = (treasury.ask(|core| core.client.keysets())?, treasury.ask(|core| core.expired_keysets())?);
+    let listed = Vec::from_iter(treasury.ask(|core| core.client.keysets())?.iter().map(|it| it.id));
+    let expired = treasury.ask(|core| core.expired_keysets())?;
     let mut amounts = BTreeMap::new();
     for path in attempts.paths()? {
         let mut attempt = read(&path)?;

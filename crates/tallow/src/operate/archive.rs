@@ -180,7 +180,8 @@ pub fn input_copy(
         }
         Err(error) if is_past_proof => {
             bail!(
-                "{error:#}\nNothing was changed. It may have spends that no disk has; to give those up, add --without archive"
+                "{error:#}\nNothing was changed. It may have spends that no disk has, so run this again once it can be read. \
+                 Only if it is lost for good, give those up with --without archive"
             )
         }
         Err(error) => {

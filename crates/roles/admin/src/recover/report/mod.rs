@@ -129,6 +129,9 @@ pub struct RecoveryReport {
     /// Present if the archive is the furthest copy: the `at_risk` under which it was written, unless that was unlimited.
     #[serde(skip)]
     pub archive_at_risk: Option<Option<u64>>,
+    /// Whether `loss` rests on the operator's word that the archive is current.
+    #[serde(skip)]
+    pub rests_on_archive: bool,
     /// Whether the books have yet to be raised to records that were pooled, which the next audit does.
     pub awaits_recount: bool,
     /// Whether the stores are still reading the older keysets from the archive.
@@ -260,6 +263,7 @@ impl RecoveryReport {
             payments_paused: view.paused.contains(&Service::Payments),
             is_drill: view.paused.contains(&Service::Drill),
             archive_at_risk: known.is_archive(choice.origin).then_some(choice.parent.ledger.at_risk),
+            rests_on_archive: false,
             awaits_recount: false,
             is_restoring: false,
             is_unchecked: false,
@@ -327,6 +331,7 @@ impl RecoveryReport {
             payments_paused: status.ledger.view.paused.contains(&Service::Payments),
             is_drill: status.ledger.view.paused.contains(&Service::Drill),
             archive_at_risk: None,
+            rests_on_archive: false,
             awaits_recount: false,
             is_restoring: false,
             is_unchecked: false,

@@ -149,6 +149,10 @@ impl RecoveryReport {
             Exposure::Nothing if self.mints_held => {
                 vec![format!("{STILL_HELD} This recovery adds nothing to that loss.")]
             }
+            Exposure::Nothing if self.rests_on_archive => vec![format!(
+                "Nothing is lost, if the bank stopped at {}, where its archive ends. Only your word shows that.",
+                self.written_at
+            )],
             Exposure::Nothing => vec!["Nothing is lost.".into()],
             Exposure::AtMost(bound) => {
                 let bound = show(bound, &self.unit);
