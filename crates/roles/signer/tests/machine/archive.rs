@@ -20,7 +20,7 @@ fn await_archive(rig: &mut Rig, request: u64) -> Option<Outcome> {
 #[test]
 fn an_issue_waits_for_the_archive() {
     let mut rig = Rig::new();
-    rig.is_archived = false;
+    (rig.is_archived, rig.answers_read_indexes) = (false, false);
     let issue = rig.swap();
     let request = rig.ask(issue);
     let claims = rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it) } else { None }).unwrap();

@@ -294,8 +294,11 @@ fn a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it() {
 /// Only that mark may show that the last entry of a killed log was committed (ebb-5).
 #[test]
 fn a_backup_shows_the_commits_that_its_store_met_after_its_last_checkpoint() {
-    let (mut rig, ..) = damaged(|_, _, _, _| ());
-    rig.run(1000);
+    let mut rig = Rig::new(1, 1);
+    rig.paying = false;
+    rig.run(2000);
+    rig.pay_together(3);
+    rig.run(30);
     let backup = Backup::open(rig.disk(11).copy().mount(), rig.log.ledger().view.charter.bank).unwrap();
     let Holdings::Records(held) = backup.holdings() else { panic!("it is a store's") };
     assert!(backup.seen().marks.iter().any(|mark| *mark > held.head()));

@@ -355,7 +355,16 @@ fn a_bank_whose_every_disk_is_empty_is_not_recovered_as_a_blank_one() {
     let mut bank = Bank::new(20, 0);
     assert_eq!(bank.verdict().1, Exposure::Nothing, "a new bank has nothing to lose");
     (1..=3).for_each(|id| bank.log(id, 0, 0).report.lost = Some(LogId::MAX));
-    assert!(matches!(bank.plan(), Err(Blocker::Blank)), "every spent coin would clear again (cairn-6)");
+    assert_eq!(bank.verdict().1, Exposure::Unknown);
+
+    let options = RecoverOptions { accepted_loss: Some(5000), ..RecoverOptions::default() };
+    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    while cx.halted.is_none() {
+        cx.now += Duration::from_millis(25);
+        assert!(bank.serve(&mut admin, &mut cx).is_none(), "every spent coin would clear again (cairn-6)");
+    }
+    assert!(matches!(admin.finish(), Err(crate::Error::Refused(why)) if why.contains("every disk is empty")));
+    assert_eq!(bank.log_of(1).report.fence, Generation::default(), "nothing may change");
 }
 
 #[test]

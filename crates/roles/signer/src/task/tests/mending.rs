@@ -275,6 +275,11 @@ fn a_quote_that_an_earlier_release_melted_is_paid_without_index_entries() {
     lose(&mut rig, is_index_entry);
     rig.records.iter_mut().filter(|it| it.kind == Kind::Output).for_each(|output| output.witness = None);
     assert_eq!(rig.melt_quote(Call::MeltQuote(quote())).state, QuoteState::Paid);
+    // These coins may be the melt's own, if a loss took their records.
+    let before = rig.records.clone();
+    assert_eq!(melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"]), Outcome::Unknown(Doubt::Ambiguous));
+    assert_eq!(rig.records, before);
+    rig.view.generation = Default::default();
     assert_eq!(code(melt_as(&mut rig, quote(), ["y", "z"], ["x", "w", "v"])), Code::QuotePaid);
 }
 
