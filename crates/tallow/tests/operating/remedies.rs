@@ -146,6 +146,20 @@ fn a_sequencer_that_returns_with_remedies_but_no_spend_of_its_own_is_pooled() {
     remedies_return_with("c-sequencer");
 }
 
+#[test]
+#[ignore = "known bug: kb-24"]
+#[should_panic(expected = "a freeze is lost")]
+fn a_recovery_keeps_a_freeze_that_nobody_in_reach_remembers() {
+    let mut rig = crate::rig::Rig::new(&[]);
+    let backup = rig.back_up("all");
+    rig.await_health();
+    let old = copy_of(&rig, &["admin", "vault"]);
+    rig.run(&["freeze", "1"]);
+    rig.restore(&backup);
+    until("the recovery", || tallow(old.path(), &["recover", "--accept-loss=0"]).status.success());
+    assert!(BankFolder::new(old.path()).unwrap().known_view().unwrap().epochs[0].frozen, "a freeze is lost");
+}
+
 /// No recovery can keep such a freeze, so nothing clears until the operator has had the chance to repeat it (ebb-9).
 #[test]
 fn payments_wait_for_a_freeze_that_nobody_in_reach_remembers() {
