@@ -13,6 +13,7 @@ use crate::task::treasury::refund::{self, CoinsHash};
 use crate::task::treasury::traces::Traces;
 use crate::task::{Known, Stop};
 use crate::work::{Decoded, Raw};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use tallow_cashu::{Backing, Hex, SaleNames, lock};
 use tallow_curve::Point;
@@ -180,8 +181,10 @@ impl Draft {
             self.claim.writes.extend(recoup.vouchers(deal, &self.names, &self.claim.spend, known));
         }
         if self.change_record.is_some() {
-            let copy = |input| change_record::beside(input, &self.claim.spend, known);
-            self.claim.writes.extend(self.points[..inputs.len()].iter().map(copy));
+            // Coins with one secret under two keysets have one key, and so share a copy.
+            let mut keys = BTreeSet::new();
+            let distinct = self.points[..inputs.len()].iter().filter(|input| keys.insert(input.key));
+            self.claim.writes.extend(distinct.map(|input| change_record::beside(input, &self.claim.spend, known)));
         }
     }
 

@@ -160,3 +160,17 @@ fn a_retry_that_changes_the_kind_of_its_input_gets_the_change_that_was_committed
         assert_eq!(rig.run(backed_by(real, request)), first);
     }
 }
+
+/// The leader would take a repeated key for a faulty signer's, and raise the alarm for stolen keys (scribe-2).
+#[test]
+fn a_melt_of_one_secret_under_two_keysets_repeats_no_key() {
+    let mut rig = Rig::new();
+    let Operation::Treasury(mut call) = melt(&rig, 27, &["b", "c"]) else { unreachable!() };
+    let Call::Melt(MeltRequest { inputs, .. }) = &mut *call else { unreachable!() };
+    inputs.push(rig.coin_of(2, "a", 16));
+    let first = change(rig.run(Operation::Treasury(call.clone())));
+    let writes = rig.claim.take().unwrap().writes;
+    let places = std::collections::BTreeSet::from_iter(writes.iter().map(|it| (it.key, it.epoch_table())));
+    assert_eq!((places.len(), first.len()), (writes.len(), 2));
+    assert_eq!(change(rig.run(Operation::Treasury(call))), first);
+}
