@@ -435,6 +435,7 @@ impl Sequencer {
                     time,
                     present,
                     version,
+                    has_lost_nothing: state.ledger.losses.is_empty(),
                     view,
                 },
             );

@@ -566,6 +566,7 @@ fn known<'a>(follower: &'a Follower, tools: &'a Tools, cx: &Context) -> Known<'a
         clock,
         now: cx.now,
         is_v1_bank: follower.is_v1_bank,
+        has_lost_nothing: follower.whole_in == Some(follower.view.generation),
         v2_feed: &follower.v2_feed,
         keyring: &tools.keyring,
         secrets: &tools.secrets,

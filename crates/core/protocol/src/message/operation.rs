@@ -159,7 +159,7 @@ pub enum Doubt {
     NotExpired,
     /// It may be the retry of a spend of which only records are left that do not name it.
     #[error(
-        "the bank cannot answer now: since a recovery, it cannot tell whether it has signed these outputs for this request or for another; restore them"
+        "the bank cannot answer now: since a loss, it cannot tell whether it has signed these outputs for this request or for another; restore them"
     )]
     Ambiguous,
 }

@@ -75,6 +75,8 @@ pub struct ViewReply {
     pub present: Option<Timestamp>,
     /// The version of the view as of the stamp.
     pub version: Position,
+    /// Whether operators had accepted no loss as of the stamp. Every spend then has all of its records, or none.
+    pub has_lost_nothing: bool,
     /// The view as of the stamp, if it is newer than the asker's. A store may get a later one, to find nodes by.
     pub view: Option<Box<View>>,
 }

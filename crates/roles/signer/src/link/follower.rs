@@ -48,6 +48,8 @@ pub(crate) struct Follower {
     has_met_laggard: bool,
     /// Whether the bank was created in format version 1.
     pub is_v1_bank: bool,
+    /// The generation in which a sequencer last said that the bank has lost nothing. A loss of records begins another.
+    pub whole_in: Option<tallow_protocol::Generation>,
     pub v2_feed: RefCell<V2Feed>,
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`], and the id of the poll that it answers.
@@ -76,6 +78,7 @@ pub(crate) struct Follower {
 impl Follower {
     pub fn new(genesis: View, random: &mut fastrand::Rng) -> Self {
         Self {
+            whole_in: None,
             is_v1_bank: genesis.registry.last_id.is_none(),
             view: genesis,
             position: 0,
@@ -250,6 +253,7 @@ impl Follower {
             self.lose(from);
         }
         self.synced = true;
+        self.whole_in = reply.has_lost_nothing.then(|| reply.stamp.mark.generation());
         let was_borrowed = self.genesis.take().map(|genesis| self.view = genesis).is_some();
         let newer = reply.view.filter(|view| view.edition() > self.view.edition() && view.charter == self.view.charter);
         let is_replaced = newer.is_some() || was_borrowed;

@@ -136,6 +136,8 @@ pub(crate) struct Known<'a> {
     pub now: std::time::Duration,
     /// Whether release 0.1.0 created the bank, and so may have handed out deposit requests that have no checksum.
     pub is_v1_bank: bool,
+    /// Whether it has heard that no recovery up to the view's generation has accepted a loss.
+    pub has_lost_nothing: bool,
     pub v2_feed: &'a RefCell<V2Feed>,
     pub keyring: &'a Keyring,
     pub secrets: &'a Secrets,
@@ -436,6 +438,12 @@ impl Known<'_> {
     /// Whether the bank has ever been recovered. Until then it holds all of a spend's records or none.
     fn may_have_lost_records(&self) -> bool {
         self.view.generation != Generation::default()
+    }
+
+    /// Whether an output may be on record without its spend's inputs. Only then may a request pass for that spend
+    /// on evidence that a client could forge.
+    fn may_have_orphans(&self) -> bool {
+        self.may_have_lost_records() && !self.has_lost_nothing
     }
 
     /// The key with which this signer signs receipts now. A revocation can change it while a signature is being made.

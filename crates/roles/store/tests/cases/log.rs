@@ -149,6 +149,7 @@ impl Log {
                         time,
                         present: None,
                         version,
+                        has_lost_nothing: true,
                         view,
                     }
                     .into(),

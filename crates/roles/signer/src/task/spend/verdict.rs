@@ -181,7 +181,7 @@ fn has_twin(draft: &Draft, twins: &[Answer]) -> bool {
 
 /// Whether some of its outputs are on record, and nothing shows whether this spend or another paid for them.
 ///
-/// Up to release 0.6.0 an output's record did not name its spend, and a recovery may have lost or displaced the inputs' records
+/// Up to release 0.6.0 an output's record did not name its spend, and a loss may have taken or displaced the inputs' records
 /// that do. A refusal would make the wallet of a spend that has cleared drop its new coins.
 fn may_have_paid_for(draft: &Draft, outputs: &[Answer], known: &Known) -> bool {
     let writes = draft.claim.writes[draft.input_count()..].iter().map(Some).chain(std::iter::repeat(None));
@@ -193,12 +193,12 @@ fn may_have_paid_for(draft: &Draft, outputs: &[Answer], known: &Known) -> bool {
         }
         _ => false,
     };
-    known.may_have_lost_records() && found.peek().is_some() && found.all(is_nameless)
+    known.may_have_orphans() && found.peek().is_some() && found.all(is_nameless)
 }
 
 /// Finds the outputs that a loss has left of this spend. If there are any, also returns the answers with those as absent.
 fn set_remnants_aside(draft: &Draft, outputs: &[Answer], known: &Known) -> (Box<[Key]>, Option<Vec<Answer>>) {
-    if !known.may_have_lost_records() {
+    if !known.may_have_orphans() {
         return Default::default();
     }
     let writes = || draft.claim.writes[draft.input_count()..].iter().zip(outputs);

@@ -402,6 +402,20 @@ fn a_pause_stops_every_melt_that_is_not_proven_to_be_a_retry() {
     assert_eq!(ledger.check(&claim), Ok(()));
 }
 
+/// A client can find two spends with one tag in a second. The second would pay for an output again, or for a melt that no
+/// feed lists (scribe-1).
+#[test]
+fn after_a_recovery_that_lost_nothing_no_output_passes_for_a_remnant() {
+    for has_tag in [true, false] {
+        let mut rig = Rig::new();
+        swap(&mut rig);
+        lose(&mut rig, is_input);
+        rig.records.iter_mut().filter(|_| !has_tag).for_each(|output| output.witness = None);
+        rig.has_lost_nothing = true;
+        assert_eq!(code(swap(&mut rig)), Code::AlreadySigned);
+    }
+}
+
 /// A refusal would contradict the first answer, and make the wallet drop its new coins (relic-19).
 #[test]
 fn a_request_that_may_be_the_retry_of_an_earlier_releases_spend_is_not_refused() {
