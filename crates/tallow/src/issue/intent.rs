@@ -8,9 +8,10 @@ use anyhow::Result;
 use sha2::{Digest as _, Sha256};
 use std::cell::LazyCell;
 use std::time::{Duration, Instant};
+use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 use tallow_cashu::{Code, Digest, Hex, RestoreRequest, Sale, SaleId, SaleState, SalesRequest};
-use tallow_client::{Answer, Call, Failure, Keyset, Outcome, Swap};
+use tallow_client::{Answer, Call, Failure, Keyset, Outcome, Swap, random};
 use tallow_curve::schnorr::SecretKey;
 
 /// How long a gateway may go on listing a keyset after the bank has moved to a new seed.
@@ -54,6 +55,32 @@ impl Intent<'_> {
         }
     }
 
+    /// Records again the swap that made these coins, once a loss has freed its name.
+    ///
+    /// Its keyset may have stopped signing, or its key been replaced. The name must still be used, or another copy of
+    /// `treasury/` would make a second token. So it then goes to a coin of 1, whose secret nobody keeps.
+    pub fn record_again(&self, coins: &[Coin]) -> Result<()> {
+        let listed = self.treasury.ask(|core| core.client.keysets())?;
+        if let Some(info) = listed.into_iter().find(|info| !info.expired && coins.iter().all(|it| it.id == info.id)) {
+            let attempt = self.attempt_in(self.treasury.ask(|core| core.client.keyset(info.clone()))?);
+            let is_same = attempt.0.outputs.iter().all(|output| coins.iter().any(|coin| coin.secret == output.secret));
+            if is_same && self.repeat(attempt)?.is_some() {
+                return Ok(());
+            }
+        }
+        let keyset = self.treasury.ask(|core| core.client.active_keyset())?;
+        let swap = Swap::issue(&self.key, keyset.info.id, 1, random).bound_to(self.name, &self.key);
+        match self.send((swap, keyset)) {
+            Err(Failure::Refused(it)) if it.is(Code::SaleCollected) => {}
+            sent => _ = sent.map_err(|it| Failure::Unknown(it.to_string()))?,
+        }
+        eprintln!(
+            "warning: the bank has lost an issue of {}, and its books cannot take it back; the accepted loss must cover it",
+            self.amount
+        );
+        Ok(())
+    }
+
     /// Looks for the swap that has the name, which may be of an earlier keyset. It sends none, since the gateway that has
     /// just refused one may refuse all.
     fn search(&self) -> Result<Option<(Attempt, Vec<Coin>)>, Failure> {
@@ -61,25 +88,17 @@ impl Intent<'_> {
             let keyset = self.treasury.ask(|core| core.client.keyset(info.clone()))?;
             let (swap, keyset) = self.attempt_in(keyset);
             let call = Call::Restore(RestoreRequest { outputs: swap.request().outputs });
-            if let Answer::Restore(found) = self.read(&call)?
+            if let Answer::Restore(found) = read(self.treasury, &call)?
                 && !found.signatures.is_empty()
             {
                 let coins = swap.finish(&keyset, &found.signatures).map_err(|bad| Failure::Unknown(bad.to_string()))?;
                 return Ok(Some(((swap, keyset), coins)));
             }
         }
-        match self.read(&Call::Sales(SalesRequest { sales: vec![Sale::lasting(self.name)] }))? {
-            Answer::Sales(states) if states == [SaleState::Used] => Ok(None),
+        match unused(self.treasury, &[self.name])?[..] {
+            [] => Ok(None),
             _ => Err(Failure::Unknown("a gateway says that the money is made, and the bank's records do not".into())),
         }
-    }
-
-    /// The bank has no cause to refuse these calls.
-    fn read(&self, call: &Call) -> Result<Answer, Failure> {
-        self.treasury.ask(|core| match core.client.perform(call) {
-            Outcome::Refused(refusal) => Outcome::Unknown(refusal.to_string()),
-            outcome => outcome,
-        })
     }
 
     /// `None` if the swap is refused.
@@ -105,6 +124,25 @@ impl Intent<'_> {
         };
         (Swap::issue(&self.key, id, self.amount, draw).bound_to(self.name, &self.key), keyset)
     }
+}
+
+/// Those of these names that no swap on record has.
+pub fn unused(treasury: &Treasury, names: &[SaleId]) -> Result<Vec<SaleId>, Failure> {
+    let mut unused = Vec::new();
+    for names in names.chunks(ARRAY_ITEMS_MAX) {
+        let call = Call::Sales(SalesRequest { sales: names.iter().copied().map(Sale::lasting).collect() });
+        let Answer::Sales(states) = read(treasury, &call)? else { unreachable!("each call has its kind of answer") };
+        unused.extend(names.iter().zip(states).filter(|(_, state)| *state != SaleState::Used).map(|(name, _)| *name));
+    }
+    Ok(unused)
+}
+
+/// The bank has no cause to refuse these calls.
+fn read(treasury: &Treasury, call: &Call) -> Result<Answer, Failure> {
+    treasury.ask(|core| match core.client.perform(call) {
+        Outcome::Refused(refusal) => Outcome::Unknown(refusal.to_string()),
+        outcome => outcome,
+    })
 }
 
 /// Says what an error of [`Intent::finish`] means for the caller.

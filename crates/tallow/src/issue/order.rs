@@ -3,16 +3,16 @@
 //! The swap has a name that follows from the id alone, and the bank lets only one swap have a name. So the money is made once even by
 //! copies of `treasury/`. The swap's secrets follow from the id too, so such a copy repeats it and gets the same token.
 
-use super::intent::{Attempt, Intent, explain};
+use super::intent::{Attempt, Intent, explain, unused};
 use super::{AGAIN, Issued, has_expired, keep, read, take_turn, unnamed};
 use crate::terminal::{in_doubt, print};
 use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use tallow_cashu::Sale;
 use tallow_cashu::amount::{Typed, show};
+use tallow_cashu::{Sale, SaleId};
 use tallow_client::{Keyset, Swap};
 use tallow_setup::{BankFolder, write_atomically};
 use tallow_wallet::cli::{EXIT_REFUSED, order_id};
@@ -31,6 +31,31 @@ enum Progress {
     Done(Issued),
 }
 
+fn folder_in(folder: &BankFolder) -> PathBuf {
+    folder.treasury_key_path().with_file_name("orders")
+}
+
+fn path_of(folder: &BankFolder, name: SaleId) -> PathBuf {
+    folder_in(folder).join(format!("{name}.json"))
+}
+
+/// Records again each finished order in `treasury/` that a loss has taken, if that folder is here.
+pub fn repeat_lost(folder: &BankFolder) -> Result<()> {
+    if !folder_in(folder).try_exists()? {
+        return Ok(());
+    }
+    let (treasury, _turn) = (Treasury::open(folder)?, take_turn(folder)?);
+    let files = folder_in(folder).read_dir()?.collect::<Result<Vec<_>, _>>()?;
+    // Any other name is a write that was interrupted.
+    let names = files.iter().filter_map(|file| file.file_name().to_str()?.strip_suffix(".json")?.parse().ok());
+    for name in unused(&treasury, &Vec::from_iter(names))? {
+        if let Some(Record { amount, progress: Progress::Done(issued) }) = read(&path_of(folder, name))? {
+            Intent { treasury: &treasury, key: folder.treasury_key()?, name, amount }.record_again(&issued.coins)?;
+        }
+    }
+    Ok(())
+}
+
 /// Prints the order's token, which it makes if no run has.
 pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitCode> {
     let plan = folder.plan()?;
@@ -40,13 +65,18 @@ pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitC
     let (amount, treasury, key) = (amount.in_unit(&unit)?, Treasury::open(folder)?, folder.treasury_key()?);
     let turn = take_turn(folder)?;
     let intent = Intent { treasury: &treasury, key, name: Sale::of_treasury(id).name, amount };
-    let path = folder.treasury_key_path().with_file_name("orders").join(format!("{}.json", intent.name));
+    let path = path_of(folder, intent.name);
     let issued = match read::<Record>(&path)? {
         Some(Record { amount: earlier, progress: Progress::Done(_) }) if earlier != amount => {
             eprintln!("refused for good: this order is for {}", show(earlier, &unit));
             return Ok(EXIT_REFUSED.into());
         }
-        Some(Record { progress: Progress::Done(issued), .. }) => Some(issued),
+        Some(Record { progress: Progress::Done(issued), .. }) => {
+            if !unused(&treasury, &[intent.name]).context(AGAIN)?.is_empty() {
+                intent.record_again(&issued.coins).context(AGAIN)?;
+            }
+            Some(issued)
+        }
         None => {
             unnamed::refuse_retry(folder, amount)?;
             finish(&intent, None, &path, folder).map_err(explain)?

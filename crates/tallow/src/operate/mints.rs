@@ -34,6 +34,9 @@ pub fn resume(Options { bank, hold, redemptions_repeated }: Options) -> Result<(
             "mints stay held, since the cancellations in treasury/cancelled/ could not be repeated; run this again, or \
              move that folder away once the core system has repeated them",
         )?;
+        crate::issue::order::repeat_lost(&operator.folder).context(
+            "mints stay held, since the orders in treasury/orders/ could not be repeated; resume payments, and run this again",
+        )?;
         let noted = crate::treasury_attempts::repeat_redemptions(&operator.folder).context(
             "mints and redemptions stay held, since a redemption in treasury/redeemed/ is not on record. Confirm the time, \
              resume payments, and run this again. To give one up, so that its coins can be redeemed twice, move its file away",

@@ -125,3 +125,26 @@ fn the_notes_of_an_unfinished_order_serve_nobody_else_and_leave_its_amount_open(
     assert!(matches!(bank.client().swap(&seen, &keyset), Outcome::Refused(it) if it.is(Code::SaleCollected)));
     assert_eq!(money(&bank)["outstanding"], 500);
 }
+
+/// steward-2
+#[test]
+fn an_order_that_a_loss_took_is_recorded_again_and_no_other_folder_pays_it_twice() {
+    use crate::treasury_losses::{accept, restore};
+    let mut rig = crate::rig::Rig::new(&[]);
+    rig.issue(1);
+    let backup = rig.back_up("all");
+    let (treasury, other) = (rig.dir().join("treasury"), rig.dir().join("other"));
+    copy_folder(&treasury, &other);
+    let [first, _] = [("640", "early"), ("64", "late")].map(|(amount, order)| issue(&rig, amount, order));
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=0"]);
+    assert_eq!((issue(&rig, "640", "early"), &money(&rig)["outstanding"]), (first.clone(), &641.into()));
+
+    rig.run(&["rotate", "treasury"]);
+    rig.run(&["resume-mints"]);
+    fs::copy(treasury.join("key.json"), other.join("key.json")).unwrap();
+    fs::remove_dir_all(&treasury).unwrap();
+    fs::rename(other, &treasury).unwrap();
+    assert_eq!(issue(&rig, "64", "late").0, Some(3), "the order is paid twice");
+    exchange(&rig.client(), &read_token(&rig.client(), &first.1).coins).into_result().unwrap();
+}
