@@ -283,3 +283,17 @@ fn damaged_stores_that_have_every_record_between_them_are_recovered_with_no_loss
     paid.still_stands(&rig.gateways());
     rig.run(&["audit", "--recount"]);
 }
+
+/// No feed lists such a deposit until it is sent again, and one whose report got no answer may never be (annal-3).
+#[test]
+fn a_pooled_deposit_stays_owed_beside_one_that_comes_during_the_hold() {
+    use crate::{treasury::money, treasury::quote, treasury_losses::deposit};
+    let (mut rig, ()) = with_work_in_a_lost_zone(|rig, _| deposit(rig, &quote(rig, 8), "pooled"));
+    rig.start("c");
+    await_alarms(&rig);
+    recover(&rig, &[]);
+    deposit(&rig, &quote(&rig, 16), "new");
+    rig.run(&["audit"]);
+    rig.run(&["resume-mints"]);
+    assert_eq!(money(&rig)["deposits_owed"], 24);
+}

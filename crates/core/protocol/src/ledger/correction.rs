@@ -22,13 +22,14 @@ impl Ledger {
 
     /// The least that the sums of deposits can be, if a loss may have made the books miscount them.
     ///
-    /// Release 0.4.0 recorded no floor. But only what a loss left in the books and on no store can be counted twice.
+    /// They are no less than at the loss, though release 0.4.0 recorded no such floor. And only what a loss left in the books
+    /// and on no store can be counted twice. So a pooled deposit stays owed, though no feed lists it until it is sent again.
     pub fn deposits_at_least(&self) -> Option<DepositSums> {
-        self.deposit_floor.or_else(|| {
-            let lost = |epoch| self.unrecorded(epoch).issued;
-            let twice = DepositSums { deposited: lost(BOOKS), cancelled: lost(CANCELLED), rejected: lost(BOOKS) };
-            (twice != DepositSums::default()).then(|| self.counted_deposits().zip(twice, u128::saturating_sub))
-        })
+        let (books, cancelled) = (self.unrecorded(BOOKS), self.unrecorded(CANCELLED).issued);
+        let lost = books.issued.max(books.notes);
+        let twice = DepositSums { deposited: lost, cancelled, rejected: lost };
+        let floor = self.deposit_floor.or((twice != DepositSums::default()).then(DepositSums::default))?;
+        Some(self.counted_deposits().zip(twice, u128::saturating_sub).zip(floor, u128::max))
     }
 
     /// The correction that brings these books to what the feed listed at the same position, if they may have one.

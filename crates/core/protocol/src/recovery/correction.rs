@@ -37,6 +37,9 @@ mod tests {
         book(&mut ledger, 2, 1);
         assert_eq!(ledger.correction_to(DepositSums::default()), None);
         ledger.apply_command(1, &Command::AcceptLoss { sum: 1, hold: Hex([1; 8]) });
+        for (epoch, count) in [(BOOKS, deposits), (CANCELLED, cancellations)] {
+            ledger.losses[0].unrecorded.entry(epoch).or_default().issued = 8 * count as u128;
+        }
         book(&mut ledger, deposits, cancellations);
         ledger.apply_command(2, &Command::ResumeMints(Hex([1; 8])));
         ledger
@@ -47,11 +50,20 @@ mod tests {
     fn a_hold_that_recorded_no_floor_is_corrected_by_no_more_than_its_loss_left_unrecorded() {
         for deposited in [16, 0] {
             let mut ledger = Ledger { deposit_floor: None, ..doubled(1, 0) };
-            ledger.losses[0].unrecorded.entry(BOOKS).or_default().issued = 8;
             let correction = ledger.correction_to(DepositSums { deposited, cancelled: 8, rejected: 0 });
             ledger.apply_command(3, &Command::CorrectDeposits(correction.expect("it is corrected").into()));
             assert_eq!(ledger.deposits_owed(), 8);
         }
+    }
+
+    /// The feed lacks one deposit, which only a pooled history listed. It has another, which came during the hold (annal-3).
+    #[test]
+    fn a_deposit_that_is_on_record_stays_owed_though_it_was_not_sent_again() {
+        let mut ledger = doubled(0, 0);
+        ledger.apply_claim(&claim([write(Note, BOOKS, 5, 8), write(Output, BOOKS, 5, 8)]));
+        let correction = ledger.correction_to(DepositSums { deposited: 16, cancelled: 8, rejected: 0 }).unwrap();
+        ledger.apply_command(3, &Command::CorrectDeposits(correction.into()));
+        assert_eq!(ledger.deposits_owed(), 16);
     }
 
     /// treasury-known-edge-12, treasury-19
