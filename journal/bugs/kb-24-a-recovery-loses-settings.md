@@ -27,4 +27,4 @@ A model that did not write the proof tried to beat it.
 - **Learn of the freeze from wallets or the core system.** A freeze leaves them nothing signed. A core system's mark shows that history is lost, and not what it held.
 - **Freeze everything after an unknown loss.** That fails the second run, as the proof says.
 
-**Verdict:** it stands.
+**Verdict:** it stands for the freeze itself. The harm does not: an unknown loss now [pauses payments](ebb-9-a-restore-undoes-a-freeze.md) until an operator has had the chance to repeat it.

@@ -43,7 +43,7 @@ If A's own store was pooled again, A met only the new holder. The old output the
 | Option | Verdict |
 |---|---|
 | Answer 200 if every output is on record | A wallet that reused its outputs would get 200 for a coin that it never got. |
-| Give 503 in that case | It would never end. |
+| Give 503 in that case | It would never end. It is now the answer where no record can tell. |
 | A separate note for each spend | It would add records that the audit and the simulator's judge must learn to pass over. |
 | Ask for the list in the first read | A slot that is damaged in every replica cannot list, and would stop answering the retries that it answers now. |
 
@@ -60,6 +60,7 @@ The records differ only in hashes. Telling whether the first covers A means find
 
 The count has the same limit. The hashes of (A, B) and (A, C) show three spends, and those of (A, B) and (D, C) show four. Without A's id they look alike.
 
+So the bank gives a 503, and no refusal, if a request's coin is taken and its outputs are on record without a tag. `a_spend_whose_stand_in_cannot_be_found_is_not_refused` shows that.
 The retry is answered once B's store is pooled again, and a restore gives A's outputs in any case.
 Its test is `the_first_of_three_spends_that_release_0_6_pooled_is_known`, which is expected to fail.
 

@@ -20,7 +20,10 @@ Each case needs a loss that an operator has accepted, and costs no more than the
 In one bank, coin A paid for output X, and only X's record is left. In another, coin B paid for X, and only X's record is left. That record has no tag, so the two hold the same bytes.
 A swap of A for X must get 200 in the first. In the second it must get 11003, since a 200 would burn A for a coin that its owner already has. No upgrade can add the tag, since no record links an output to its spend.
 
-The same holds for a melt's outputs in the books, with 20006. Such a quote also reads `PAID`, though its payout may be lost. The coins are unspent in both banks, so send them with new outputs or a new quote.
+Since neither answer is safe, a bank that has accepted a loss gives both a 503. Release 0.7.0 gave both 11003, which contradicted the first bank's earlier answer.
+The cost is that a wallet which reuses such an output gets no 11003 to skip ahead by, until the operator's `rotate seed` gives it a new keyset. `a_request_that_may_be_the_retry_of_an_earlier_releases_spend_is_not_refused` shows the 503.
+
+The same holds for a melt's outputs in the books. Such a quote also reads `PAID`, though its payout may be lost. The coins are unspent in both banks, so send them with new outputs or a new quote.
 
 **Test.** `a_retry_is_known_by_an_output_that_an_earlier_release_wrote`, which is marked.
 
@@ -53,7 +56,7 @@ So the retry takes no freed coin, and gives no change.
 
 A model that did not write the proof tried to beat it.
 
-- **Give 503 in place of 11003 for an output without a tag, after a loss.** That is true in both banks, but it never ends, and wallets find their next free counter by 11003. The refusal costs nothing, since the coins stay unspent.
+- **Give 503 in place of 11003 for an output without a tag, after a loss.** That is true in both banks, but it never ends, and wallets find their next free counter by 11003. It was declined at first, since the coins stay unspent. It has since been built, because a refusal makes a wallet drop coins that it was given.
 - **Have a retry write its sale's name.** The spend id covers no name, so any old swap could be repeated with a name, and use it up for nothing.
 
 **Verdict:** each case stands. All need an accepted loss, which the promises except.

@@ -1,9 +1,14 @@
-# sim-7202768: a keyset stays unknown after an accepted loss
+# sim-7202768, ebb-6: after a loss, `rotate seed` was accepted too early, and killed a keyset's coins
 
-**Found by** fresh seeds, as `tallow-sim 7202768` at 0.7.0. It fails at adb2ad5f too. It is open, and its cause is not traced.
+**Found by** fresh seeds, as `tallow-sim 7202768` at 0.7.0. A tester (a model) traced it, and showed it on real processes.
 
-**How it shows.** `Stuck`. Most nodes get backups from before others were replaced, just after a change of the schedule and during `rotate seed`. The operator accepts an unknown loss.
-Spends and status queries that name one keyset, which clients had used 5 s before the disaster, then get a 503 for a whole minute: "the keyset or quote is not known, but the bank may not have reached it yet".
-`recover` named no lost keyset. The judge saw no wrong answer, but that keyset's coins could not be spent.
+**How it showed.** The clocks jumped 70 s ahead, and the disks were backed up. An operator confirmed the time, and the bank opened two more keysets. After a restore, `rotate seed` was accepted at once. Those keysets never opened again, so their coins got a final 12001.
 
-**No test yet.** The seed shows it only until the code changes.
+**Cause.** The hold asked whether an outage had been noted, and a bank that disputes its clocks notes none. The same test ended the hold on late sales.
+
+**Fix.** After an unknown loss, both holds last until log time has passed what the wall clocks showed when the leader began. The lost history ended before that, whatever its operators had confirmed.
+Adding "or disputed" to the old test was the first idea. It would have missed a confirmed jump of under a minute, which raises no dispute.
+
+**Cost.** If the clocks are ahead of the measured time, the holds last that much longer, or until `confirm-time`.
+
+**Test.** `a_loss_holds_a_new_seed_and_late_sales_even_if_the_backup_disputed_the_clocks`.
