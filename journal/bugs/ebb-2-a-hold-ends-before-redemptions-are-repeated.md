@@ -1,8 +1,9 @@
-# ebb-2: `resume-mints` ended the hold with redemptions unrepeated
+# ebb-2, steward-5: `resume-mints` ended the hold with redemptions unrepeated
 
 **Found by** a tester of suspected losses (a model). It is the rest of ember-2 and plumb-2.
 
 **How it showed.** A loss took a redemption of 256. `resume-mints` then ran without `treasury/`, or beside an empty file in `redeemed/`, or after the new coins' keyset had stopped signing. Each time the hold ended, and another copy of `treasury/` paid the same coins again.
+A second tester got there by the checklist itself, which ran `resume-mints` before `confirm-time`.
 
 **Cause.** The hold barred a repeat like any new redemption. So the command had to end the hold first, and nothing that failed afterwards could bring it back.
 

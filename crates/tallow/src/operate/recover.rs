@@ -135,6 +135,10 @@ pub fn run(options: Options) -> Result<ExitCode> {
             _ => recover.do_without(name),
         }
     }
+    if !archives.is_empty() && accepted_loss.is_some() {
+        refuse_useless_sacrifice(&operator)?;
+        recover.do_without_archive();
+    }
     if skips_damage || !archives.is_empty() && accepted_loss.is_some() {
         recover.end_restore();
     }
@@ -196,6 +200,22 @@ pub fn run(options: Options) -> Result<ExitCode> {
         bail!("{why}; see `tallow status`, and run `tallow recover` again with every backup");
     }
     Ok(if report.ending == Ending::Declined { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+}
+
+/// Under a limit, nothing commits until the bucket answers. So giving up one that is out of reach would reopen the bank no
+/// sooner, and would hide its spends for good once it is back.
+fn refuse_useless_sacrifice(Operator { folder, plan, .. }: &Operator) -> Result<()> {
+    if plan.archive.as_ref().is_some_and(|planned| planned.at_risk.is_some())
+        && let Some(access) = folder.archive()?
+        && let Err(error @ tallow_archive::Error::Bucket(_)) = access.open()?.tip()
+    {
+        bail!(
+            "under `at_risk` no payment clears without the archive, which cannot be read: {error}\nNothing was changed. Run \
+             this again without `--without archive` once it is back. If it is lost for good, first name another `url` in \
+             bank.toml, and run `tallow bundles --without archive`"
+        );
+    }
+    Ok(())
 }
 
 /// A restore takes its archive over, so a drill on the bank's own would stop the bank. `ledger` is the archived one.

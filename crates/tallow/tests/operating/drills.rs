@@ -1,4 +1,4 @@
-//! Restores from a copy of the vault: a rehearsal, and a real one after a new treasury key.
+//! Restores that take care: a rehearsal, one after a new treasury key, and one while the bucket is away.
 
 use crate::archive::{Place, await_archived};
 use crate::bank::{PATIENCE, Paid, copy_folder, exactly, fail, until};
@@ -58,4 +58,21 @@ fn a_restore_from_a_vault_that_has_rotated_the_treasury_key_keeps_that_key() {
     rig.run(&["resume", "payments"]);
     paid.still_stands(&rig.gateways());
     rig.issue(1);
+}
+
+/// The flag would reopen the bank no sooner, and would hide the archive's later spends for good (steward-3).
+#[test]
+fn under_a_limit_an_archive_that_is_only_away_is_not_given_up() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(crate::at_risk::limited_bank(&place, 0));
+    let coins = rig.issue(1);
+    let backup = rig.back_up("all");
+    let paid = Paid::new(&rig.client(), coins);
+    rig.put_back(&backup, "all");
+    place.set_mounted(false);
+    rig.start("all");
+    fail(rig.dir(), &["recover", "--accept-loss=1", "--without=archive"], "once it is back");
+    place.set_mounted(true);
+    until("a recovery", || crate::bank::tallow(rig.dir(), &["recover", "--accept-loss=1"]).status.success());
+    paid.still_stands(&rig.gateways());
 }

@@ -357,8 +357,9 @@ fn a_bank_whose_every_disk_is_empty_is_not_recovered_as_a_blank_one() {
     (1..=3).for_each(|id| bank.log(id, 0, 0).report.lost = Some(LogId::MAX));
     assert_eq!(bank.verdict().1, Exposure::Unknown);
 
-    let options = RecoverOptions { accepted_loss: Some(5000), ..RecoverOptions::default() };
-    let (mut admin, mut cx) = (Admin::new(recover(options), fixture::view(2).members), Context::new(1));
+    let mut command = recover(RecoverOptions { accepted_loss: Some(5000), ..RecoverOptions::default() });
+    command.do_without_archive();
+    let (mut admin, mut cx) = (Admin::new(command, fixture::view(2).members), Context::new(1));
     while cx.halted.is_none() {
         cx.now += Duration::from_millis(25);
         assert!(bank.serve(&mut admin, &mut cx).is_none(), "every spent coin would clear again (cairn-6)");
