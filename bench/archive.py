@@ -299,7 +299,14 @@ def model(options: argparse.Namespace, port: int) -> None:
         link.shared[LIMIT] = options.mbits * 1e6 / 8
         with emptied(nodes):
             began_at = time.monotonic()
-            run(tallow, folder, "recover", "--accept-loss=0", "--changes-are-current", *["--newest-first"] * options.newest_first)
+            run(
+                tallow,
+                folder,
+                "recover",
+                "--accept-loss=0",
+                "--changes-are-current",
+                *["--newest-first"] * options.newest_first,
+            )
             seconds = time.monotonic() - began_at
             label = f"Restore at {options.mbits} Mbit/s, until payments clear, s"
             row(label, f"{whole:.1f}", f"{seconds:.1f}", f"{seconds / whole:.2f}")
