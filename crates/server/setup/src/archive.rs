@@ -2,7 +2,8 @@
 
 use crate::error::{At, Error};
 use crate::keys::Secret;
-use crate::{PlannedArchive, PlannedCredentials, Vault, credentials, files};
+use crate::plan::PlannedS3;
+use crate::{BankFolder, PlannedArchive, PlannedCredentials, Vault, credentials, files};
 use serde::{Deserialize, Serialize};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -35,28 +36,57 @@ pub struct ArchiveAccess {
     former: Option<Box<Self>>,
 }
 
+fn s3_access(s3: &PlannedS3) -> Result<S3Access, Error> {
+    let credentials = match &s3.credentials {
+        PlannedCredentials::File(path) => credentials::read(path).map(|(id, secret)| S3Credentials::key(id, secret))?,
+        PlannedCredentials::Role(identity) => S3Credentials::Role(identity.clone()),
+    };
+    let (endpoint, region) = (s3.endpoint.clone(), s3.region.clone());
+    Ok(S3Access { endpoint, region, credentials, has_independent_clock: s3.has_independent_clock })
+}
+
+impl BankFolder {
+    /// Puts the plan's credentials wherever this folder has others for the same server, if only the plan's work at that place.
+    /// It changes nothing else, and returns whether it has changed any.
+    pub fn replace_refused_credentials(&self, planned: &PlannedArchive, vault: &Vault) -> Result<bool, Error> {
+        let Some(new) = planned.s3.as_ref().map(s3_access).transpose()? else { return Ok(false) };
+        let (in_vault, mut refused) = ([FILE, FORMER_FILE].map(|name| vault.path.join(name)), Vec::new());
+        for path in &in_vault {
+            let Some(mut access) = ArchiveAccess::read_file(path)? else { continue };
+            let old = access.open()?;
+            if access.sign_as(&new) && old.probe().is_err() && access.open()?.probe().is_ok() {
+                refused.push(access.url);
+            }
+        }
+        if refused.is_empty() {
+            return Ok(false);
+        }
+        // The vault comes last, so that a run which is cut short is repeated in full.
+        for path in self.bundle_paths()?.iter().map(|bundle| bundle.join(FILE)).chain(in_vault) {
+            let Some(mut access) = ArchiveAccess::read_file(&path)? else { continue };
+            let replace = |access: &mut ArchiveAccess| _ = refused.contains(&access.url) && access.sign_as(&new);
+            access.former.as_deref_mut().into_iter().for_each(replace);
+            replace(&mut access);
+            ArchiveAccess::write_file(Some(&access), &path)?;
+        }
+        Ok(true)
+    }
+}
+
 impl ArchiveAccess {
+    /// Takes these credentials if they are for the same server, and says whether its own were others.
+    fn sign_as(&mut self, new: &S3Access) -> bool {
+        let own = self.s3.as_mut().filter(|own| own.endpoint == new.endpoint && own.credentials != new.credentials);
+        own.map(|own| own.credentials = new.credentials.clone()).is_some()
+    }
+
     /// The key follows from secrets that never change, so an old backup of the vault opens the archive too. Only a bank from before
     /// release 0.6.0 [gains one](Vault::add_archive_secret), once.
     pub fn new(planned: &PlannedArchive, vault: &Vault) -> Result<Self, Error> {
-        let access = |s3: &crate::plan::PlannedS3| {
-            let credentials = match &s3.credentials {
-                PlannedCredentials::File(path) => {
-                    credentials::read(path).map(|(id, secret)| S3Credentials::key(id, secret))?
-                }
-                PlannedCredentials::Role(identity) => S3Credentials::Role(identity.clone()),
-            };
-            Ok::<_, Error>(S3Access {
-                endpoint: s3.endpoint.clone(),
-                region: s3.region.clone(),
-                credentials,
-                has_independent_clock: s3.has_independent_clock,
-            })
-        };
         Ok(Self {
             url: planned.url.clone(),
             key: vault.archive_key(planned.key_number),
-            s3: planned.s3.as_ref().map(access).transpose()?,
+            s3: planned.s3.as_ref().map(s3_access).transpose()?,
             base_seconds: planned.base_seconds,
             scrub_seconds: Some(planned.scrub_seconds),
             at_risk: planned.at_risk,

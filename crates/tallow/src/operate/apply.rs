@@ -47,6 +47,9 @@ pub struct BundlesOptions {
 pub fn run(options: Options) -> Result<()> {
     let operator = Operator::open(options.bank.open()?)?;
     let (folder, plan) = (&operator.folder, &operator.plan);
+    if !options.dry_run {
+        archive_change::replace_refused_credentials(&operator)?;
+    }
     let (mut checked, view) = Checked::with_bank(&operator)?;
     refuse_strangers(&operator, &checked)?;
     let archive = vet_with_bank(&operator, &mut checked.vault, &view)?;
@@ -127,6 +130,9 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
         archive.with_secret(&operator.plan, &mut checked.vault)?.prepare(&operator.plan)?;
     } else {
         archive_change::keep_needed_archive(&operator)?;
+        if checked.has_heard_log && !without.is_given() {
+            archive_change::refuse_empty_place(&operator, &checked.vault)?;
+        }
         follow_archive(&operator.plan, &mut checked.vault)?;
     }
     without.begin_anew(&operator, &checked.vault)?;

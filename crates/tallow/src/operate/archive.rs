@@ -20,6 +20,9 @@ const LACKS_SEED: &str = "the vault lacks a seed that the archived bank uses, an
     the vault from after the last `tallow rotate seed`, or run `tallow import-seeds` on a signer's bundle or data folder. Then run \
     `tallow bundles`, copy machines/ to the machines, and run this again.";
 
+const REVOKES_NODES: &str = "the archived bank no longer trusts the certificates that this vault has issued, so nothing was \
+    changed. Run `tallow bundles`, copy machines/ to the machines, and run this again.";
+
 #[derive(Debug, clap::Args)]
 pub struct VerifyOptions {
     #[command(flatten)]
@@ -167,8 +170,13 @@ pub fn input_copy(
         Ok(input_copy) => {
             // The vault may be another user's.
             let seen = [Evidence::of_log(&input_copy.summary().ledger.view)];
-            if folder.vault(plan).is_ok_and(|vault| vault.holdings().check_seeds(&seen).is_err()) {
-                trouble.warn(LACKS_SEED.into());
+            if let Ok(holdings) = folder.vault(plan).map(|vault| vault.holdings()) {
+                let (own, archived) = (&holdings.authorities, &seen[0].authorities);
+                let is_trusted = own.trusted.first().is_some_and(|issuer| archived.trusted.contains(issuer));
+                ensure!(is_trusted || !archived.is_newer_than(own), REVOKES_NODES);
+                if holdings.check_seeds(&seen).is_err() {
+                    trouble.warn(LACKS_SEED.into());
+                }
             }
             if let Some(bound) = input_copy.loss_bound() {
                 eprintln!(

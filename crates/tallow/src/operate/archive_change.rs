@@ -5,7 +5,7 @@ use super::Operator;
 use super::drift::{Setting, lifts};
 use crate::terminal::print;
 use anyhow::{Context, Result, ensure};
-use tallow_admin::{ArchiveFacts, LeaveArchive, Procedure, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk};
+use tallow_admin::{ArchiveFacts, Evidence, LeaveArchive, Procedure, ReadArchive, ReadLogEnd, SetArchive, SetAtRisk};
 use tallow_archive::{Archive, ArchiveInputCopy};
 use tallow_protocol::{Edition, Fingerprint, Generation};
 use tallow_setup::{ArchiveAccess, Plan, PlannedArchive, Vault, admin_settings};
@@ -16,6 +16,8 @@ pub const UNTOLD: &str = "warning: the bank's earlier archive does not say that 
 
 const NEEDED_BY_LIMIT: &str = "`at_risk` is set, so with no archive the bank could commit nothing, and nothing was changed. Only \
     `tallow apply` lifts the limit, and that takes an archive that works.";
+
+const ONLY_APPLY_MOVES: &str = "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive";
 
 #[derive(Debug, clap::Args)]
 pub struct Without {
@@ -48,16 +50,47 @@ impl Without {
     }
 }
 
-/// Has the vault learn of the members that joined after its backup. With the region lost, only the archive knows them, and no
-/// restore can do without their bundles.
+/// Has the vault learn of the members that joined after its backup, and of later steps of a rotation of certificates. With the
+/// region lost, only the archive knows them, and the restored bank would shut out every node whose bundle lacks them.
 pub fn follow_archive(plan: &Plan, vault: &mut Vault) -> Result<()> {
     let Some(planned) = &plan.archive else { return Ok(()) };
     let archive = ArchiveAccess::new(planned, vault)?.open()?;
-    match ArchiveInputCopy::open(archive, |call| call(), false, |_| {}) {
-        Ok(input_copy) => {
-            input_copy.iter().for_each(|input_copy| vault.roster.follow(&input_copy.summary().ledger.view, false))
+    // A restore during a move reads an archive that says that it is abandoned.
+    match ArchiveInputCopy::open(archive, |call| call(), true, |_| {}) {
+        Ok(Some(input_copy)) => {
+            let view = &input_copy.summary().ledger.view;
+            // A restore can go on without a seed, and says so itself.
+            let seen = Evidence { seeds: Vec::new(), ..Evidence::of_log(view) };
+            if seen.authorities.is_newer_than(&vault.authorities) {
+                vault.authorities = vault.holdings().check(&[seen]).map_err(tallow_setup::Error::from)?;
+            }
+            vault.roster.follow(view, false);
         }
+        Ok(None) => {}
         Err(error) => eprintln!("warning: the members were not compared with those in the archive: {error}"),
+    }
+    Ok(())
+}
+
+/// Refuses to point the nodes of a bank that has no leader at a place with no log. There is nothing to restore from there, and only
+/// a leader that still has the old archive can move.
+pub fn refuse_empty_place(Operator { folder, plan, .. }: &Operator, vault: &Vault) -> Result<()> {
+    let Some((planned, last)) = plan.archive.as_ref().zip(folder.archive()?) else { return Ok(()) };
+    let archive = ArchiveAccess::new(planned, vault)?.open()?;
+    ensure!(folder.is_planned(&last, planned)? || !archive.tip().is_ok_and(|tip| tip.number == 0), ONLY_APPLY_MOVES);
+    Ok(())
+}
+
+/// Gives the bundles the plan's credentials for the archive that they name already, if the bucket refuses theirs.
+///
+/// Under `at_risk` the bank commits nothing until then, so this cannot wait for any step that needs a leader.
+pub fn replace_refused_credentials(Operator { folder, plan, .. }: &Operator) -> Result<()> {
+    let Some(planned) = plan.archive.as_ref().filter(|planned| planned.s3.is_some()) else { return Ok(()) };
+    if folder.replace_refused_credentials(planned, &folder.vault(plan)?)? {
+        print(
+            "The bucket refuses the nodes' credentials, so the bundles now have those in bank.toml. Copy machines/ to the \
+             machines now; if this command gives up meanwhile, run it again.",
+        )?;
     }
     Ok(())
 }
@@ -196,10 +229,7 @@ impl Change {
     pub fn refuse_move(&self, without: &Without) -> Result<()> {
         self.refuse_during_restore(without)?;
         ensure!(self.new.is_some() || self.old.at_risk.is_none(), NEEDED_BY_LIMIT);
-        ensure!(
-            self.old.named.is_none() || !self.must_leave(without),
-            "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive"
-        );
+        ensure!(self.old.named.is_none() || !self.must_leave(without), ONLY_APPLY_MOVES);
         Ok(())
     }
 

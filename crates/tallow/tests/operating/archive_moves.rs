@@ -67,6 +67,16 @@ fn a_region_that_is_lost_while_the_new_place_lacks_its_bases_loses_no_spend() {
     [early, late].iter().for_each(|paid| paid.still_stands(&rig.gateways()));
 }
 
+/// The nodes would leave the archive for one that the log cannot name, and at `at_risk = 0` could commit no move there (steward-6).
+#[test]
+fn no_bundle_names_an_empty_place_while_the_bank_has_no_leader() {
+    let place = Place::new();
+    let mut rig = Rig::take_over(limited_bank(&place, 0));
+    ["a-sequencer", "b-sequencer"].into_iter().for_each(|name| rig.end(name, Signal::KILL));
+    rig.edit_plan(|plan| plan.replace("[archive]\n", "[archive]\nkey_number = 2\n"));
+    fail(rig.dir(), &["bundles"], "only `tallow apply` moves the archive");
+}
+
 /// ark-11
 #[test]
 fn the_bank_does_not_move_to_a_place_in_which_a_drill_has_run() {

@@ -1,7 +1,7 @@
 //! What the archive assumes of a bucket, checked against a folder and a real S3 server on loopback.
 
 use crate::archive::verification;
-use crate::bank::{Bank, TALLOW, fail, free_ports, until};
+use crate::bank::{Bank, Paid, TALLOW, fail, free_ports, until};
 use crate::keys::copy_of;
 use crate::stale_folders::{COMMANDS, each_refuses, files_in};
 use crate::treasury::{quote, report, text};
@@ -200,6 +200,27 @@ fn a_new_access_key_for_the_same_archive_is_tried_before_any_node_gets_it() {
     let path = bank.dir().join("credentials");
     fs::write(&path, fs::read_to_string(&path).unwrap().replace("not/so", "wrong")).unwrap();
     fail(bank.dir(), &["apply"], "cannot write to s3://bank/tallow, so nothing was changed");
+}
+
+/// At `at_risk = 0` the bank commits nothing until its nodes have a key that works, and a move has to be committed (steward-6).
+#[test]
+#[ignore = "needs SeaweedFS"]
+fn a_revoked_access_key_is_replaced_by_one_apply_that_also_raises_the_key_number() {
+    let (server, bank) = (Server::start(), Bank::start(&[]));
+    server.plan_for(&bank);
+    bank.edit_plan(|plan| plan + "at_risk = 0\n");
+    bank.run(&["apply"]);
+    let coins = bank.issue(1);
+    let files = ["vault", "machines"].into_iter().flat_map(|part| files_in(&bank.dir().join(part)));
+    for (path, bytes) in files.filter(|(path, _)| path.ends_with("archive.json")) {
+        let revoked = String::from_utf8(bytes).unwrap().replace("not/so", "revoked");
+        tallow_setup::write_atomically(&path, revoked.as_bytes()).unwrap();
+    }
+    until("three alarms", || bank.status()["alarms"].to_string().matches("cannot be used").count() >= 3);
+    bank.edit_plan(|plan| plan + "key_number = 2\n");
+    bank.run(&["apply"]);
+    Paid::new(&bank.client(), coins);
+    until("a sound archive", || verification(&bank)["sound"] == true);
 }
 
 /// wrench-2

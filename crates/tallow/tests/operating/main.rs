@@ -5,6 +5,7 @@ mod archive;
 mod archive_moves;
 mod archive_restores;
 mod archive_s3;
+mod archive_vaults;
 mod at_risk;
 mod bank;
 #[path = "../common/browser.rs"]
