@@ -3,6 +3,9 @@
 import { messageOf, storageError } from "./errors.js";
 import type { Change, WalletStorage } from "./types.js";
 
+/** As much as the native client reads. A payee could send more than the module's memory holds, and that would end the app. */
+const REPLY_BYTES_MAX = 10 << 20;
+
 export function sleep(ms: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, ms));
 }
@@ -13,6 +16,22 @@ async function stored<T>(work: () => Promise<T>): Promise<T> {
   } catch (error) {
     throw storageError(error);
   }
+}
+
+async function bodyOf(response: Response): Promise<Uint8Array> {
+  let length = 0;
+  const count = (part: Uint8Array) => {
+    if ((length += part.length) > REPLY_BYTES_MAX) throw new Error("the reply is too large");
+    return part;
+  };
+  // An app's own `fetch` may give no stream.
+  if (!(response.body instanceof ReadableStream)) return count(new Uint8Array(await response.arrayBuffer()));
+  const limited = new TransformStream<Uint8Array>({
+    transform(part, next) {
+      next.enqueue(count(part));
+    },
+  });
+  return new Uint8Array(await new Response(response.body.pipeThrough(limited)).arrayBuffer());
 }
 
 export function hostOf(storage: WalletStorage, carry: typeof fetch | undefined): object {
@@ -35,7 +54,7 @@ export function hostOf(storage: WalletStorage, carry: typeof fetch | undefined):
           signal: AbortSignal.timeout(Math.ceil(limitMs)),
         });
         const retryAfter = response.headers.get("retry-after");
-        return { status: response.status, body: new Uint8Array(await response.arrayBuffer()), retryAfter };
+        return { status: response.status, body: await bodyOf(response), retryAfter };
       } catch (error) {
         throw new Error(messageOf(error), { cause: error });
       }

@@ -256,6 +256,25 @@ void test("a busy wallet lets a waiting one have the next turn", async () => {
   assert.deepEqual(ended, ["first", "balance", "second"]);
 });
 
+// A few megabytes of gzip can unpack to more than the module's memory (patron-1).
+void test("a payee's reply is read only up to a limit", async () => {
+  await (await funded("wes")).close();
+  const { request } = await town.order("wes", 21);
+  let [replies, most] = [0, 0];
+  const carry: typeof fetch = async (url, terms) => {
+    const response = await fetch(url, terms);
+    if (!(url as string).includes("/pay/") || replies++ > 0) return response;
+    const pull = (stream: ReadableStreamDefaultController) => {
+      if (++most < 100) stream.enqueue(new Uint8Array(1 << 20));
+      else stream.close();
+    };
+    return new Response(new ReadableStream({ pull }));
+  };
+  const wes = await Wallet.open(town.path("wes"), { ...town.options, fetch: carry });
+  expect(await wes.pay("tea", request), "delivered");
+  assert.ok(most < 20, `${most} MiB were read`);
+});
+
 void test("closing a wallet waits for the whole of a renewal", async () => {
   const val = await funded("val");
   expect((await Promise.all([val.renew(), val.close()]))[0], "renewed");
