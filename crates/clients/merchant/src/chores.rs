@@ -73,7 +73,7 @@ impl Chores {
         });
         *rounds = rounds.saturating_sub(1);
         if *rounds == 0 {
-            *rounds = shop.unsettled()?.len().min(ROUNDS_MAX);
+            *rounds = shop.count_unsettled(ROUNDS_MAX)?;
             shop.check_all();
         }
         Ok(())

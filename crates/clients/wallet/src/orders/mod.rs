@@ -13,6 +13,7 @@
 //! 5. The words restore everything. A token that is not on counters is derived from its [`Note`], which the bank keeps.
 
 mod adopting;
+mod background;
 mod batch;
 mod bills;
 mod counters;

@@ -236,6 +236,7 @@ impl Shop<'_> {
             };
             walks[place].next = first;
             self.await_rest_of_search(id)?;
+            self.await_place_for_walk()?;
             return Err(Pause::ask(Question::Restore(self.seed().outputs(id, counters.into_iter().map(|it| (it, 1))))));
         }
         Ok(())

@@ -33,6 +33,11 @@ impl Shop<'_> {
         self.memory.sweep.get_or_insert_default();
     }
 
+    /// How many [unsettled](Self::unsettled) orders it has, up to `most`. It reads none of them.
+    pub fn count_unsettled(&mut self, most: usize) -> Result<usize, Error> {
+        Ok(self.rows.list::<Key>(Table::Unsettled, &[], most)?.len())
+    }
+
     /// Whether it has heard from the bank and done all that can be done now, and no freeze or refusal holds up a refresh.
     pub fn is_up_to_date(&self) -> bool {
         let is_due = |coin: &Coin| {
@@ -296,9 +301,15 @@ impl Shop<'_> {
         Ok(if expiry == u64::MAX { expiry } else { expiry.saturating_sub(margin) })
     }
 
-    /// Asks about the tokens of many payments at once, and hands each payment its part of the answer.
+    /// Asks about the tokens of many payments at once, and hands each payment its part of the answer. A deposit or a
+    /// withdrawal needs a request of its own.
     pub(super) fn sweep(&mut self, heard: &mut Heard) -> Step<()> {
         while let Some(after) = self.memory.sweep.clone() {
+            while let Some(&key) = self.memory.unswept.last() {
+                self.await_place()?;
+                self.check(key)?;
+                self.memory.unswept.pop();
+            }
             let keys: Vec<Key> = self.rows.list(Table::Unsettled, &after, SWEPT_TOGETHER)?;
             let mut tokens = Vec::new();
             for &key in keys.iter().filter(|key| !self.memory.jobs.contains_key(key)).collect::<Vec<_>>() {
@@ -313,6 +324,10 @@ impl Shop<'_> {
             }
             heard.look(&tokens.iter().flat_map(|(_, token)| token.clone()).collect::<Vec<_>>(), true)?;
             for (key, token) in tokens {
+                if token.is_empty() {
+                    self.memory.unswept.push(key);
+                    continue;
+                }
                 self.check(key)?;
                 let states = token.iter().filter_map(|coin| heard.states.remove_entry(&key_of(coin)));
                 self.memory.exchanges.entry(Subject::Order(key)).or_default().heard.states.extend(states);

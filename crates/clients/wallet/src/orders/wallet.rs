@@ -1,5 +1,6 @@
 //! A database of shops, and the turns in which it changes.
 
+use super::background::{Background, Permit};
 use super::database::{Database, Logging, Row, Snapshot, Table};
 use super::news::News;
 use super::shop::{Memory, Settings, Shop};
@@ -29,6 +30,7 @@ pub struct Wallet {
     news: News,
     /// Whether news wakes the shops that have upkeep to do.
     is_watching: bool,
+    background: Background,
 }
 
 impl std::fmt::Debug for Wallet {
@@ -114,6 +116,7 @@ impl Wallet {
             changes: Vec::new(),
             news: News::default(),
             is_watching: false,
+            background: Background::default(),
         }
     }
 
@@ -155,7 +158,7 @@ impl Wallet {
 
     /// Forgets all that is not stored, as closing the wallet would. The next turn that names a shop reads it again.
     pub(super) fn close_shops(&mut self) {
-        (self.shops, self.numbers, self.requests, self.changes, self.news) = Default::default();
+        (self.shops, self.numbers, self.requests, self.changes, self.news, self.background) = Default::default();
     }
 
     /// A turn that is about one shop.
@@ -269,6 +272,9 @@ impl Turn<'_> {
             _ => None,
         };
         let doubt = shop.answer(ticket, outcome)?;
+        if doubt.is_none() {
+            self.wallet.background.free(ticket.shop, ticket.subject);
+        }
         news.filter(|_| doubt.is_none()).into_iter().for_each(|answer| self.spread(ticket, answer));
         Ok(doubt)
     }
@@ -287,17 +293,37 @@ impl Turn<'_> {
 
     fn end(mut self) -> Result<(), Error> {
         let (mut requests, mut changes) = (Vec::new(), Vec::new());
+        let permit = if self.wallet.is_watching { Permit::None } else { Permit::All };
         for number in self.touched.clone() {
-            let mut shop = self.numbered(number).expect("a shop stays open for the whole turn");
-            shop.plan(&mut requests)?;
-            shop.save()?;
-            changes.extend(
-                std::mem::take(&mut shop.memory.changes).into_iter().map(|key| (shop.memory.name.clone(), key)),
-            );
+            self.plan(number, permit, &mut requests, &mut changes)?;
+        }
+        while let Some(number) = self.wallet.background.admit() {
+            let earlier = requests.len();
+            self.plan(number, Permit::One, &mut requests, &mut changes)?;
+            self.wallet.background.place(&requests[earlier..]);
         }
         self.wallet.database.commit()?;
         self.wallet.requests.append(&mut requests);
         self.wallet.changes.append(&mut changes);
+        Ok(())
+    }
+
+    fn plan(
+        &mut self,
+        number: u32,
+        permit: Permit,
+        requests: &mut Vec<Request>,
+        changes: &mut Vec<(String, Key)>,
+    ) -> Result<(), Error> {
+        let Wallet { database, shops, news, background, .. } = &mut *self.wallet;
+        let memory = shops.get_mut(&number).expect("a shop stays open");
+        let mut shop = Shop { rows: database.rows(number), memory };
+        news.tell(&mut shop);
+        shop.memory.permit = permit;
+        shop.plan(requests)?;
+        shop.save()?;
+        background.follow(&shop);
+        changes.extend(std::mem::take(&mut shop.memory.changes).into_iter().map(|key| (shop.memory.name.clone(), key)));
         Ok(())
     }
 }

@@ -1,7 +1,8 @@
 //! A wallet as a server drives it: many shops, batches, and no upkeep but what the bank's time calls for.
 
 use super::*;
-use tallow_wallet::{Batch, Terms, Turn, Wallet};
+use std::collections::VecDeque;
+use tallow_wallet::{Batch, Call, Request, Terms, Turn, Wallet};
 
 const SHOPS: u8 = 30;
 
@@ -106,4 +107,64 @@ fn a_restored_shop_sells_while_payers_keep_showing_it_the_sales_that_it_lost() {
     }
     let standing = wallet.peek("7", |shop| shop.standing(Key::In(shop.id_of(&name("0"))))).unwrap();
     assert_eq!(standing, Some(Standing::Ended(cleared(31))));
+}
+
+/// Answers one request at a time, oldest first, as a server's slow line would. Returns the most that ever waited of those
+/// that go alone, and how many of those there were.
+fn drain(wallet: &mut Wallet, bank: &mut Bank, first: impl FnOnce(&mut Turn) -> Result<(), Error>) -> (usize, usize) {
+    let goes_alone = |it: &Request| matches!(it.call, Call::Restore(_) | Call::MeltQuote(_));
+    wallet.turn(first).unwrap();
+    let (mut line, mut most, mut total) = (VecDeque::from(wallet.requests()), 0, 0);
+    while let Some(request) = line.pop_front() {
+        total += usize::from(goes_alone(&request));
+        assert_eq!(wallet.turn(|turn| turn.answer(request.ticket, bank.answer(&request.call))).unwrap(), None);
+        line.extend(wallet.requests());
+        most = most.max(line.iter().filter(|it| goes_alone(it)).count());
+    }
+    (most, total)
+}
+
+/// A sale's requests would wait behind those of every shop (bursar-12).
+#[test]
+fn shops_search_a_retired_keyset_a_few_at_a_time() {
+    let (mut bank, mut wallet) = server();
+    bank.now += 1;
+    bank.rotate();
+    let ask = |turn: &mut Turn| {
+        turn.ask_bank_again();
+        Ok(())
+    };
+    assert_eq!(drain(&mut wallet, &mut bank, ask), (4, 3 * usize::from(SHOPS)));
+}
+
+/// A sale's requests would wait behind one for each withdrawal (bursar-4).
+#[test]
+fn a_shop_asks_about_its_withdrawals_a_few_at_a_time() {
+    const WITHDRAWALS: usize = 250;
+    let (mut bank, mut wallet) = server();
+    let token = bank.issue(1000);
+    work(&mut wallet, &mut bank, |turn| turn.shop("7")?.receive(&token, For::Anything).map(drop));
+    for number in 0..WITHDRAWALS {
+        work(&mut wallet, &mut bank, |turn| {
+            turn.shop("7")?.withdraw(Some(&name(&number.to_string())), 1, "7").map(drop)
+        });
+    }
+    let sweep = |turn: &mut Turn| turn.shop("7").map(|mut shop| shop.check_all());
+    assert_eq!(drain(&mut wallet, &mut bank, sweep), (4, WITHDRAWALS));
+}
+
+#[test]
+fn a_restored_shop_that_has_a_sale_to_make_scans_ahead_of_the_others() {
+    let (mut bank, mut wallet) = server();
+    let token = bank.issue(31);
+    wallet.turn(|turn| (0..SHOPS).try_for_each(|it| turn.shop(&it.to_string())?.suspect_copy())).unwrap();
+    let (last, mut line) = (SHOPS - 1, VecDeque::new());
+    wallet.turn(|turn| sell(turn, last, 0, &token)).unwrap();
+    while kinds(&mut wallet, last).is_empty() {
+        line.extend(wallet.requests());
+        let request = line.pop_front().unwrap();
+        wallet.turn(|turn| turn.answer(request.ticket, bank.answer(&request.call))).unwrap();
+    }
+    let mut is_scanning = |shop: &u8| wallet.peek(&shop.to_string(), |shop| Ok(shop.is_scanning())).unwrap();
+    assert_eq!((0..last).filter(&mut is_scanning).count(), usize::from(last));
 }
