@@ -148,3 +148,19 @@ fn a_request_names_every_gateway_of_its_shop() {
         till.order("1", 5)["request"].as_str().unwrap().parse().unwrap();
     assert_eq!(request.mints, gateways);
 }
+
+/// An order's request never changes, so it allows only for the fee at the time of the order (patron-3).
+#[test]
+fn after_the_fee_has_risen_an_open_order_names_an_amount_that_pays_it() {
+    let (market, till) = Market::with_shop(&[]);
+    let (order, plan) = (till.order("1", 32), market.path("bank/bank.toml"));
+    std::fs::write(&plan, std::fs::read_to_string(&plan).unwrap().replace("fee_ppk = 0", "fee_ppk = 100")).unwrap();
+    market.run(&["apply", "--dir=bank"]);
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    let pay =
+        |amount: &str| json!({ "token": market.run(&["issue", "--dir=bank", amount, "--order=new"]), "exact": true });
+    let refusal = till.refused("POST", link(&order), pay("32"), "wrong_amount");
+    assert_eq!(refusal["message"], "This token is worth 32 sat, and the order takes a token of 33 sat.");
+    let paid = till.ok("POST", link(&order), pay("33"));
+    assert_eq!(json!([paid["state"], paid["due"], paid["request"]]), json!(["paid", "33 sat", order["request"]]));
+}

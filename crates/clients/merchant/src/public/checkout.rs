@@ -94,7 +94,7 @@ fn view(order: &OrderRef, snapshot: Snapshot, refused: Option<Code>) -> Checkout
         refused: refused.filter(|_| snapshot.state == OrderState::Open),
         amount: snapshot.invoice.amount,
         price: show(snapshot.invoice.amount, &order.shop.unit),
-        due: show(snapshot.due(), &order.shop.unit),
+        due: show(snapshot.due, &order.shop.unit),
         memo: snapshot.invoice.memo,
         expires_at: snapshot.expires_at,
         return_url: snapshot.return_url,
@@ -213,7 +213,7 @@ pub async fn pay(State(public): State<Arc<Public>>, linked: Linked, body: Body) 
 
 fn refuse_excess(unit: &str, order: &Snapshot, token: &Token) -> Reply<()> {
     let (worth, price) = (token.amount(), u128::from(order.invoice.amount));
-    if order.state != OrderState::Open || token.unit != unit || worth <= order.due().into() {
+    if order.state != OrderState::Open || token.unit != unit || worth <= order.due.into() {
         return Ok(());
     }
     // Its payer may have agreed before, in which case this very token may have paid.

@@ -140,8 +140,7 @@ impl Shop<'_> {
             (known.invoice, known.outputs) = (sale.invoice, sale.outputs);
         }
         if known.offer.is_none() && sale.offer.is_some() {
-            let fees = self.keysets().0.values().filter(|it| !it.info.expired).map(|it| it.info.input_fee_ppk);
-            (known.offer, known.fee_ppk) = (sale.offer, fees.max().filter(|fee| *fee > 0));
+            (known.offer, known.fee_ppk) = (sale.offer, Some(self.highest_fee_ppk()).filter(|fee| *fee > 0));
         }
         self.memory.wake_after(known.expires_at());
         order.name = order.name.or(name.cloned());
