@@ -3,11 +3,12 @@
 use crate::calls::with;
 use crate::link::proxy_with;
 use crate::money_out::read_token;
-use crate::rig::{Market, PROGRAM, Till, text, until};
+use crate::rig::{Market, PROGRAM, Till, after, text, until};
 use aws_lc_rs::hmac;
 use serde_json::{Value, json};
 use std::process::Command;
 use std::sync::Once;
+use tallow_cashu::lock::Condition;
 use tallow_cashu::token::Token;
 use tallow_cashu::treasury::{MeltQuote, MeltRequest, MintQuote, MintRequest, QuoteVersion};
 use tallow_cashu::{Code, Hex};
@@ -116,6 +117,33 @@ fn a_transfer_that_cites_the_reference_of_release_0_6_0_gets_its_token_and_so_do
     assert_eq!(top_up()["collected"], true);
 }
 
+/// After a revocation the bank mints no quote without a key, and only its operator can repay the transfer (patron-6).
+#[test]
+fn a_link_of_release_0_6_0_that_the_bank_will_never_mint_says_so() {
+    let (market, till) = with_teller();
+    let nonce = nonce(&TICKET.0, "Tallow_TellerQuote_v1 21");
+    let reference = MintQuote { version: QuoteVersion::V2, amount: 21, nonce, pubkey: None }.request().to_string();
+    market.run(&["treasury", "--dir=bank", "deposit", &reference, "1"]);
+    market.run(&["rotate", "seed", "--dir=bank"]);
+    market.run(&["revoke", "--dir=bank"]);
+    let top_up = json!({ "ticket": TICKET, "amount": 21 });
+    assert!(
+        text(&till.refused("POST", "/teller/cafe/top-up", top_up, "invalid_request")["message"]).contains(&reference)
+    );
+}
+
+#[test]
+fn a_preview_says_that_a_lock_would_hold_the_payout_up() {
+    let (market, till) = with_teller();
+    let lock = Condition { locktime: Some(after(86_400)), ..Condition::to_key(Hex(market.treasury.public())) };
+    let mut swap = Swap::issue(&market.treasury, market.keyset.info.id, 64, random);
+    swap.outputs = vec![Output::new(market.keyset.info.id, 64, lock.to_secret(&random()).unwrap(), random())];
+    let coins = market.client.swap(&swap, &market.keyset).into_result().unwrap();
+    let token = Token { mint: market.url().into(), unit: "sat".into(), memo: None, coins }.to_string();
+    let order = json!({ "token": token, "destination": "7", "ticket": TICKET, "preview": true });
+    assert!(text(&till.ok("POST", "/teller/cafe/payout", order)["message"]).contains("locked"));
+}
+
 /// kiosk-21
 #[test]
 fn the_teller_refuses_a_long_secret_and_gives_no_reference_for_a_refund() {
@@ -207,13 +235,14 @@ fn a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent() {
 fn a_repeated_issue_says_that_its_token_has_expired() {
     let market = Market::start(&["--epoch=10s", "--spendable=25s", "--retry-window=10min"]);
     let issue = ["issue", "--dir=bank", "70", "--order=prize"];
-    let keyset = market.run(&issue).parse::<Token>().unwrap().coins[0].id;
+    let token = market.run(&issue);
+    let keyset = token.parse::<Token>().unwrap().coins[0].id;
     until("the coins to expire", || {
         let keysets = market.client.keysets().into_result().unwrap();
         keysets.iter().any(|it| it.expired && it.id.as_bytes().starts_with(keyset.as_bytes()))
     });
     let output = market.tallow(&issue);
-    assert_eq!((output.status.code(), output.stdout.len()), (Some(3), 0));
+    assert_eq!((output.status.code(), output.stdout.trim_ascii_end()), (Some(3), token.as_bytes()));
     let remarks = String::from_utf8(output.stderr).unwrap();
     assert!(remarks.contains("expired"), "an expired token was issued without a word");
 }

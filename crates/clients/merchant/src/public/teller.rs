@@ -22,11 +22,12 @@ use serde_json::{Value, json};
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::amount::{decimals, show};
+use tallow_cashu::lock::Condition;
 use tallow_cashu::token::{Coin, Token};
 use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote, MeltRequest, MintQuote, QuoteState};
 use tallow_cashu::{KeysetId, RestoreRequest, StatusRequest, fee};
 use tallow_protocol::Service;
-use tallow_wallet::{Answer, Call, Client, Error, Failure, KeysetInfo, check_sizes, find_token};
+use tallow_wallet::{Answer, Call, Client, Error, Failure, KeysetInfo, check_sizes, find_token, unix_now};
 
 /// How long to wait for the bank's terms, which only make a message more exact.
 const INFO_PATIENCE: Duration = Duration::from_secs(2);
@@ -34,6 +35,7 @@ const INFO_PATIENCE: Duration = Duration::from_secs(2);
 const START_AGAIN: &str = "The bank has not taken this token, and this link cannot order its payout. Start again.";
 const SPENT: &str = "This token is already spent. If you have cashed it out before, open that payout's link. If the bank \
                      rejected that payout, your money waits there.";
+const LOCKED: &str = "This token is locked to somebody's key, so the bank will not take it for now.";
 const TOO_OLD: &str = "This link can no longer show its token, or another link has made it. If you have a copy of the token, \
                        ask the bank to redeem it.";
 
@@ -205,6 +207,9 @@ impl Teller {
             QuoteState::Unpaid => return Ok(Progress::Waiting { reference: None }),
             QuoteState::Issued => self.restore(ticket, quote)?,
             QuoteState::Paid => self.mint(ticket, quote).map(|coins| (coins, false)).map_err(|doubt| {
+                if doubt.is_refusal() {
+                    return doubt;
+                }
                 // No limit holds up a mint, so this asks about the least amount, and hears only of a pause.
                 let pause = self.restriction(Service::Deposits, 1);
                 let why = pause.as_ref().and_then(|it| it.message.clone());
@@ -219,13 +224,21 @@ impl Teller {
         Ok(Progress::Ready { qr: pages::qr(&token), token, collected, expired })
     }
 
-    /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call.
+    /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call. But after a
+    /// revocation the bank mints no quote that lacks a key, and its operator must repay the money.
     fn mint(&self, ticket: Ticket, quote: MintQuote) -> Reply<Vec<Coin>> {
         let keyset = heard(self.client.active_keyset())?;
         let mint = ticket.mint(quote, keyset.info.id);
         let call = Call::Mint(ticket.request(quote, &mint));
-        let Answer::Swap(reply) = heard(self.client.perform(&call))? else { return Err(not_known_yet()) };
-        mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet())
+        match self.client.perform(&call).into_result() {
+            Ok(Answer::Swap(reply)) => mint.finish(&keyset, &reply.signatures).map_err(|_| not_known_yet()),
+            Err(Failure::Refused(refusal)) if refusal.is(tallow_cashu::Code::PubkeyInvalid) => {
+                let advice = format!("Ask it to repay you, and give it the reference {}.", quote.request());
+                let problem = Code::InvalidRequest.because(format!("the bank refused: {refusal}"));
+                Err(problem.saying(format!("The bank owes you this money, and cannot make a token of it. {advice}")))
+            }
+            _ => Err(not_known_yet()),
+        }
     }
 
     /// Finds the coins of an earlier call, in whichever keyset was active then. Also returns whether they have expired.
@@ -328,6 +341,9 @@ impl Teller {
         let own = order.ticket.map(|ticket| ticket.payout(first, amount, &order.destination));
         let hindrance = || match token.coins.iter().filter_map(keyset_of).any(|info| info.frozen) {
             true => Some(Code::BankUnavailable.because("the bank has frozen the token's coins").saying(FROZEN)),
+            false if token.coins.iter().any(is_locked) => {
+                Some(Code::BankUnavailable.because("the token is locked, and has no witness").saying(LOCKED))
+            }
             false => self.restriction(Service::Payouts, amount),
         };
         // The melt of a spent coin orders nothing, and tells whether this payout has spent it.
@@ -376,6 +392,12 @@ impl Teller {
 
 fn secrets(coins: &[Coin]) -> impl Iterator<Item = &String> {
     coins.iter().map(|coin| &coin.secret)
+}
+
+/// Whether the bank would want a signature that the coin lacks.
+fn is_locked(coin: &Coin) -> bool {
+    let holds = |lock: Condition| lock.locktime.is_none_or(|last| last >= unix_now());
+    coin.witness.is_none() && Condition::parse(&coin.secret).ok().flatten().is_some_and(holds)
 }
 
 fn revoked(keysets: &[KeysetInfo]) -> Vec<KeysetId> {
