@@ -18,6 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tallow_archive::Archive;
 use tallow_disk::Disk;
+use tallow_protocol::flow::MinuteClock;
 use tallow_protocol::message::archive::ArchiveReply;
 use tallow_protocol::message::claim::{Claims, ReadIndex};
 use tallow_protocol::message::payouts::{PayoutNumbers, PayoutsQuery, PayoutsReply};
@@ -434,6 +435,7 @@ impl Sequencer {
                     is_reliable,
                     time,
                     present,
+                    minute_millis: MinuteClock::default().read(cx.now),
                     version,
                     has_lost_nothing: state.ledger.losses.is_empty(),
                     view,

@@ -115,6 +115,8 @@ struct Running {
     items: usize,
     reads: u32,
     awaits_leader: bool,
+    /// Whether a claim of this task has been sent to a leader.
+    has_claimed: bool,
     began_at: Duration,
     /// Since when it has been waiting for a thread, or had one.
     computing_since: Option<Duration>,
@@ -289,6 +291,7 @@ impl Signer {
             id: ping.id,
             boot: self.boot,
             steady_millis: cx.now.as_millis() as u64,
+            leader_millis: self.follower.leader_clock.read(cx.now),
             ready: self.is_ready(),
             stoppage: self.stoppage(),
             edition: self.follower.view.edition(),
@@ -297,11 +300,22 @@ impl Signer {
             may_lack_keysets,
             threads: self.threads.try_into().unwrap_or(u16::MAX),
             rooms,
-            stall_micros: micros(self.follower.stall(cx.now).max(self.reads.stall(cx.now))),
+            stall_micros: micros(self.leader_stall(cx.now).max(self.reads.stall(cx.now))),
             seeds: self.tools.secrets.seed_fingerprints(),
             catalogue: self.catalogue.as_ref().filter(is_news).cloned().or(lent),
         };
         cx.reply(to, pong);
+    }
+
+    /// When the oldest claim or read index that has no answer was asked for.
+    fn waiting_since(&self) -> Option<Duration> {
+        [self.claims.waiting_since(), self.read_indexes.waiting_since()].into_iter().flatten().min()
+    }
+
+    /// For how much longer than usual the leader has been silent, or has committed nothing for us.
+    fn leader_stall(&self, now: Duration) -> Duration {
+        let commits = self.waiting_since().map(|since| self.follower.commit_stall(since, now));
+        self.follower.stall(now).max(commits.unwrap_or_default())
     }
 
     /// Whether it is in the bank's generation, and can remember what it tells a client.
@@ -363,6 +377,7 @@ impl Signer {
                 items,
                 reads: 0,
                 awaits_leader: false,
+                has_claimed: false,
                 began_at: cx.now,
                 computing_since: None,
                 sent_after,
@@ -396,7 +411,7 @@ impl Signer {
             let mut ready = std::mem::take(&mut self.ready);
             for (id, progress) in ready.drain(..) {
                 if matches!(progress, Progress::Unrestored) {
-                    self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
+                    self.finish(id, Outcome::Unknown(Doubt::Unrestored), cx);
                 } else if let Some(running) = self.tasks.get_mut(&id) {
                     let need = running.task.advance(progress, &known(&self.follower, &self.tools, cx));
                     self.meet(id, need, cx);
@@ -457,7 +472,7 @@ impl Signer {
             }
             Need::Refresh => self.read_indexes.push(id, running.task.requests(), cx.now),
             Need::TryRefresh => self.read_indexes.push_early(id, running.task.requests(), cx.now),
-            Need::Claim(..) if self.follower.view.time > running.sent_after.time + CLAIM_AGE_MAX => {
+            Need::Claim(..) if self.follower.view.time > running.sent_after.time.saturating_add(CLAIM_AGE_MAX) => {
                 self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
             }
             Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
@@ -490,6 +505,12 @@ impl Signer {
             if matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
                 running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
             }
+            let outcome = match outcome {
+                Outcome::Unknown(doubt) if running.has_claimed && doubt.is_handed_back() => {
+                    Outcome::Unknown(Doubt::Undecided)
+                }
+                outcome => outcome,
+            };
             self.reply(running.gateway, running.request, running.items, outcome, cx);
         }
     }
@@ -613,7 +634,7 @@ impl Machine for Signer {
             self.advance(cx);
         }
         // Only the signer can tell these from tasks that are slow. Kept here, they would fill their gateways' windows.
-        if self.follower.stall(cx.now) >= OUTAGE_AFTER {
+        if self.leader_stall(cx.now) >= OUTAGE_AFTER {
             let ids: Vec<_> = self.tasks.iter().filter(|(_, it)| it.awaits_leader).map(|(id, _)| *id).collect();
             ids.into_iter().for_each(|id| self.finish(id, Outcome::Unknown(Doubt::NoLeader), cx));
         }
@@ -623,11 +644,12 @@ impl Machine for Signer {
 
         let split_due = self.split_late_batches(cx);
 
-        let is_alive = |id| self.tasks.contains_key(&id);
         self.gateways.flush(&mut self.intake, cx);
         self.watched.flush(cx);
         let local_follower = self.follower.local_follower(self.id);
-        let claims_due = self.claims.flush(&self.follower, &self.read_indexes, local_follower, is_alive, cx);
+        let take = |id| self.tasks.get_mut(&id).map(|running| running.has_claimed = true).is_some();
+        let claims_due = self.claims.flush(&self.follower, &self.read_indexes, local_follower, take, cx);
+        let is_alive = |id| self.tasks.contains_key(&id);
         let read_index_due =
             self.read_indexes.flush(&self.follower, local_follower, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
@@ -635,8 +657,7 @@ impl Machine for Signer {
         let compute_due = self.compute.flush(self.threads, &self.tools, began_at, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
-        let waiting_since =
-            [self.claims.waiting_since(), self.read_indexes.waiting_since()].into_iter().flatten().min();
+        let waiting_since = self.waiting_since();
         if self.is_stopping && self.seen.is_synced(&self.follower.marks.kept) {
             cx.halt(Halt::Finished);
         }

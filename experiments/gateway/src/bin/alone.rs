@@ -38,6 +38,7 @@ impl Machine for Signer {
                         id,
                         boot: 0,
                         steady_millis: 0,
+                        leader_millis: 0,
                         ready: true,
                         stoppage: None,
                         edition: Default::default(),

@@ -120,7 +120,8 @@ struct Stages {
 
 #[derive(Debug, Default)]
 struct Sender {
-    held: [u32; LANES],
+    /// A gateway states each operation's work, so the sum may not fit the type of one.
+    held: [u64; LANES],
     told: [u32; LANES],
     /// For how many more sweeps it counts as a sender.
     sweeps_left: [u8; LANES],
@@ -140,14 +141,14 @@ impl Intake {
     pub fn admit(&mut self, from: Peer, Charge { lane, work }: Charge, now: Duration) {
         let (stages, sender) = (&mut self.lanes[lane as usize], self.senders.entry(from).or_default());
         stages.senders += u32::from(std::mem::replace(&mut sender.sweeps_left[lane as usize], 2) == 0);
-        sender.held[lane as usize] += work;
+        sender.held[lane as usize] += u64::from(work);
         stages.whole.enter(work, now);
     }
 
     /// Counts an operation that ends. It `took` a time if it is done. One that was cancelled or given back makes no room.
     pub fn release(&mut self, from: Peer, Charge { lane, work }: Charge, took: Option<Duration>, now: Duration) {
         let stages = &mut self.lanes[lane as usize];
-        self.senders.get_mut(&from).expect("its work was admitted").held[lane as usize] -= work;
+        self.senders.get_mut(&from).expect("its work was admitted").held[lane as usize] -= u64::from(work);
         stages.took = took.unwrap_or(stages.took);
         if took.is_some_and(|took| took > horizon(self.floor) * 3 / 4) {
             stages.trusts_from = now + DISTRUST;
@@ -203,7 +204,8 @@ impl Intake {
         for (lane, stages) in Lane::ALL.into_iter().zip(&self.lanes).filter(|(_, stages)| stages.whole.held() > 0) {
             let spare = self.spare(lane, now);
             let is_uninformed = |(_, sender): &(_, &Sender)| {
-                let (held, told) = (sender.held[lane as usize], sender.told[lane as usize]);
+                let (held, told) =
+                    (sender.held[lane as usize].try_into().unwrap_or(u32::MAX), sender.told[lane as usize]);
                 let known = told.saturating_sub(held);
                 held > 0 && sender.room(lane, stages, spare).saturating_sub(held) > known.saturating_mul(2)
             };
@@ -238,7 +240,7 @@ impl Sender {
     /// What it holds, and a share of what is spare. Half of that goes by what each holds, so that one busy gateway is
     /// not held back by many quiet ones. Half goes to each alike, so that busy ones come to hold the same.
     fn room(&self, lane: Lane, stages: &Stages, [whole, threads]: Spare) -> u32 {
-        let held = f64::from(self.held[lane as usize]);
+        let held = self.held[lane as usize] as f64;
         let reach = 1.0 + self.round_trip.div_duration_f64(THREADS_ROUND_TRIP);
         let spare = whole.min(threads.max(threads * reach));
         let alike = 1.0 / f64::from(stages.senders + u32::from(self.sweeps_left[lane as usize] == 0));
@@ -341,6 +343,16 @@ mod tests {
             longest
         };
         assert!(longest_queued_millis(1) > 10 && longest_queued_millis(5) == 0);
+    }
+
+    #[test]
+    fn a_gateway_that_states_absurd_work_overflows_nothing() {
+        let (mut intake, gateway) = (Intake::default(), Peer::dialled(NodeId(7)));
+        let charge = Charge { work: u32::MAX, ..PAYMENT };
+        (0..2).for_each(|_| intake.admit(gateway, charge, Duration::ZERO));
+        assert_eq!(intake.uninformed(Duration::ZERO), []);
+        (0..2).for_each(|_| intake.release(gateway, charge, None, Duration::ZERO));
+        assert!(intake.rooms(gateway, Duration::ZERO).work[0] > 0);
     }
 
     /// load-2

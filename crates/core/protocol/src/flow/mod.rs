@@ -10,10 +10,12 @@
 pub(crate) mod bucket;
 mod intake;
 pub(crate) mod late;
+mod minute;
 pub(crate) mod priority;
 mod stage;
 mod window;
 
 pub use intake::{Backlog, Charge, Intake, Lane, Rooms, THREADS_HORIZON, has_queued};
+pub use minute::MinuteClock;
 pub use stage::{FLOOR_MAX, Stage};
 pub use window::Window;

@@ -162,6 +162,12 @@ pub enum Doubt {
         "the bank cannot answer now: since a loss, it cannot tell whether it has signed these outputs for this request or for another; restore them"
     )]
     Ambiguous,
+    /// This signer has sent the spend's claim to a leader, and has stopped waiting for the verdict. The spend may have committed.
+    #[error("the bank cannot answer now: the spend may have been recorded; send the same request again later")]
+    Undecided,
+    /// A store that was asked has yet to fetch the keyset's records from the archive, which can take hours.
+    #[error("the bank cannot answer now: it is still restoring the records of older keysets")]
+    Unrestored,
 }
 
 impl From<Objection> for Doubt {
@@ -174,6 +180,13 @@ impl From<Objection> for Doubt {
     }
 }
 
+impl Doubt {
+    /// Whether the signer only hands the operation back, so that its gateway should try again.
+    pub fn is_handed_back(self) -> bool {
+        matches!(self, Self::Busy | Self::Unavailable | Self::NoLeader | Self::Undecided | Self::Unrestored)
+    }
+}
+
 impl From<Doubt> for Unanswered {
     fn from(doubt: Doubt) -> Self {
         let reason = match doubt {
@@ -181,6 +194,7 @@ impl From<Doubt> for Unanswered {
             Doubt::Unavailable | Doubt::NoLeader | Doubt::Behind | Doubt::NotArchived | Doubt::Ambiguous => {
                 Reason::Unavailable
             }
+            Doubt::Undecided | Doubt::Unrestored => Reason::Unavailable,
             Doubt::NotActive | Doubt::CatchingUp | Doubt::NotExpired => Reason::Early,
             Doubt::NotYet(_) => Reason::Locktime,
             Doubt::NotPaid => Reason::Unpaid,
@@ -215,6 +229,8 @@ pub struct Pong {
     pub boot: u64,
     /// Its steady clock.
     pub steady_millis: u64,
+    /// What the [leader's clock](crate::flow::MinuteClock) shows, as nearly as the signer knows.
+    pub leader_millis: u16,
     /// Whether it hears from a leader. If not, it can still answer retries and "spent".
     pub ready: bool,
     /// What stops payments through it even if it is ready.

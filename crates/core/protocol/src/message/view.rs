@@ -73,6 +73,8 @@ pub struct ViewReply {
     pub time: Timestamp,
     /// The present time, which log time may lag, once the leader has read the voters' clocks.
     pub present: Option<Timestamp>,
+    /// What its own [`MinuteClock`](crate::flow::MinuteClock) shows.
+    pub minute_millis: u16,
     /// The version of the view as of the stamp.
     pub version: Position,
     /// Whether operators had accepted no loss as of the stamp. Every spend then has all of its records, or none.

@@ -1,5 +1,6 @@
 //! One operation on its way to an outcome.
 
+use super::backfill::Tally;
 use super::lane::Size;
 use super::queue::{Queue, Spot, Waiting};
 use super::signer::Signer;
@@ -32,6 +33,9 @@ pub(super) struct Flight {
     /// The signers that may hold it, the latest last.
     pub(super) tried: SmallVec<[NodeId; 2]>,
     pub(super) rebuffs: u32,
+    /// Whether an earlier try may have committed it. Such a spend is held for its answer, since a stock wallet that gets a 503
+    /// throws its outputs away.
+    pub(super) is_in_doubt: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +43,7 @@ pub(super) enum Stage {
     /// In its lane's queue.
     Queued(Spot),
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
-    Sent { at: Duration, repeated_at: Option<Duration>, is_spare: bool },
+    Sent { at: Duration, repeated_at: Option<Duration>, tally: Tally },
     /// Signers have turned it down or cannot commit, and it joins the overdue at this time, or when an outage ends.
     Resting { until: Duration },
     /// To be sent again ahead of its lane's queue.
@@ -73,14 +77,12 @@ impl Flight {
         queue: &mut Queue,
         now: Duration,
     ) {
-        let Stage::Sent { at, is_spare, .. } = std::mem::replace(&mut self.stage, stage) else { return };
+        let Stage::Sent { at, tally, .. } = std::mem::replace(&mut self.stage, stage) else { return };
         if let Some(signer) = self.tried.last().and_then(|&id| signers.get_mut(id)) {
             signer.windows[self.lane as usize].release(self.size.work);
         }
         let took = is_done.then(|| now - at);
-        took.into_iter().for_each(|took| queue.timing.record(took));
-        if is_spare {
-            queue.timing.release_spare(self.size.work, took, now);
-        }
+        queue.backfill.leave(tally, self.size.work, took, now);
+        queue.longest_took = queue.longest_took.max(took.unwrap_or_default());
     }
 }

@@ -7,6 +7,7 @@
 //! An operation that is late at a signer that is well is only repeated to that signer, which ignores an id that it
 //! holds. So the bank cannot feed its own overload.
 
+mod backfill;
 mod flight;
 mod lane;
 mod link;
@@ -14,7 +15,6 @@ mod queue;
 mod shares;
 mod signer;
 mod signers;
-mod timing;
 mod window;
 
 pub(crate) use flight::Origin;
@@ -37,7 +37,9 @@ use tallow_protocol::flow::{Lane, Rooms};
 use tallow_protocol::message::operation::{Doubt, OUTAGE_AFTER, Operation, Outcome, Pong, RequestId};
 use tallow_protocol::{Context, Edition, Member, Metrics, NoJob, NodeId, Stoppage};
 
-/// An operation that three signers have turned down waits this much longer before each further try.
+/// An operation that is turned down goes to another signer at once, so many times.
+const QUICK_TRIES: u32 = 2;
+/// It then waits this much longer before each further try.
 const REST_STEP: Duration = Duration::from_millis(100);
 /// The longest rest, and the longest time between repeats of a late operation.
 const PAUSE_MAX: Duration = Duration::from_secs(2);
@@ -183,7 +185,9 @@ impl Dispatcher {
         let id = self.id_base + self.submitted;
         let spot = self.queues[lane as usize].push(origin.waiting(id, size, now), size);
         let (stage, tried) = (Stage::Queued(spot), Default::default());
-        self.flights.insert(id, Flight { operation, lane, origin, size, admitted_at: now, stage, tried, rebuffs: 0 });
+        let flight =
+            Flight { operation, lane, origin, size, admitted_at: now, stage, tried, rebuffs: 0, is_in_doubt: false };
+        self.flights.insert(id, flight);
         id
     }
 
@@ -204,8 +208,11 @@ impl Dispatcher {
     ) -> bool {
         self.now = now;
         self.signers.get_mut(from).into_iter().for_each(|signer| signer.heard());
-        if let Outcome::Unknown(doubt @ (Doubt::Busy | Doubt::Unavailable | Doubt::NoLeader)) = outcome {
-            self.rebuffed(from, id, *doubt, now);
+        if let Outcome::Unknown(doubt) = *outcome
+            && doubt.is_handed_back()
+            && !self.is_hopeless(from, id, doubt)
+        {
+            self.rebuffed(from, id, doubt, now);
             return false;
         }
         let Some(flight) = self.remove(id, Some(from)) else { return false };
@@ -228,9 +235,9 @@ impl Dispatcher {
         Some((at, flight.tried.len() > 1 || flight.rebuffs > 0))
     }
 
-    /// Whether a signer is working on an operation, and none has given it back.
-    pub(crate) fn is_at_first_try(&self, id: RequestId) -> bool {
-        self.flights.get(id).is_some_and(|flight| matches!(flight.stage, Stage::Sent { .. }) && flight.rebuffs == 0)
+    /// Whether a signer is working on an operation, or it is a spend that may have committed.
+    pub(crate) fn may_be_answered(&self, id: RequestId) -> bool {
+        self.flights.get(id).is_some_and(|flight| matches!(flight.stage, Stage::Sent { .. }) || flight.is_in_doubt)
     }
 
     /// Takes in a pong, and returns when its ping was sent. One for an earlier life is ignored.
@@ -262,7 +269,7 @@ impl Dispatcher {
             false => Need::Health,
         };
         let due = self.signers.ping(need, catalogue, self.id_base, cx);
-        self.signers.rescue(self.queues[Lane::Payment as usize].timing.limit / 2, cx.now);
+        self.signers.rescue(self.queues[Lane::Payment as usize].late_after / 2, cx.now);
         for index in 0..self.signers.len() {
             let signer = &mut self.signers[index];
             if std::mem::take(&mut signer.must_hand_over) && std::mem::take(&mut signer.has_work) {
@@ -273,7 +280,9 @@ impl Dispatcher {
         if cx.now >= self.ticked + TICK || self.was_outage && !self.is_outage(cx.now) {
             self.tick(screen, cx);
         }
+        let (floor, leader_clock) = (self.signers.floor(), self.signers.leader_clock(cx.now));
         for lane in Lane::ALL {
+            self.queues[lane as usize].advance(floor, leader_clock, cx.now);
             self.start(lane, screen, cx);
         }
         self.signers.iter_mut().for_each(|signer| signer.send(cx));
@@ -287,7 +296,7 @@ impl Dispatcher {
 
     /// Whether payments have waited so long for signers that are at work that they have become overdue.
     pub(crate) fn is_overloaded(&self) -> bool {
-        self.queues[Lane::Payment as usize].overdue_work() > 0.0 && !self.was_outage
+        self.queues[Lane::Payment as usize].has_overdue() && !self.was_outage
     }
 
     pub(crate) fn has_ready_signer(&self) -> bool {
@@ -355,19 +364,28 @@ impl Dispatcher {
         Some(flight)
     }
 
+    /// Whether an operation that a signer has handed back needs records that are still being restored, wherever it is tried.
+    /// That takes longer than any client waits.
+    fn is_hopeless(&self, from: NodeId, id: RequestId, doubt: Doubt) -> bool {
+        let is_last_try =
+            |flight: &Flight| flight.is_with(from) && flight.rebuffs >= QUICK_TRIES && !flight.is_in_doubt;
+        doubt == Doubt::Unrestored && self.flights.get(id).is_some_and(is_last_try)
+    }
+
     /// A signer has turned an operation down. At first it goes straight to another, unless that has no leader either.
     fn rebuffed(&mut self, from: NodeId, id: RequestId, doubt: Doubt, now: Duration) {
-        let must_wait = doubt == Doubt::NoLeader && self.is_outage(now);
+        let must_wait = matches!(doubt, Doubt::NoLeader | Doubt::Undecided) && self.is_outage(now);
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_with(from)) else { return };
+        flight.is_in_doubt |= doubt == Doubt::Undecided;
         flight.rebuffs += 1;
         let stage = if must_wait {
             Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }
-        } else if flight.rebuffs <= 2 {
+        } else if flight.rebuffs <= QUICK_TRIES {
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
             Stage::Again
         } else {
-            Stage::Resting { until: now + (REST_STEP * (flight.rebuffs - 2)).min(PAUSE_MAX) }
+            Stage::Resting { until: now + (REST_STEP * (flight.rebuffs - QUICK_TRIES)).min(PAUSE_MAX) }
         };
         flight.enter(stage, false, &mut self.signers, &mut self.queues[flight.lane as usize], now);
     }
@@ -375,13 +393,14 @@ impl Dispatcher {
     /// Has all that a signer is working on sent to another.
     fn hand_over(&mut self, from: NodeId) {
         for (id, flight) in self.flights.iter_mut().filter(|(_, flight)| flight.is_with(from)) {
+            flight.is_in_doubt = is_spend(&flight.operation);
             flight.enter(Stage::Again, false, &mut self.signers, &mut self.queues[flight.lane as usize], self.now);
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
         }
     }
 
-    /// Measures rates, and attends to the operations that are late or have rested.
+    /// Ends the queues' tick, and attends to the operations that are late, have rested, or have waited too long.
     fn tick(&mut self, screen: &mut Screen, cx: &mut Context<NoJob>) {
         let now = cx.now;
         self.ticked = now;
@@ -404,7 +423,7 @@ impl Dispatcher {
         let mut expired = Vec::new();
         for (id, flight) in self.flights.iter_mut() {
             let queue = &mut self.queues[flight.lane as usize];
-            let limit = queue.timing.limit;
+            let limit = queue.late_after;
             let signer = flight.tried.last().filter(|_| is_outage).and_then(|&node| self.signers.get_mut(node));
             let without_store = signer.filter(|signer| signer.stoppage == Some(Stoppage::NoStore));
             match &mut flight.stage {
@@ -417,6 +436,7 @@ impl Dispatcher {
                 {
                     signer.outbox.cancel.push(id);
                     flight.rebuffs += 1;
+                    flight.is_in_doubt = is_spend(&flight.operation);
                     let until = now + PAUSE_MAX * flight.rebuffs;
                     flight.enter(Stage::Resting { until }, false, &mut self.signers, queue, now);
                 }
@@ -429,13 +449,10 @@ impl Dispatcher {
                     }
                 }
                 Stage::Resting { until } if now >= *until || has_outage_ended => {
-                    flight.stage = Stage::Queued(queue.push_overdue(flight.origin.waiting(id, flight.size, now)));
+                    let waiting = flight.origin.waiting(id, flight.size, now);
+                    flight.stage = Stage::Queued(queue.push_overdue(waiting, flight.is_in_doubt));
                 }
-                // New requests pass a backlog, so the bound on its size does not bound its wait. One that a signer has seen may
-                // have committed, and stays, since a stock wallet that gets a 503 throws its outputs away.
-                Stage::Queued(_)
-                    if flight.tried.is_empty() && now >= flight.admitted_at.max(self.outage_at) + WAIT_MAX =>
-                {
+                Stage::Queued(_) if !flight.is_in_doubt && now >= flight.admitted_at.max(self.outage_at) + WAIT_MAX => {
                     expired.push(id);
                 }
                 _ => {}
@@ -450,7 +467,7 @@ impl Dispatcher {
         while let Some(&id) = self.again[lane as usize].first() {
             let Some(index) = self.signers.choose(lane, &self.flight(id).tried, has_waited) else { return };
             self.again[lane as usize].remove(&id);
-            self.send(id, index, false, cx);
+            self.send(id, index, cx);
         }
         // The signer that new work is going to, and how much it has been given.
         let mut batch: Option<(usize, u32)> = None;
@@ -465,7 +482,7 @@ impl Dispatcher {
             let Some((index, batch_work)) = batch.filter(has_room).or_else(choose) else { return };
             self.queues[lane as usize].pop(turn, cx.now);
             if !self.demote(id, screen, cx.now) {
-                let work = self.send(id, index, turn == Turn::Spare, cx);
+                let work = self.send(id, index, cx);
                 self.shares.charge(lane, work.into(), &self.queues, cx.now);
                 batch = Some((index, batch_work + work));
             }
@@ -500,13 +517,12 @@ impl Dispatcher {
     }
 
     /// Gives an operation to a signer, and returns its work.
-    fn send(&mut self, id: RequestId, index: usize, is_spare: bool, cx: &mut Context<NoJob>) -> u32 {
+    fn send(&mut self, id: RequestId, index: usize, cx: &mut Context<NoJob>) -> u32 {
         self.detours += u64::from(self.signers[index].distance > self.signers[0].distance);
         let (flight, signer) = (self.flights.get_mut(id).expect("only flights are queued"), &mut self.signers[index]);
-        flight.stage = Stage::Sent { at: cx.now, repeated_at: None, is_spare };
-        if is_spare {
-            self.queues[flight.lane as usize].timing.take_spare(flight.size.work, cx.now);
-        }
+        let has_waited = cx.now - flight.admitted_at >= TICK;
+        let tally = self.queues[flight.lane as usize].backfill.enter(flight.size.work, has_waited, cx.now);
+        flight.stage = Stage::Sent { at: cx.now, repeated_at: None, tally };
         flight.tried.retain(|node| *node != signer.id);
         flight.tried.push(signer.id);
         signer.windows[flight.lane as usize].take(flight.size.work);

@@ -4,7 +4,7 @@ use super::link::Link;
 use super::window::Window;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_protocol::flow::{Backlog, Charge, Lane, Rooms};
+use tallow_protocol::flow::{Backlog, Charge, Lane, MinuteClock, Rooms};
 use tallow_protocol::message::operation::{Moment, Operation, Pong, RequestId, Requests};
 use tallow_protocol::{Context, Member, NoJob, NodeId, Stoppage, Waits};
 
@@ -58,6 +58,9 @@ pub(super) struct Signer {
     pub(super) stoppage: Option<Stoppage>,
     pub(super) stall: Duration,
     is_ready: bool,
+    /// When its last pong came.
+    pub(super) ponged_at: Duration,
+    pub(super) leader_clock: MinuteClock,
     /// That of its last pong.
     moment: Option<Moment>,
     /// Whether it has been given any work since its work was last moved.
@@ -70,8 +73,8 @@ pub(super) struct Signer {
     floor: Duration,
     /// See [`Rooms::backlog`]. What we have sent since we heard of it is added, or all gateways would overrun the shortest.
     pub(super) backlog: Backlog,
-    /// The mean wait that other gateways' work has lately made there, and when it was last sampled.
-    others_wait: (Duration, Duration),
+    /// The mean wait that other gateways' work has lately made there.
+    others_wait: Duration,
     /// The shortest round trip of a ping.
     round_trip_least: Option<Duration>,
     /// The latest. The signer gives more room for a longer one, so pings that a cut held back must not count for long.
@@ -102,13 +105,15 @@ impl Signer {
             stoppage: None,
             stall: Duration::ZERO,
             is_ready: false,
+            ponged_at: Duration::ZERO,
+            leader_clock: MinuteClock::default(),
             moment: None,
             has_work: false,
             must_hand_over: false,
             windows: Default::default(),
             floor: Duration::ZERO,
             backlog: Backlog::default(),
-            others_wait: Default::default(),
+            others_wait: Duration::ZERO,
             round_trip_least: None,
             round_trip: Duration::ZERO,
             link: Link::default(),
@@ -164,15 +169,16 @@ impl Signer {
             self.health = self.health_when_answering(false);
         }
         (self.round_trip, self.round_wait) = (round_trip, self.round_wait.max(round_trip));
+        self.leader_clock = MinuteClock::showing(pong.leader_millis, now - round_trip / 2);
         self.waits.note(round_trip, now);
         self.link.note_pong(round_trip, gateway_has_work, now);
         self.round_trip_least = Some(self.round_trip_least.map_or(round_trip, |least| least.min(round_trip)));
         self.handle_rooms(&pong.rooms);
-        let (mean, sampled_at) = self.others_wait;
+        let (mean, sampled_at) = (self.others_wait, std::mem::replace(&mut self.ponged_at, now));
         let gain = (now - sampled_at).div_duration_f64(OTHERS_SPAN).min(1.0);
         // Our own work does not count, or a lone busy gateway would keep itself from filling a signer that nobody else needs.
         let work = self.backlog.work.saturating_sub(self.windows[Lane::Payment as usize].outstanding);
-        self.others_wait = (mean.mul_f64(1.0 - gain) + Backlog { work, ..self.backlog }.wait().mul_f64(gain), now);
+        self.others_wait = mean.mul_f64(1.0 - gain) + Backlog { work, ..self.backlog }.wait().mul_f64(gain);
     }
 
     pub(super) fn handle_rooms(&mut self, rooms: &Rooms) {
@@ -192,7 +198,7 @@ impl Signer {
 
     /// How long other gateways' payments have lately made work wait for its threads.
     pub(super) fn others_wait(&self) -> Duration {
-        self.others_wait.0
+        self.others_wait
     }
 
     /// Ends a round of pings. `limit` is when a wait for a signer is late, and `stall_limit` when a signer's own is.

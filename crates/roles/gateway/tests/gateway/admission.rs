@@ -84,15 +84,19 @@ fn overload_keeps_the_signers_busy_holds_a_bounded_backlog_and_passes() {
 
 /// The signers clear a payment each in every tenth step, which is 300 a second.
 #[test]
-fn a_slow_bank_holds_thirty_seconds_of_work_and_refuses_the_rest_at_once() {
+fn a_slow_bank_refuses_a_payment_only_when_its_lane_is_full_and_holds_none_for_over_thirty_seconds() {
     let mut load = Load::new();
-    load.offer(3, 15_000, |rig| {
+    let slow_down = |rig: &mut Rig| {
         let speed = if rig.now().is_multiple_of(10) { 2 } else { 0 };
         rig.signers.iter_mut().for_each(|signer| signer.items_per_step = speed);
-    });
-    let held = load.rig.gateway.operations();
-    assert!((27 * 300..33 * 300).contains(&held), "{held} held");
-    assert!(load.rig.responses.values().all(|(_, response)| response.status == 200), "a 503 was late");
+    };
+    let mut admitted = load.offer(3, 9000, slow_down);
+    assert_eq!((load.shed, load.cleared()), (0, load.rig.responses.len() as u64), "a payment got a 503");
+    admitted.extend(load.offer(3, 6000, slow_down));
+    let held = load.rig.gateway.operations() as u64;
+    assert!((26_000..=HELD_MAX).contains(&held) && load.shed > 0, "{held} held, and {} shed", load.shed);
+    load.offer(0, 31_000, slow_down);
+    assert!(admitted.iter().all(|(sent, ticket)| load.rig.responses[ticket].0 - sent <= 30_500));
 }
 
 /// The same bank, whose backlog gets only a third of it while the overload lasts.

@@ -2,11 +2,13 @@
 
 mod admission;
 mod api;
+mod backlogs;
 mod batches;
 mod borrowed_keysets;
 mod failover;
 mod final_answers;
 mod honest_suspects;
+mod in_doubt;
 mod large_locks;
 mod long_fields;
 mod outages;

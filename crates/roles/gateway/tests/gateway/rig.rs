@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallow_cashu::{Backing, BlindSignature, BlindedMessage, Code, Dleq, Hex, KeysetId, Point, Proof, Refusal};
 use tallow_cashu::{RestoreResponse, Spent, SwapResponse};
 use tallow_gateway::{Answer, Caller, Gateway, Request, Response, SocketMessage, Ticket};
-use tallow_protocol::flow::{Charge, Intake};
+use tallow_protocol::flow::{Charge, Intake, MinuteClock};
 use tallow_protocol::message::operation::{
     Catalogue, Doubt, Keyset, Moment, Operation, Outcome, PAYMENT_ITEMS_MAX, Pong, Replies, RequestId,
 };
@@ -354,6 +354,7 @@ impl Rig {
                     id: ping.id,
                     boot: signer.boot,
                     steady_millis: self.cx.now.as_millis() as u64,
+                    leader_millis: MinuteClock::default().read(self.cx.now),
                     ready: signer.ready,
                     stoppage: signer.stoppage,
                     edition: view.edition(),

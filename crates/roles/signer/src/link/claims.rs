@@ -152,12 +152,14 @@ impl Claims {
     }
 
     /// Follows [`Claims::expire`], and returns when more is to be sent. The follower's polls bring the turns that lateness needs.
+    ///
+    /// `take` is called for a task just before its claim is sent, and says whether the task is still alive.
     pub fn flush(
         &mut self,
         follower: &Follower,
         read_indexes: &ReadIndexes,
         local_follower: Option<NodeId>,
-        is_alive: impl Fn(TaskId) -> bool,
+        mut take: impl FnMut(TaskId) -> bool,
         cx: &mut Context,
     ) -> Duration {
         // A claim sent to a leader that is out of reach could commit long after its client has gone.
@@ -172,7 +174,7 @@ impl Claims {
             let first_tag = self.first_tag + self.sent.len() as u64;
             let (mut claims, mut writes) = (claim::ClaimList::after(self.hash), 0);
             while let Some(unsent) = self.unsent.pop_front_if(|_| writes < MESSAGE_WRITES_MAX) {
-                if is_alive(unsent.task) {
+                if take(unsent.task) {
                     writes += unsent.claim.writes.len();
                     claims.push(unsent.absent_at, &unsent.claim);
                     self.hash = claims.chain().after;

@@ -8,6 +8,7 @@ use crate::task::V2Feed;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
+use tallow_protocol::flow::{FLOOR_MAX, MinuteClock};
 use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{Mark, Message, NodeId, Position, Role, Timestamp, View, Waits, late_after};
@@ -54,6 +55,7 @@ pub(crate) struct Follower {
     pub marks: Marks,
     /// The leader's last [`ViewReply::present`], and the id of the poll that it answers.
     present: Option<(Timestamp, u64)>,
+    pub leader_clock: MinuteClock,
     /// A poll's id is this plus the time in milliseconds, so an answer shows how old it may be.
     first_poll: u64,
     /// How long commits have lately taken.
@@ -88,6 +90,7 @@ impl Follower {
             v2_feed: RefCell::default(),
             marks: Marks::default(),
             present: None,
+            leader_clock: MinuteClock::default(),
             first_poll: super::first_id(random),
             commits: Waits::new(HALF_LIFE),
             floor: Duration::ZERO,
@@ -145,6 +148,12 @@ impl Follower {
     pub fn stall(&self, now: Duration) -> Duration {
         let stall = |since: Duration| (now - since).saturating_sub(self.usual_wait(since));
         self.route.unanswered_since().map_or(Duration::ZERO, stall)
+    }
+
+    /// For how much longer than any commit takes the leader has left unanswered what we asked at this time. A leader that holds
+    /// its commits, as it does for an archive that is away, still answers polls.
+    pub fn commit_stall(&self, asked_at: Duration, now: Duration) -> Duration {
+        (now - asked_at).saturating_sub(self.usual_wait(asked_at).max(FLOOR_MAX))
     }
 
     /// Takes in how long a claim took to commit.
@@ -245,6 +254,7 @@ impl Follower {
             }
             if let Some(age) = age {
                 self.route.note_answer(via, age, is_new, now);
+                self.leader_clock = MinuteClock::showing(reply.minute_millis, now - age / 2);
             }
             (self.leader, self.term) = (Some(from), reply.term);
             self.is_outvoted = false;

@@ -1,6 +1,6 @@
 //! A signer without a leader.
 
-use crate::rig::{LEADER, Rig};
+use crate::rig::{GATEWAY, LEADER, Rig};
 use tallow_cashu::StatusRequest;
 use tallow_protocol::message::claim::{ReadIndexReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
@@ -18,13 +18,48 @@ fn work_that_needs_a_leader_waits_through_a_failover_and_is_given_back_in_an_out
     assert_eq!(earlier.map(|request| rig.outcome(request)), [None, None]);
     rig.run(600);
     let later = operations.map(|operation| rig.ask(operation));
-    for request in earlier.into_iter().chain(later) {
-        assert_eq!(rig.outcome(request), Some(Outcome::Unknown(Doubt::NoLeader)));
+    // Only the earlier swap's claim was sent, so only that may have committed.
+    let doubts = [Doubt::Undecided, Doubt::NoLeader, Doubt::NoLeader, Doubt::NoLeader];
+    for (request, doubt) in earlier.into_iter().chain(later).zip(doubts) {
+        assert_eq!(rig.outcome(request), Some(Outcome::Unknown(doubt)));
     }
     rig.reach_leader(true);
     rig.run(300);
     let request = rig.ask(rig.status());
     assert_eq!(rig.outcome(request), Some(Outcome::Status(vec![None])));
+}
+
+/// famine-2: the leader answers polls, and holds its commits for an archive that is away. What waits for those commits would
+/// fill the signer's room, and keep out the retries that need no commit.
+#[test]
+fn work_that_waits_for_held_commits_is_given_back() {
+    let mut rig = Rig::new();
+    rig.answers_read_indexes = false;
+    let operations = [rig.swap(), rig.status()];
+    let earlier = operations.clone().map(|operation| rig.ask(operation));
+    rig.run(3000);
+    assert_eq!(earlier.map(|request| rig.outcome(request)), [None, None], "the leader may only have slow disks");
+    rig.run(600);
+    let later = operations.map(|operation| rig.ask(operation));
+    let doubts = [Doubt::Undecided, Doubt::NoLeader, Doubt::NoLeader, Doubt::NoLeader];
+    for (request, doubt) in earlier.into_iter().chain(later).zip(doubts) {
+        assert_eq!(rig.outcome(request), Some(Outcome::Unknown(doubt)));
+    }
+    assert!(rig.pong().stall_micros >= 1_000_000, "gateways are not told of the outage");
+    rig.answers_read_indexes = true;
+    rig.run(3000);
+    assert_eq!(rig.pong().stall_micros, 0);
+}
+
+#[test]
+fn a_request_that_is_dated_at_the_end_of_time_overflows_nothing() {
+    let mut rig = Rig::new();
+    let swap = rig.swap();
+    let mut requests = rig.requests(swap);
+    requests.sent_after.time = u64::MAX;
+    rig.tell(GATEWAY, requests);
+    rig.run(20);
+    assert!(rig.sent.iter().any(|it| matches!(it, Message::Claims(_))));
 }
 
 /// Starts a payment, and returns the tag of its claim.

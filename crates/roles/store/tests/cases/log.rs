@@ -148,6 +148,7 @@ impl Log {
                         is_reliable,
                         time,
                         present: None,
+                        minute_millis: 0,
                         version,
                         has_lost_nothing: true,
                         view,

@@ -57,6 +57,7 @@ impl Machine for Signer {
                         id,
                         boot: 0,
                         steady_millis: 0,
+                        leader_millis: 0,
                         ready: true,
                         stoppage: None,
                         time: 0,
