@@ -63,3 +63,19 @@ fn clients_that_repeat_each_refusal_cannot_keep_the_bank_collapsed() {
     let report = Trial::RudeClients.run(0);
     assert!(report.violation.is_none(), "{:?}, {:?}", report.violation, report.figures);
 }
+
+/// brink-4, famine-1. These seeds have an outage between distant zones, and an overload with stores that answer late.
+#[test]
+fn a_backlog_drains_although_the_bank_has_become_slower_for_good() {
+    for seed in [6, 9] {
+        let report = Trial::SlowerForGood.run(seed);
+        assert!(report.violation.is_none(), "seed {seed}: {:?}, {:?}", report.violation, report.figures);
+    }
+}
+
+/// brink-3
+#[test]
+fn a_trickle_does_not_make_a_gateway_refuse_a_burst() {
+    let report = Trial::TrickleThenBurst.run(0);
+    assert!(report.violation.is_none(), "{:?}, {:?}", report.violation, report.figures);
+}

@@ -181,6 +181,21 @@ impl Clients {
         self.spent.into_iter().cycle().take(polls as usize).for_each(|y| self.poll(y, world));
     }
 
+    /// Sends so many steady payments at once.
+    pub fn pay(&mut self, count: u64, world: &mut World) {
+        let keyset = self.keyset.expect("the trial has started");
+        for _ in 0..count {
+            self.payments += 1;
+            let swap = Swap::numbered(self.payments, keyset, world);
+            self.send(Payment { swap, due_at: world.now(), is_steady: true, is_timed: true }, world);
+        }
+    }
+
+    /// How many payments have yet to clear.
+    pub fn waiting(&self) -> usize {
+        self.open.len()
+    }
+
     fn poll(&mut self, y: Point, world: &mut World) {
         let query = StatusRequest { ys: vec![y, serial("unspent")], keyset: None, receipts: false };
         let gateway = world.random.pick(&self.gateways);

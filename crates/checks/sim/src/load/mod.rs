@@ -3,6 +3,7 @@
 //! Each starts a healthy bank whose zones are about 2 ms apart, does one thing to it, and holds what its clients
 //! waited against a bound. The observer checks every message meanwhile, as in any run.
 
+mod backlog;
 mod clients;
 mod failure;
 mod lasting;
@@ -99,6 +100,12 @@ pub enum Trial {
     /// Gateways and signers share cores, which are slow for a few seconds. Clients send again at each 503. 6 seeds cover every case.
     #[value(hide = true)]
     RudeClients,
+    /// The bank becomes slower for good, and an overload or an outage leaves a backlog. 12 seeds cover every case.
+    #[value(hide = true)]
+    SlowerForGood,
+    /// A gateway has a trickle of payments, and then a burst. Only its test runs it.
+    #[value(hide = true)]
+    TrickleThenBurst,
 }
 
 impl Trial {
@@ -145,6 +152,8 @@ impl Trial {
             OverloadInBatches => overload::in_batches(bench),
             LastingOverload => lasting::for_a_minute(seed, bench),
             RudeClients => lasting::rude_clients(seed, bench),
+            SlowerForGood => backlog::slower_for_good(seed, bench),
+            TrickleThenBurst => backlog::trickle_then_burst(bench),
             LostLead => lead::lose(bench),
             PartedLeader => lead::part(bench),
             RollingRestart => lead::roll(bench),
