@@ -170,8 +170,9 @@ impl Archive {
             None => false,
         };
         let catalogue = Catalogue { has_genesis, ..catalogue };
-        // Once pruning may have begun, that name can be one that a resumed writer has taken again.
-        Ok(Catalogue { has_genesis: has_genesis && catalogue.needed().is_none(), ..catalogue })
+        // Once pruning may have reached that object, its name can be one that a resumed writer has taken again.
+        let is_kept = |(_, log_from)| catalogue.tip.state.chain.is_some_and(|chain| log_from <= chain.first);
+        Ok(Catalogue { has_genesis: has_genesis && catalogue.needed().is_none_or(is_kept), ..catalogue })
     }
 
     /// The bases that have a name in this folder, newest first. The names may be strays.

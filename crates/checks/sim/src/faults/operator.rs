@@ -400,6 +400,12 @@ impl Operator {
             {
                 return world.coverage.hit("operator: a change of stores met a healing");
             }
+            // An audit that began before the region was lost may reach the restored bank. A refusal that lasts still fails the run.
+            (Err(Error::Refused(reason)), Task::Audit { .. })
+                if reason.contains("still restoring") && world.setup.newest_first =>
+            {
+                return world.coverage.hit("operator: an audit met a restore");
+            }
             (Err(Error::Refused(reason)), _) => {
                 return world.fail(Breach::WrongAnswer.because(format!("{task:?} was refused: {reason}")));
             }

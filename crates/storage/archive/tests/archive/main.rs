@@ -529,6 +529,23 @@ fn a_chain_from_the_first_day_is_all_that_a_restore_reads() {
     assert_eq!(bank.restore(false), Some(&bank.keys - &given_up));
 }
 
+/// The leader that begins such a chain answers the core system at once, so a restore must take it too.
+#[test]
+fn a_chain_from_the_first_day_is_complete_beside_the_bases_of_an_earlier_one() {
+    let (mut bank, _) = Bank::aged();
+    let given_up = bank.keys.clone();
+    bank.begin_again();
+    let opening = bank.commit(Payload::Opening(Term { number: 2, ..Term::default() }));
+    bank.ship(vec![opening]);
+    for _ in 0..3 {
+        bank.run(5);
+        bank.prune();
+        assert!(bank.is_complete() && bank.archive.verify(|_| true, drop).unwrap().is_sound());
+        assert!(bank.restore(false).unwrap().is_superset(&(&bank.keys - &given_up)));
+        bank.base(Slots::ALL);
+    }
+}
+
 /// ark-19
 #[test]
 fn a_last_object_that_is_mended_after_the_closing_is_read() {
