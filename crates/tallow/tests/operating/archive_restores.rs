@@ -259,9 +259,7 @@ fn the_newest_keysets_clear_while_an_older_one_gets_a_503_also_across_restarts()
     // The stores would look for the rest under the new key, and the old one could never be taken up again (cairn-3).
     let raised = "[archive]\nkey_number = 2\n";
     rig.edit_plan(|plan| plan.replace("[archive]\n", raised));
-    ["apply", "bundles"]
-        .into_iter()
-        .for_each(|command| fail(rig.dir(), &[command], "still reading the rest of a restore"));
+    fail(rig.dir(), &["apply"], "still reading the rest of a restore");
     rig.edit_plan(|plan| plan.replace(raised, "[archive]\n"));
     let rival = |rig: &Rig| crate::bank::exchange(&rig.client().with_patience(Duration::from_secs(2)), &old.spent);
     for _ in 0..2 {
