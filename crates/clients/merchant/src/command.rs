@@ -186,7 +186,7 @@ async fn expired(merchant: &Merchant, name: &str) -> Result<Value> {
         Ok(())
     })
     .await?;
-    let known = |shop: &mut Shop| match shop.knows_expired_coins() {
+    let known = |shop: &mut Shop| match shop.knows_expired_coins()? {
         true => Ok(shop.expired_coins()?),
         false => Err(not_known_yet()),
     };

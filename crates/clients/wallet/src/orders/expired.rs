@@ -1,5 +1,6 @@
 //! Expired coins, which only the bank's treasury can turn into new ones.
 
+use super::database::Table;
 use super::purse::key_of;
 use super::{Error, EventKind, Order, Shop, Task};
 use tallow_cashu::lock::{self, is_condition};
@@ -31,18 +32,24 @@ impl Shop<'_> {
     }
 
     /// Whether [`Self::expired_coins`] lacks none: the bank has confirmed which keysets have expired, and neither a scan nor
-    /// an order that is under way may yet add coins of those to the balance.
-    pub fn knows_expired_coins(&self) -> bool {
+    /// an order that is under way or overdue may yet add coins of those to the balance.
+    pub fn knows_expired_coins(&mut self) -> Result<bool, Error> {
+        let next = self.rows.list(Table::Deadlines, &[], 1)?.pop().map(|key| self.payment(key)).transpose()?;
+        let has_overdue = next.flatten().is_some_and(|payment| self.is_overdue(&payment, self.memory.facts.time));
         let is_expired = |id| self.keysets().0.get(&id).is_some_and(|it| it.info.expired);
         let may_free_some = |order: &Order| match &order.task {
-            Task::Pay(payment) if payment.settling.is_some() => payment.token.iter().any(|coin| is_expired(coin.id)),
+            // A withdrawal that has a refund's quote is melted.
+            Task::Pay(payment) if payment.payout.as_ref().is_none_or(|payout| payout.refund.is_none()) => {
+                payment.token.iter().any(|coin| is_expired(coin.id))
+            }
             _ => false,
         };
-        self.is_informed()
+        Ok(self.is_informed()
             && !self.may_be_behind()
+            && !has_overdue
             && self.scan_gap().is_none()
             && !self.memory.purse.iter().any(|kept| kept.holder.is_some() && is_expired(kept.coin.id))
-            && !self.working().any(|(_, order)| may_free_some(order))
+            && !self.working().any(|(_, order)| may_free_some(order)))
     }
 
     /// The expired coins as a token, if there are any.
