@@ -868,6 +868,7 @@ components:
         input_fee_ppk: { type: integer, minimum: 0, description: "The fee for each input, in thousandths of the unit." }
         final_expiry: { type: integer, description: The Unix time from which its coins cannot be spent. }
         marks: { const: true, description: "The bank keeps a mark on a plain coin for its receipt, and records a swap's sale." }
+        issuing: { const: true, description: "Present while the bank signs its outputs, which goes on for a tenth of an epoch after it was active." }
         frozen: { const: true, description: Present while an operator has stopped new spends of it. }
         revoked: { const: true, description: Present once its coins can be spent only as a `recoup`. }
         expired: { const: true, description: Present for good once log time has reached `final_expiry`. }

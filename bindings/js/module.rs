@@ -147,6 +147,10 @@ impl Core {
         returned(self.0.renew().await)
     }
 
+    pub async fn expired(&mut self) -> Js {
+        returned(self.0.expired().await)
+    }
+
     pub async fn deposit(&mut self, id: &str, amount: u64) -> Js {
         returned(self.0.deposit(id, amount).await)
     }

@@ -129,6 +129,11 @@ impl Wallet {
         self.call(tallow_sdk::Wallet::renew)
     }
 
+    /// Renews the wallet, and gives its expired coins as a token for the bank's operator to redeem, if it has any.
+    pub fn expired(&self) -> Result<Option<String>, WalletError> {
+        self.call(tallow_sdk::Wallet::expired)
+    }
+
     /// Asks for a deposit. Once its transfer has arrived, the same call or `renew` mints the money.
     pub fn deposit(&self, id: &str, amount: u64) -> Result<Outcome, WalletError> {
         self.call(|wallet| wallet.deposit(id, amount))

@@ -22,6 +22,7 @@ longer than a restore crosses, it carries on from counter generation × 2^40, an
 
 **What is left.** Stock wallets know no generations, so their own words have the same hole. `tallow rotate seed` after the recovery gives them a keyset without one, and
 `tallow wallet restore --gap` crosses it. At its first run after the upgrade a wallet looks back 30,000 counters, so an older hole needs `--gap` too. A recovery whose number is
-no higher than one that the wallet has met is not noticed.
+no higher than one that the wallet has met is not noticed. That takes a restore from disks and an archive that both predate an earlier recovery, and its fix belongs in `recover`, which chooses the number.
+The words also miss the lost outputs' own coins until they are spent: [swapping them at once](../counters-after-a-loss.md) was weighed again, and lost again. These are open, with **No test yet**.
 
 **Tests.** `the_words_find_what_was_earned_after_the_bank_lost_many_outputs` on a real bank, and the wallet's `losses.rs`.

@@ -13,5 +13,9 @@ which the payee had never seen. A shop called such a refund `collected`, and `re
 
 ## Smaller points from the same test
 
-These are open, and show only after a keyset is archived. A wallet that was restored from its words answers the repeat of a finished order with `invalid_invoice` or `invalid_token`.
-A copy's `settle` of a `send` asks for an invoice, though there never was one. **No test yet.**
+These showed only after a keyset was archived.
+
+**Fixed.** A wallet that was restored from its words answered the repeat of a finished order with `invalid_invoice` or `invalid_token`, since the bank no longer lists their keyset. The bank does keep each order's name, so a restored
+wallet now asks about that first, and says `untraced` if it is used. Test: `a_restored_wallets_repeat_is_untraced_once_the_keyset_is_archived`.
+
+A copy's `settle` cannot tell a `send` from the payment of an invoice, and so still asks for the invoice. It now adds that without one, only the payee can tell.

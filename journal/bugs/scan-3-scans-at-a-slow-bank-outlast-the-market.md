@@ -127,7 +127,7 @@ That build also failed seed 149.
 - **Slow seeds with coins of 80 s end close to the market's limit of 130 s,** at up to 122 s, so one may still fail as Stuck. In seed 149 a user restored its words at 101 s, just as all idle users came back.
   Its scan needed three rounds over a dozen keysets, and fewer than half of its restores were answered, mostly because their client had left.
   We thought of leaving retired keysets out of the later rounds, which would save over half of those. But the previous keyset still signs for a tenth of an epoch, and the list does not say when it stops, so a late swap could be missed.
-  By reading, a search has that gap already: it begins as soon as a keyset is listed as inactive.
+  A search had that gap too, until [ebb-13](ebb-13-a-search-came-too-early.md).
 
 ## A shorter rest
 

@@ -158,6 +158,14 @@ export class Wallet {
     return this.#call(() => core.renew(), core);
   }
 
+  /**
+   * Renews the wallet, and gives its expired coins as a token, if it has any. Only the bank's operator can redeem that, and
+   * whoever has it can ask. The coins count as expired until `renew` finds them redeemed.
+   */
+  async expired(): Promise<string | undefined> {
+    return this.#call((core) => core.expired());
+  }
+
   /** Asks for a deposit. Once a transfer that cites its request has arrived, the same call or `renew` mints the money. */
   async deposit(id: string, amount: T.Amount): Promise<T.Outcome<T.Requested | T.Done<"received">>> {
     const terms = [text(id, "the id"), whole(amount, "the amount")] as const;

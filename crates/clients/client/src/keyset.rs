@@ -27,6 +27,9 @@ pub struct KeysetInfo {
     /// Whether its coins must be [recouped](tallow_cashu::token::Coin::recoup).
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub revoked: bool,
+    /// Whether the bank still signs its outputs. It does for a while after the next keyset has become active.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub issuing: bool,
     /// The bank's generation when it was listed. That rises with each recovery, which may have lost outputs.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub generation: u32,

@@ -57,6 +57,7 @@ pub fn keysets() -> Keysets {
         frozen: false,
         expired: false,
         revoked: false,
+        issuing: false,
         generation: 0,
     };
     let keys = (0..5).map(|bit| (1 << bit, Hex(key(1).public()))).collect();

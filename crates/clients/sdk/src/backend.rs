@@ -67,10 +67,9 @@ pub trait Backend {
 pub async fn meet_bank(backend: &impl Backend, options: &Options) -> Result<(Point, String)> {
     let (began, mut failures) = (Instant::now(), 0);
     loop {
-        let link = backend.link(options)?;
         let limit = options.patience.saturating_sub(began.elapsed()).clamp(SPARE_LIMIT, attempt_limit(failures));
         let doubt = match ask_each_gateway(backend, options, limit).await? {
-            Ok(key) => {
+            Ok((key, link)) => {
                 link.pin(key);
                 match Call::Keysets.attempt(&link, limit).await.into_result() {
                     Ok(Answer::Keysets(list) | Answer::OldKeysets(list)) => match list.into_iter().find(|it| it.active)
@@ -91,16 +90,18 @@ pub async fn meet_bank(backend: &impl Backend, options: &Options) -> Result<(Poi
                 "no wallet was made, since the bank has not answered ({doubt})"
             )));
         };
+        let link = backend.link(options)?;
         link.sleep(link.pause(failures).min(left)).await;
     }
 }
 
-/// The inner error says why no gateway has answered.
-async fn ask_each_gateway(
-    backend: &impl Backend,
+/// Gives the bank's key, and a link to just the first gateway that named it, since any other may be silent. The inner error says
+/// why no gateway has answered.
+async fn ask_each_gateway<B: Backend>(
+    backend: &B,
     options: &Options,
     limit: Duration,
-) -> Result<std::result::Result<Point, String>> {
+) -> Result<std::result::Result<(Point, B::Link), String>> {
     #[derive(Deserialize)]
     struct Info {
         pubkey: Point,
@@ -110,10 +111,11 @@ async fn ask_each_gateway(
         let link = backend.link(&Options { urls: vec![url.clone()], ..options.clone() })?;
         let limit = if found.is_ok() { SPARE_LIMIT } else { limit };
         found = match (link.ask_bank("/v1/info", None, limit, Outcome::<Info>::from_http).await.into_result(), found) {
-            (Ok(Info { pubkey }), Ok(key)) if pubkey != key => {
+            (Ok(Info { pubkey }), Ok((key, _))) if pubkey != key => {
                 return Err(WalletError::InvalidArgument("these are gateways of different banks".into()));
             }
-            (Ok(Info { pubkey: key }), _) | (Err(_), Ok(key)) => Ok(key),
+            (_, Ok(first)) => Ok(first),
+            (Ok(Info { pubkey }), Err(_)) => Ok((pubkey, link)),
             (Err(failure), Err(_)) => Err(failure.to_string()),
         };
     }

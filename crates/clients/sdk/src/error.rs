@@ -108,7 +108,7 @@ impl From<Error> for WalletError {
                 Self::InvalidArgument(message)
             }
             Error::Conflict => Self::IdConflict(message),
-            Error::NoSuchPayment(_) | Error::Untraced(_) => {
+            Error::NoSuchPayment(_) | Error::Untraced(_) | Error::PaidLongAgo => {
                 Self::NoSuchPayment("this wallet has started no payment under this id".into())
             }
             Error::NoSuchInvoice(_) | Error::Invoice(_) => Self::InvalidInvoice(message),

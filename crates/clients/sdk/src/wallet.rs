@@ -79,6 +79,11 @@ impl Wallet {
         block_on(self.own()?.renew())
     }
 
+    /// Gives the expired coins as a token for the bank's operator: see [`AsyncWallet::expired`].
+    pub fn expired(&mut self) -> Result<Option<String>> {
+        block_on(self.own()?.expired())
+    }
+
     /// Asks for a deposit, or mints it: see [`AsyncWallet::deposit`].
     pub fn deposit(&mut self, id: &str, amount: u64) -> Result<Outcome> {
         block_on(self.own()?.deposit(id, amount))

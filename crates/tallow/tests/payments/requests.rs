@@ -28,8 +28,8 @@ impl Payee {
 
     fn request(&self, id: Option<&str>, tags: &[[&str; 2]]) -> String {
         let tags = tags.iter().map(|tag| tag.map(String::from).into()).collect();
-        PaymentRequest { id: id.map(String::from), transports: vec![Transport::post(&self.url, tags)], ..tip_jar() }
-            .to_string()
+        let transports = vec![Transport::post(&self.url, tags)];
+        PaymentRequest { id: id.map(String::from), single_use: id.map(|_| true), transports, ..tip_jar() }.to_string()
     }
 }
 
@@ -96,7 +96,8 @@ fn a_refused_payment_that_a_thief_has_spent_is_no_success() {
     let keys = town.user("shop").json(&["keys"]);
     let marked = payee.request(Some("marked"), &[["mark", keys["wallet"].as_str().unwrap()]]);
     // Only a payee that marks its swaps can be told from a thief.
-    for (bill, status, state) in [(marked, 3, "refused"), (payee.request(Some("plain"), &[]), 1, "untraced")] {
+    let [plain, reusable] = [Some("plain"), None].map(|id| payee.request(id, &[]));
+    for (bill, status, state) in [(marked, 3, "refused"), (plain, 1, "untraced"), (reusable, 1, "untraced")] {
         payee.answer(502, "");
         while !ann.once(&["pay", &bill, "--patience=1s"]).remarks.contains("HTTP 502") {}
         thief.ok(&["receive", &token_for(&ann, &bill)]);

@@ -161,6 +161,20 @@ impl<B: Backend> AsyncWallet<B> {
         })
         .await
     }
+
+    /// [Renews](Self::renew) the wallet, and gives its expired coins as a token, if it has any. Only the bank's operator can
+    /// redeem that, and whoever has it can ask. The coins count as expired until `renew` finds them redeemed.
+    pub async fn expired(&mut self) -> Result<Option<String>> {
+        self.call(async |driver| {
+            put_payments_first(driver, false)?;
+            if !driver.catch_up().await? {
+                let doubt = verdicts::unanswered(driver, "the wallet cannot tell which of its coins have expired");
+                return Err(WalletError::Unreachable(doubt.reason.unwrap_or_default()));
+            }
+            Ok(driver.shop(|shop| shop.hand_out_expired())?.map(|token| token.to_string()))
+        })
+        .await
+    }
 }
 
 fn put_payments_first(driver: &mut Driver<impl Link + Save>, is_wanted: bool) -> Result<()> {

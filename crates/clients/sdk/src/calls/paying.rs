@@ -79,7 +79,7 @@ impl<B: Backend> AsyncWallet<B> {
             };
             let key = match give(driver, settle).await? {
                 Err(outcome) if outcome.state == State::Untraced && invoice.is_none() => {
-                    let advice = "this payment was made before a restore, so give the invoice that it paid";
+                    let advice = "this payment was made before a restore, so give the invoice that it paid. If it had none, only its payee can tell";
                     return Err(WalletError::InvalidArgument(advice.into()));
                 }
                 found => or_return!(found),

@@ -25,7 +25,9 @@ pub async fn give<T>(
         Ok(given) => return Ok(Ok(given)),
         Err(Error::NotReady) => unanswered(driver, "this call started nothing"),
         Err(locked @ Error::LockedUntil(_)) => Outcome::pending(locked.to_string()),
-        Err(error @ Error::Untraced(_)) => Outcome { state: State::Untraced, ..Outcome::pending(error.to_string()) },
+        Err(error @ (Error::Untraced(_) | Error::PaidLongAgo)) => {
+            Outcome { state: State::Untraced, ..Outcome::pending(error.to_string()) }
+        }
         Err(refusal @ Error::OtherInvoice { .. }) => Outcome::refused(refusal.to_string()),
         Err(Error::WrongAmount { asked, worth, fee }) => {
             Outcome::refused(describe::wrong_amount(asked, worth, fee, &unit(driver)?))

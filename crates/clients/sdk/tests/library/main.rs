@@ -5,8 +5,11 @@
 #[expect(dead_code, reason = "the wallet's tests use the rest")]
 #[path = "../../../wallet/tests/wallet/bank.rs"]
 mod bank;
+mod gateways;
 #[path = "../../../wallet/tests/wallet/http.rs"]
 mod http;
+mod ids;
+mod old_money;
 mod requests;
 mod staying_open;
 mod world;

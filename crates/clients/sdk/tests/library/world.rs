@@ -1,6 +1,6 @@
 //! A bank, a payee and a line to them that a test can spoil, and the apps that use that line.
 
-use crate::bank::Bank;
+use crate::bank::{Bank, LIFE};
 use crate::http;
 use pollster::block_on;
 use std::cell::{Cell, RefCell, RefMut};
@@ -10,7 +10,7 @@ use std::time::Duration;
 use tallow_cashu::lock::Condition;
 use tallow_sdk::{AsyncWallet, EntryKind, Host, Hosted, Options, Outcome, REVISION, Reply, Result, State, Status};
 
-const BANK: &str = "http://bank";
+pub const BANK: &str = "http://bank";
 pub const PAYEE: &str = "http://payee";
 pub const SWAP: &str = "/v1/swap";
 
@@ -69,6 +69,13 @@ impl World {
         bank.issue_with(&[(amount, &lock.to_secret(&[nonce; 32]).unwrap())]).to_string()
     }
 
+    /// Lets the first keyset expire, and archives it.
+    pub fn archive(&self) {
+        let mut bank = self.bank();
+        (bank.now, bank.archived) = (LIFE + 2, 1);
+        bank.rotate();
+    }
+
     pub fn phone(self: &Rc<Self>) -> Phone {
         Phone { world: self.clone(), rows: Rc::default() }
     }
@@ -88,6 +95,11 @@ impl Phone {
 
     pub fn open(&self) -> App {
         block_on(App::open(Hosted::new(self.clone()), &options())).unwrap()
+    }
+
+    pub fn restore(&self, original: &mut App) -> App {
+        let words = block_on(original.words()).unwrap().unwrap();
+        block_on(App::restore(Hosted::new(self.clone()), &options(), &words)).unwrap()
     }
 
     /// A phone in that world with the same rows.

@@ -57,8 +57,14 @@ impl Shop<'_> {
         self.check_name(name, key)?;
         match self.payment(key)? {
             None => {
+                if name.map_or(Ok(None), |name| self.payment_listed_as(name))?.is_some() {
+                    return Err(Error::Conflict);
+                }
                 check_lock(invoice.lock.as_ref().map(|lock| lock.seconds))?;
                 if !self.keysets().0.contains_key(&invoice.keyset) {
+                    if self.was_done_before_restore(self.seed().payment_name(key.id(), invoice.amount))? {
+                        return Err(Error::Untraced(key.id()));
+                    }
                     return Err(self.unlisted(Error::Invoice("it is for another bank, or very old")));
                 }
                 // Its payee can collect it only on outputs of its own keyset, and would leave the coins locked.

@@ -104,9 +104,10 @@ impl<L: Link + Save> Driver<L> {
     /// unsettled. Returns whether the shop is now [up to date](Shop::is_up_to_date).
     pub async fn catch_up(&mut self) -> Result<bool, Error> {
         self.begin()?;
-        self.tell(|shop| {
+        self.shop(|shop| {
             shop.check_all();
             shop.probe();
+            shop.check_old_withdrawals()
         })?;
         loop {
             self.pursue(Aim::Everything, |_| Ok(false)).await?;

@@ -2,18 +2,20 @@
 
 use super::database::Table;
 use super::purse::key_of;
+use super::question::{Heard, Step};
 use super::{Error, EventKind, Order, Shop, Task};
 use tallow_cashu::lock::{self, is_condition};
 use tallow_cashu::token::{Coin, Token};
 
 /// How many events are read at a time.
 const PAGE: usize = 1000;
+/// The key of the row which says that expired coins have been handed out. Until then the bank is not asked about them.
+const HANDED_OUT: &str = "expired coins are handed out";
 
 impl Shop<'_> {
     /// The coins that the treasury can redeem. A locked one is of a payment that nobody collected, and has its refund's witness.
     pub fn expired_coins(&mut self) -> Result<Vec<Coin>, Error> {
-        let is_redeemable = |coin: &Coin| self.keysets()[coin.id].info.expired && !self.keysets()[coin.id].info.revoked;
-        let mut coins = Vec::from_iter(self.coins().into_iter().filter(is_redeemable));
+        let mut coins = self.redeemable_coins();
         let mut after = None;
         while coins.iter().any(|coin| is_condition(&coin.secret) && coin.witness.is_none())
             && let events @ [.., last] = &self.events(after, PAGE)?[..]
@@ -61,6 +63,32 @@ impl Shop<'_> {
             memo: None,
             coins,
         }))
+    }
+
+    /// The same, for a caller that hands it to the treasury. The coins stay in the balance until a [check](Self::check_all)
+    /// finds them spent, so a token that goes astray can be made again.
+    pub fn hand_out_expired(&mut self) -> Result<Option<Token>, Error> {
+        let token = self.expired_token()?;
+        token.iter().try_for_each(|_| self.set_remark(HANDED_OUT, &true))?;
+        Ok(token)
+    }
+
+    /// Asks whether the coins that were handed out have been redeemed, and drops those that have.
+    pub(super) fn check_handed_out(&mut self, heard: &Heard) -> Step<()> {
+        if self.remark::<bool>(HANDED_OUT)?.is_none() {
+            return Ok(());
+        }
+        let look = heard.look(&self.redeemable_coins(), false)?;
+        self.drop_redeemed(&Vec::from_iter(look.spent.into_iter().map(|(coin, _)| coin)));
+        if look.unspent.is_empty() {
+            self.remove_remark(HANDED_OUT)?;
+        }
+        Ok(())
+    }
+
+    fn redeemable_coins(&self) -> Vec<Coin> {
+        let is_redeemable = |coin: &Coin| self.keysets()[coin.id].info.expired && !self.keysets()[coin.id].info.revoked;
+        self.coins().into_iter().filter(is_redeemable).collect()
     }
 
     /// Drops expired coins that the bank calls spent.

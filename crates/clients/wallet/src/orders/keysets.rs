@@ -37,6 +37,15 @@ pub struct Entry {
     /// The search for outputs that a recovery has lost, while that is under way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recount: Option<Recount>,
+    /// The floor to which it goes before it next takes a counter, since a lost copy may have used the lower ones.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_floor: Option<u64>,
+    /// The floor that it had before it went there, and the end of its signed counters then.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub left_at: Option<(u64, u64)>,
+    /// The next counter when a recount last found that the bank had lost the latest outputs.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub hole_end: Option<u64>,
     /// The first counter of a swap that collided while a walk was under way.
     #[serde(skip)]
     pub collided: Option<u64>,
@@ -74,6 +83,9 @@ impl Entry {
             is_searched: false,
             confirmed_end: 0,
             recount: None,
+            next_floor: None,
+            left_at: None,
+            hole_end: None,
             collided: None,
             rests_until: 0,
             was_asked_about: false,
@@ -121,7 +133,7 @@ impl Entry {
     /// Walks the counters that have this floor from `start`, or from wherever such a walk has got to if that is lower.
     /// It also walks the gaps below them.
     pub fn walk_from(&mut self, floor: u64, start: u64) {
-        let next = self.counters.first_gap().filter(|_| floor == self.floor).map_or(start, |gap| gap.min(start));
+        let next = self.counters.first_gap(floor).filter(|_| floor == self.floor).map_or(start, |gap| gap.min(start));
         match self.walks.iter_mut().find(|walk| walk.floor == floor) {
             Some(walk) => (walk.next, walk.start) = (walk.next.min(next), walk.start.min(start)),
             None => self.walks.push(Walk { floor, next, start, signed_end: start }),
@@ -139,6 +151,7 @@ impl Entry {
     pub fn walk_unknown(&mut self) {
         self.walk_from(self.floor, self.counters.first_unsigned().max(self.floor));
         self.walk_floors_above(self.floor);
+        self.left_at.into_iter().for_each(|(floor, start)| self.walk_from(floor, start));
     }
 
     /// Whether the bank may yet show that the next counters are signed, or out of a restore's reach.
@@ -177,7 +190,7 @@ impl Keysets {
                 entry.info.expired = false;
             }
             entry.info.active = listed.is_some_and(|info| info.active);
-
+            entry.info.issuing = listed.is_some_and(|info| info.issuing);
             entry.info.revoked |= listed.is_some_and(|info| info.revoked);
             entry.info.expired |= listed.is_some_and(|info| info.expired);
             if entry.is_gone() {

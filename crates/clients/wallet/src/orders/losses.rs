@@ -4,10 +4,15 @@
 //! since their coins are still good. So when the bank's generation rises, a shop *recounts*: it asks which of its latest
 //! counters are still signed. If it finds a long hole, it carries on from that generation's *floor*, a far higher counter, and
 //! swaps the coins that lie behind the hole. A restore walks from the floor of every generation.
+//!
+//! A copy of the shop cannot see a hole that no signed counter follows. The bank would sign those outputs again, and their
+//! coins would be worthless if the first ones have been spent. No loss has touched the latest floor, so a shop that is known to be
+//! a copy goes there. For copies that do not know what they are, no payment leaves a hole at the end of the counters.
 
-use super::Shop;
+use super::keysets::Entry;
 use super::purse::key_of;
 use super::question::{Heard, Pause, Question, Step};
+use super::{REACH, Shop};
 use serde::{Deserialize, Serialize};
 use tallow_cashu::KeysetId;
 
@@ -40,7 +45,40 @@ pub struct Recount {
     abandoned_at: Option<u64>,
 }
 
+impl Entry {
+    /// Carries on from a higher floor. A lost copy's late swap may yet take the counters that were next, so they become a gap.
+    pub fn move_to_floor(&mut self, floor: u64, reach: u64) {
+        let (start, end) = (self.counters.signed_end().max(self.floor), self.counters.next() + reach + 1);
+        self.left_at = Some((self.floor, start));
+        self.raise_floor(floor);
+        self.counters.add_gap(start..end);
+    }
+
+    /// Whether the bank has lost its latest outputs, and has signed none since.
+    pub fn ends_in_hole(&self) -> bool {
+        self.hole_end.is_some_and(|end| self.counters.signed_end() <= end)
+    }
+}
+
 impl Shop<'_> {
+    /// After a recovery, keeps new outputs off the counters that a lost copy may have used without a trace.
+    pub(super) fn avoid_lost_counters(&mut self) {
+        let (is_confirmed, stored) = (self.knows_all_keysets(), &mut self.memory.stored);
+        let listed = self.memory.facts.listing.first().map(|info| info.generation);
+        let Some(generation) = listed.filter(|listed| *listed > stored.generation) else { return };
+        let Ok(active) = stored.keysets.active().map(|active| active.info.id) else { return };
+        let entry = stored.keysets.entry(active);
+        // Other wallets find no coin from a floor on, so a wallet needs cause to go there. They cannot restore a server anyway.
+        if stored.scan.is_some() || stored.reach > REACH {
+            entry.next_floor = floors(generation).next_back();
+        }
+        // An unconfirmed list may lack the keyset that is active now.
+        if is_confirmed {
+            entry.walk_unknown();
+            stored.generation = generation;
+        }
+    }
+
     /// Takes in the generation of a confirmed list of keysets.
     pub(super) fn follow_generation(&mut self) {
         let stored = &mut self.memory.stored;
@@ -76,6 +114,9 @@ impl Shop<'_> {
             if !is_alive || has_moved_on || recount.next >= end {
                 let entry = self.memory.stored.keysets.entry(id);
                 if is_alive && !has_moved_on && recount.abandoned_at.is_none() {
+                    if recount.signed_end < end {
+                        entry.hole_end = Some(entry.counters.next());
+                    }
                     entry.counters.lose_from(recount.signed_end);
                 }
                 (entry.recount, self.memory.recounted) = (None, None);
@@ -106,6 +147,7 @@ impl Shop<'_> {
                 // It asks again from the hole, since a swap may have cleared there since it asked. Later ones see the floor.
                 (recount.next, recount.abandoned_at) = (recount.signed_end, Some(entry.counters.next()));
                 entry.raise_floor(floors(entry.info.generation).next_back().unwrap_or(0));
+                entry.hole_end = Some(entry.counters.next());
                 break;
             }
             if counter < end {

@@ -6,11 +6,12 @@
 //! tie its swaps together anyway. A wallet asks only about its smallest of each keyset, since a payment takes its smallest coins first.
 
 use super::counters::REACH;
+use super::losses::floors;
 use super::purse::{Kept, key_of};
 use super::question::{Heard, Pause, Question, Step};
 use super::{Shop, Subject};
-use tallow_cashu::KeysetId;
 use tallow_cashu::token::Coin;
+use tallow_cashu::{Hex, KeysetId, Proof};
 
 /// A server first probes this long after it is opened, and then each time that its age has doubled.
 const FIRST_SECONDS: u64 = 10;
@@ -83,10 +84,8 @@ impl Shop<'_> {
             (self.memory.probe.asked, self.memory.probe.coins) = (Some((id, next)), coins);
         }
         if self.scan_gap().is_none() {
-            let ask = || Pause::ask(Question::Restore(self.seed().outputs(id, [(next, 1)].into_iter())));
             // If the shop has used that counter since, its own swap meets the copy's.
-            let is_signed =
-                self.memory.probe.asked == Some((id, next)) && !heard.restored.get(&id).ok_or_else(ask)?.is_empty();
+            let is_signed = self.memory.probe.asked == Some((id, next)) && self.has_copy_signed(id, next, heard)?;
             if is_signed
                 || heard
                     .look(&self.memory.probe.coins, false)?
@@ -100,5 +99,23 @@ impl Shop<'_> {
         self.memory.probe.coins = Vec::new();
         self.memory.probe.is_due = false;
         Ok(())
+    }
+
+    /// Whether a copy has used this counter, or the first one of the floor to which [a restored copy goes](super::losses).
+    fn has_copy_signed(&self, id: KeysetId, next: u64, heard: &Heard) -> Step<bool> {
+        let entry = &self.keysets()[id];
+        let counters = [next].into_iter().chain(floors(entry.info.generation).next_back().filter(|it| *it > next));
+        let ask = || Pause::ask(Question::Restore(self.seed().outputs(id, counters.map(|counter| (counter, 1)))));
+        let found = heard.restored.get(&id).ok_or_else(ask)?;
+        let [(0, _)] = found[..] else { return Ok(!found.is_empty()) };
+        // The shop's own swap may have cleared just before a freeze. If its coin is spent, the answer to its retry will tell.
+        for swap in self.holders(id, next).filter_map(|key| self.memory.jobs[&key].order.swap.as_ref()) {
+            let Some(Proof { id, amount, secret, .. }) = swap.inputs.first().cloned() else { return Ok(false) };
+            let coin = Coin { id, amount, secret, c: Hex([0; 33]), dleq: None, witness: None };
+            if !self.keysets()[id].is_withheld() && heard.look(&[coin], false)?.unspent.is_empty() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 }

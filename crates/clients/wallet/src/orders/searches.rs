@@ -31,8 +31,9 @@ impl Shop<'_> {
     pub(super) fn search_retired_keysets(&mut self) -> Result<(), Error> {
         let active = self.keysets().active()?;
         let (id, expiry, is_scanning) = (active.info.id, active.expiry(), self.scan_gap().is_some());
-        let is_due =
-            |it: &&mut Entry| it.info.id != id && it.expiry() <= expiry && !(is_scanning && it.walks.is_empty());
+        let is_due = |it: &&mut Entry| {
+            it.info.id != id && it.expiry() <= expiry && !it.info.issuing && !(is_scanning && it.walks.is_empty())
+        };
         for entry in self.memory.stored.keysets.0.values_mut().filter(is_due) {
             if !std::mem::replace(&mut entry.is_searched, true) && !entry.info.expired {
                 entry.walk_unknown();

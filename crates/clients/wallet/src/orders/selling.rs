@@ -39,6 +39,13 @@ impl Shop<'_> {
     pub(super) fn check_name(&mut self, name: Option<&OrderId>, key: Key) -> Result<(), Error> {
         let Some(id) = name.map(|name| self.id_of(name)) else { return Ok(()) };
         let mut is_taken = self.alias(Key::Out(id))?.is_some_and(|other| other != key);
+        // The payment of an invoice has that alias only once it has its token. A server pays no invoices, and has many jobs.
+        is_taken |= self.memory.stored.reach == super::REACH
+            && self.memory.jobs.iter().any(|(other, job)| {
+                *other != key
+                    && job.saved.is_some()
+                    && matches!(&job.order.task, Task::Pay(it) if it.order.as_ref() == name)
+            });
         for other in [Key::In(id), Key::Out(id)].into_iter().filter(|other| *other != key) {
             is_taken |= self.order(other)?.is_some_and(|order| match &order.task {
                 // The bank has not confirmed that the name was used for this.

@@ -146,7 +146,7 @@ impl Shop<'_> {
         }
     }
 
-    fn begin_refresh(&mut self, coins: Vec<CoinKey>) {
+    pub(super) fn begin_refresh(&mut self, coins: Vec<CoinKey>) {
         let (key, order) = (Key::Out(self.fresh_id()), Order::new(None, self.memory.facts.now(), Task::Refresh));
         self.memory.purse.hold(coins, key);
         self.memory.start(key, order.clone(), Some(order));
@@ -305,6 +305,9 @@ impl Shop<'_> {
     /// withdrawal needs a request of its own.
     pub(super) fn sweep(&mut self, heard: &mut Heard) -> Step<()> {
         while let Some(after) = self.memory.sweep.clone() {
+            if after.is_empty() {
+                self.check_handed_out(heard)?;
+            }
             while let Some(&key) = self.memory.unswept.last() {
                 self.await_place()?;
                 self.check(key)?;

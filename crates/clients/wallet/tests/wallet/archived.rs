@@ -139,6 +139,19 @@ fn a_failed_look_does_not_pass_a_collected_token_of_an_archived_keyset_for_an_ex
     assert_eq!(payer.wallet.balance().expired, 979);
 }
 
+#[test]
+fn redeemed_coins_leave_the_balance_once_they_have_been_handed_out() {
+    let (bank, payer, _) = world(0);
+    let mut app = app(bank, payer);
+    archive(&app);
+    assert!(pollster::block_on(app.catch_up()).unwrap());
+    let mut token = app.shop(|shop| shop.hand_out_expired()).unwrap().unwrap();
+    token.coins.retain(|coin| coin.amount == 512);
+    app.link().bank.borrow_mut().redeem(&token);
+    assert!(pollster::block_on(app.catch_up()).unwrap() && !app.began_scan());
+    assert_eq!(app.shop(|shop| Ok(shop.balance().expired)).unwrap(), 488);
+}
+
 /// Nobody can tell whether such a swap is what spent the coins (pupil-2).
 #[test]
 fn a_swap_that_cleared_unheard_is_untraced_once_the_keyset_of_its_outputs_is_archived() {

@@ -25,6 +25,8 @@ pub struct Bank {
     pub archived: usize,
     /// The index of a keyset that is frozen.
     pub frozen: Option<usize>,
+    /// The index of a keyset that is no longer active, and still signs.
+    pub overlapping: Option<usize>,
     /// The index of a keyset whose seed is given up: it is not listed, and nothing about it is answered.
     pub given_up: Option<usize>,
     /// Whether a locked secret can be spent once in each keyset, as up to 0.3.0.
@@ -63,6 +65,7 @@ impl Bank {
             furthest: 0,
             archived: 0,
             frozen: None,
+            overlapping: None,
             given_up: None,
             allows_locked_twins,
             deposits: BTreeMap::new(),
@@ -107,6 +110,7 @@ impl Bank {
             frozen: false,
             expired: false,
             revoked: false,
+            issuing: false,
             generation: 0,
         };
         self.keysets.iter_mut().for_each(|(keyset, _)| keyset.info.active = false);
@@ -123,6 +127,19 @@ impl Bank {
         let id = self.keysets[self.keysets.len() - 1].0.info.id;
         let output = |&(amount, secret): &(u64, &str)| Output::new(id, amount, secret.into(), tallow_wallet::random());
         self.token(&coins.iter().map(output).collect::<Vec<_>>())
+    }
+
+    /// Does what the treasury does with expired coins.
+    pub fn redeem(&mut self, token: &Token) -> Token {
+        let mut token = token.clone();
+        token.resolve(&Vec::from_iter(self.keysets.iter().map(|(keyset, _)| keyset.info.id))).expect("its own coins");
+        for coin in &token.coins {
+            let (id, amount, y, signature) = (coin.id, coin.amount, serial(&coin.secret), Hex([0; 64]));
+            let receipt =
+                Receipt { id, amount, y, spent_by: Hex([0; 32]), witness: None, signature, successors: Vec::new() };
+            assert!(self.spent.insert((id, y), receipt).is_none(), "a coin was redeemed twice");
+        }
+        self.issue(token.amount() as u64)
     }
 
     /// Forgets the newest keyset, as a recovery can.
@@ -162,6 +179,7 @@ impl Bank {
             Call::Keysets => {
                 let listed = |(index, (Keyset { info, .. }, _)): (usize, &(Keyset, _))| KeysetInfo {
                     frozen: self.frozen == Some(index),
+                    issuing: self.overlapping == Some(index),
                     generation: self.generation,
                     expired: info.final_expiry < Some(self.now),
                     ..info.clone()
@@ -357,6 +375,7 @@ impl Bank {
         melted: u64,
     ) -> Option<Code> {
         let info = |id| &self.keysets[self.index(id)].0.info;
+        let signs = |id| info(id).active || self.overlapping == Some(self.index(id));
         let is_forged = |input: &tallow_cashu::Proof| {
             let Backing::Coin(c) = input.backing else { return true };
             let y = Backend::library().hash_to_curve(&[input.secret.as_bytes()])[0];
@@ -377,7 +396,7 @@ impl Bank {
             (sale.iter().flat_map(SaleNames::iter).any(|sale| self.sales.contains(&sale.name)), Code::SaleCollected),
             (sale.as_ref().is_some_and(|sale| sale.first.has_expired(self.now)), Code::SaleExpired),
             (inputs.iter().any(|input| info(input.id).final_expiry < Some(self.now)), Code::KeysetExpired),
-            (outputs.iter().any(|output| !info(output.id).active), Code::KeysetInactive),
+            (outputs.iter().any(|output| !signs(output.id)), Code::KeysetInactive),
             (
                 inputs.iter().any(|input| {
                     input.witness.as_ref().is_some_and(|text| text.len() > tallow_cashu::limits::WITNESS_BYTES_MAX)

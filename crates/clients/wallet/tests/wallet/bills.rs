@@ -39,7 +39,8 @@ fn token(result: Result<Standing, Error>) -> Option<Token> {
 #[test]
 fn every_copy_refuses_another_id_for_a_bill_and_another_bill_for_an_id() {
     let (mut bank, mut payer, _) = world(0);
-    let (disk, rent, other) = (payer.copy_of_disk(), request(Some("flat-4"), None), request(Some("flat-5"), None));
+    let (disk, rent, other) =
+        (payer.copy_of_disk(), request(Some("flat-4"), Some(true)), request(Some("flat-5"), Some(true)));
     let paid = token(payer.order(&mut bank, pay(&rent, "january"))).unwrap();
     for mut user in successors(&mut bank, &disk, 1).into_iter().chain([payer]) {
         for _ in 0..2 {
@@ -101,7 +102,8 @@ fn a_stock_payee_gets_the_very_lock_that_it_asked_for_and_the_words_take_it_back
         data: bank.key().to_string(),
         tags: vec![vec!["locktime".into(), "60".into()]],
     };
-    let key = payer.wallet.shop(pay(&PaymentRequest { lock: Some(lock), ..request(Some("a"), None) }, "1")).unwrap();
+    let key =
+        payer.wallet.shop(pay(&PaymentRequest { lock: Some(lock), ..request(Some("a"), Some(true)) }, "1")).unwrap();
     bank.now += 10;
     for coin in token(payer.finish(&mut bank, key)).unwrap().coins {
         assert_eq!(
@@ -208,4 +210,13 @@ fn an_unfinished_payment_that_recorded_no_id_takes_one_after_it_is_made() {
     user.work(&mut bank).unwrap();
     let made = token(user.finish(&mut bank, key)).unwrap();
     assert_eq!((token(user.order(&mut bank, pay(&bill, "1"))), user.available()), (Some(made), 979));
+}
+
+/// pouch-12
+#[test]
+fn the_id_of_a_payment_that_was_called_off_is_taken() {
+    let (mut bank, mut payer, _) = world(0);
+    let key = payer.wallet.shop(pay(&request(Some("a"), Some(true)), "1")).unwrap();
+    assert_eq!(payer.settle(&mut bank, key).unwrap(), Ending::CalledOff);
+    assert!(matches!(payer.wallet.shop(|shop| shop.send(Some(&name("1")), 21)), Err(Error::Conflict)));
 }

@@ -518,3 +518,23 @@ fn a_probe_that_the_wallets_own_unanswered_swap_has_overtaken_finds_no_copy() {
     assert!(user.wallet.is_up_to_date() && !user.wallet.was_surprised());
     assert_eq!(user.available(), 1005);
 }
+
+/// patron-2
+#[test]
+fn a_counter_that_a_frozen_swap_holds_shows_a_copy_only_if_that_swap_has_not_cleared() {
+    for has_copy in [false, true] {
+        let (mut bank, mut user, _) = world(0);
+        let disk = user.copy_of_disk();
+        user.wallet.send(30).unwrap();
+        let swap = user.next_swap(&mut bank);
+        match has_copy {
+            true => User::open(&mut bank, disk).fund(&mut bank, 5),
+            false => _ = bank.answer(&swap.call),
+        }
+        bank.frozen = Some(0);
+        user.wallet.look_for_new_keysets();
+        user.wallet.read(|shop| shop.probe());
+        user.work_but_for(&mut bank, &swap);
+        assert_eq!(user.wallet.was_surprised(), has_copy);
+    }
+}

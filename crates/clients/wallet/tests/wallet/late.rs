@@ -149,3 +149,19 @@ fn the_coins_of_a_backups_swap_do_not_count_if_the_lost_wallet_has_spent_them() 
     }
     assert_eq!(shop.available(), 21);
 }
+
+/// ebb-13
+#[test]
+fn a_lost_copys_swap_that_clears_after_its_keyset_was_replaced_is_found() {
+    let (mut bank, mut lost, _) = world(0);
+    lost.wallet.receive(&bank.issue(100)).unwrap();
+    let late = lost.next_swap(&mut bank);
+    let mut restored = User::restore(&mut bank, 1, Origin::Current, 300);
+    (bank.now, bank.overlapping) = (2, Some(0));
+    bank.rotate();
+    restored.catch_up(&mut bank);
+    assert!(matches!(bank.answer(&late.call), Outcome::Cleared(_)));
+    bank.overlapping = None;
+    restored.catch_up(&mut bank);
+    assert_eq!(restored.available(), 1100);
+}

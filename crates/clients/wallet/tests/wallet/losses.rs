@@ -87,3 +87,82 @@ fn a_power_cut_at_any_write_of_a_recount_hides_no_coin() {
         }
     }
 }
+
+/// The wallet earns tokens whose outputs the bank loses, and then withdraws all that it has, which takes no counter.
+fn spend_what_was_lost(bank: &mut Bank, user: &mut User, tokens: usize) {
+    let before = bank.signed.clone();
+    (0..tokens).for_each(|_| user.fund(bank, 255));
+    bank.signed = before;
+    bank.generation += 1;
+    user.restart(bank);
+    let all = user.available().try_into().unwrap();
+    let standing = user.order(bank, |shop| shop.withdraw(Some(&name("all")), all, "account"));
+    assert_eq!((standing.unwrap(), user.available()), (Standing::Melted, 0));
+}
+
+fn assert_keeps_what_it_earns(bank: &mut Bank, user: &mut User, case: &str) {
+    (0..3).for_each(|_| user.fund(bank, 255));
+    assert_eq!(by_words(bank), 765, "{case}");
+    let standing = user.order(bank, |shop| shop.withdraw(Some(&name("more")), 765, "account"));
+    assert_eq!(standing.unwrap(), Standing::Melted, "{case}");
+}
+
+/// The bank would sign a lost output again, and that coin's serial may be spent (ebb-10).
+#[test]
+fn no_copy_of_a_wallet_uses_a_counter_whose_output_the_bank_has_lost() {
+    for tokens in [1, 45] {
+        for kind in ["words", "backup", "snapshot"] {
+            let (mut bank, _, mut lost) = world(0);
+            let disk = lost.copy_of_disk();
+            spend_what_was_lost(&mut bank, &mut lost, tokens);
+            let mut copy = match kind {
+                "words" => User::restore(&mut bank, 2, Origin::Current, 300),
+                "backup" => User::noticed_copy(&mut bank, disk),
+                _ => User::open(&mut bank, disk),
+            };
+            assert_keeps_what_it_earns(&mut bank, &mut copy, &format!("{kind}, {tokens}"));
+        }
+    }
+}
+
+/// Releases up to 0.7.0 leave no signed counter behind a hole. Here the lost copy spends before it hears of the loss.
+#[test]
+fn a_restored_wallet_and_a_servers_snapshot_need_no_sign_of_the_lost_outputs() {
+    for is_server in [false, true] {
+        let (mut bank, _, mut lost) = world(0);
+        lost.wallet.read(|shop| is_server.then(|| shop.widen_reach()));
+        let (disk, before) = (lost.copy_of_disk(), bank.signed.clone());
+        lost.fund(&mut bank, 255);
+        lost.order(&mut bank, |shop| shop.withdraw(Some(&name("all")), 255, "account")).unwrap();
+        (bank.signed, bank.generation) = (before, 1);
+        let mut copy =
+            if is_server { User::open(&mut bank, disk) } else { User::restore(&mut bank, 2, Origin::Current, 300) };
+        assert_keeps_what_it_earns(&mut bank, &mut copy, &format!("{is_server}"));
+    }
+}
+
+#[test]
+fn a_wallet_notices_what_a_restored_copy_has_earned_from_the_floor() {
+    let (mut bank, _, mut original) = world(0);
+    bank.generation = 1;
+    original.restart(&mut bank);
+    User::restore(&mut bank, 2, Origin::Current, 300).fund(&mut bank, 255);
+    original.wallet.read(|shop| shop.probe());
+    original.work(&mut bank).unwrap();
+    assert_eq!(original.available(), 255);
+}
+
+#[test]
+fn a_lost_copys_late_swap_below_the_floor_is_found() {
+    let (mut bank, _, mut lost) = world(0);
+    bank.generation = 1;
+    lost.wallet.receive(&bank.issue(100)).unwrap();
+    let late = lost.next_swap(&mut bank);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
+    restored.fund(&mut bank, 7);
+    assert!(matches!(bank.answer(&late.call), Outcome::Cleared(_)));
+    bank.now += 1;
+    bank.rotate();
+    restored.catch_up(&mut bank);
+    assert_eq!(restored.available(), 107);
+}

@@ -289,3 +289,20 @@ fn a_withdrawal_of_release_0_5_0_can_be_repeated_and_gets_its_refund() {
     bank.pay_in(super::bank::old_refund(&bank.payouts[0]));
     assert_eq!(check_all(&mut user, &mut bank).unwrap(), 600);
 }
+
+/// Its coins are the wallet's again, for the treasury to redeem (bursar-8).
+#[test]
+fn a_withdrawal_whose_coins_expire_before_its_melt_is_called_off_with_its_fee() {
+    let (mut bank, mut user, _) = world(700);
+    let (before, fees) = (user.available(), bank.fees);
+    let key = user.wallet.shop(|shop| shop.withdraw(Some(&name("rent")), 300, "account")).unwrap();
+    user.answer_until(&mut bank, |call| matches!(call, Call::Melt(_)));
+    bank.now += LIFE + 1;
+    bank.rotate();
+    user.catch_up(&mut bank);
+    assert_eq!(user.wallet.standing(key).unwrap(), Some(Standing::Ended(Ending::CalledOff)));
+    assert_eq!(user.wallet.balance().expired, before - (bank.fees - fees));
+    let events = user.wallet.read(|shop| shop.events(None, 10).unwrap());
+    let own = Vec::from_iter(events.iter().filter(|it| it.key == key).map(|it| (it.kind, it.fee)));
+    assert_eq!(own, [(EventKind::Refreshed, Some(bank.fees - fees))]);
+}

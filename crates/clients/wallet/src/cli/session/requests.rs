@@ -115,13 +115,15 @@ impl Session {
         let (text, json) = self.describe(key, &ending, None)?;
         let taker = self.online.shop(|shop| shop.taker(key))?;
         match ending {
-            Ending::Taken { back: 0, .. } if may_be_earlier_bill && taker != Taker::Other => self.paid_before(invoice),
+            Ending::Taken { back: 0, .. } if may_be_earlier_bill && taker == Taker::Payee => self.paid_before(invoice),
             Ending::Taken { back: 0, .. } if taker == Taker::Payee => {
                 note!("Although {reason}, it has the coins.");
                 self.format.print(text, &json).map(|()| ExitCode::SUCCESS)
             }
             Ending::Taken { back: 0, .. } if taker == Taker::Unknown => {
-                let reason = format!("{reason}, but it or somebody else has spent the token. Ask the payee");
+                let again =
+                    if may_be_earlier_bill { ". To pay this request once more, give a new --order" } else { "" };
+                let reason = format!("{reason}, but it or somebody else has spent the token. Ask the payee{again}");
                 let text = format!("untraced: {reason}");
                 let json = Outcome { state: State::Untraced, amount: None, reason: Some(reason), ..json };
                 self.format.print(text, &json).map(|()| ExitCode::FAILURE)
