@@ -3,7 +3,9 @@ groups:
   - name: tallow
     rules:
       - alert: TallowNoLeader
-        expr: sum(tallow_sequencer_leads) == 0 or absent(tallow_sequencer_leads)
+        expr: >-
+          (sum(tallow_sequencer_leads) == 0 or absent(tallow_sequencer_leads))
+          unless on () tallow_sequencer_stalled{cause="archive"} == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No sequencer leads, so no payment clears."}
@@ -15,7 +17,7 @@ groups:
         annotations: {summary: "No sequencer vouches for the bank, as after a power cut, so no payment clears until `tallow recover`."}
 
       - alert: TallowPaymentsStopped
-        expr: min by (cause) (tallow_payments_stopped) == 1
+        expr: min by (cause) (tallow_payments_stopped) == 1 or max by (cause) (tallow_sequencer_stalled) == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No payment could clear, for the cause {{ $labels.cause }}."}
@@ -68,7 +70,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} does not answer."}
 
       - alert: TallowNodeNotReady
-        expr: tallow_ready == 0 unless on (node) tallow_payments_stopped{cause="frozen"} == 1
+        expr: tallow_ready == 0 unless on (node) tallow_payments_stopped{cause=~"frozen|paused|archive|no_commits"} == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} runs but cannot do its job."}
@@ -87,10 +89,11 @@ groups:
 
       - alert: TallowPaymentsSlow
         expr: >-
-          histogram_quantile(0.99, sum by (le) (rate(tallow_gateway_latency_seconds_bucket{kind="swap"}[5m]))) > 0.05
+          histogram_quantile(0.99, sum by (le) (rate(tallow_gateway_latency_seconds_bucket{kind="swap"}[5m])))
+          > 0.05 + 0.95 * scalar(max(tallow_sequencer_archives_first) or vector(0))
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "The slowest 1% of payments take over 50 ms."}
+        annotations: {summary: "The slowest 1% of payments take over 50 ms, or over 1 s at `at_risk = 0`."}
 
       - alert: TallowGatewayOverloaded
         expr: max by (node, cause) (avg_over_time(tallow_http_overloaded[2m])) > 0.5

@@ -15,6 +15,7 @@ pub(crate) fn leader_status(leader: NodeId, view: View) -> Status {
         last: 1,
         needs_leader: false,
         stoppage: None,
+        stall: None,
         held: None,
         unheard: Vec::new(),
         log_bytes: 0,

@@ -95,6 +95,7 @@ impl Sequencer {
             mark: group.is_serving().then(|| LastSeen { mark: state.mark(), lineage: group.lineage().clone() }),
             last: group.last().position,
             stoppage: self.stoppage(),
+            stall: self.stall.cause(),
             held: group.held(),
             unheard: group.unheard_voters(now),
             log_bytes: group.log().bytes(),
@@ -214,6 +215,13 @@ impl Sequencer {
         metrics.gauge("sequencer_unconfirmed_outage_seconds", help, unconfirmed as f64);
         let help = "How long a leader may be silent before this sequencer stands.";
         metrics.gauge("sequencer_election_timeout_seconds", help, group.election_timeout().as_secs_f64());
+        for cause in [tallow_protocol::Stoppage::Archive, tallow_protocol::Stoppage::NoCommits] {
+            let (help, holds) =
+                ("Whether it is elected, and this cause stops its commits.", self.stall.cause() == Some(cause));
+            metrics.gauge("sequencer_stalled", help, holds.into()).label("cause", cause.label());
+        }
+        let help = "Whether every payment waits for the archive, since `at_risk` is 0.";
+        metrics.gauge("sequencer_archives_first", help, (state.ledger.at_risk == Some(0)).into());
         let counters = [
             ("sequencer_terms_led", "Terms in which it has led.", vitals.terms_led),
             ("sequencer_barriers", "Read indexes answered.", vitals.read_indexes),

@@ -38,6 +38,7 @@ mod packed;
 mod relay;
 mod sequencer;
 mod shipper;
+mod stall;
 mod state;
 mod trim;
 mod voters;

@@ -11,6 +11,7 @@ use crate::leader::{Leader, Outbox, Table, time};
 use crate::local_follower::LocalFollower;
 use crate::relay::{self, Relays};
 use crate::shipper::Shippers;
+use crate::stall::Stall;
 use crate::trim::Trimmer;
 use crate::{Config, Context, Error, log, orders, voters};
 use std::collections::BTreeMap;
@@ -57,6 +58,7 @@ pub struct Sequencer {
     /// The stores that a recovery has named. They are let in while it is fenced, since its log may be too old to list them.
     backfillers: Vec<Member>,
     pub(crate) vitals: crate::health::Vitals,
+    pub(crate) stall: Stall,
     gathering: Gathering,
     /// What has arrived in this turn and needs Raft's state to hold still.
     claims: Vec<(Peer, Claims)>,
@@ -104,6 +106,7 @@ impl Sequencer {
             relays: Relays::default(),
             polls: BTreeMap::new(),
             vitals: Default::default(),
+            stall: Stall::default(),
             gathering: Gathering::default(),
             claims: Vec::new(),
             read_indexes: Vec::new(),
@@ -276,6 +279,7 @@ impl Sequencer {
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
         self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
         self.local_follower.answer(&mut self.group, |signer| Some(self.polls.get(&signer)?.0), cx);
+        self.stall.watch(&self.group, self.shipper.is_stuck(&self.group, cx.now), cx.now);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
         let ship_at = self.shipper.flush(&mut self.group, cx);
@@ -428,6 +432,7 @@ impl Sequencer {
                     term,
                     leads,
                     is_crowded,
+                    stall: self.stall.cause(),
                     is_spare: self.group.is_spare(),
                     stamp,
                     incarnations,

@@ -681,7 +681,7 @@ impl Machine for Signer {
         if self.seen.is_stuck(self.now) {
             return Some(Stoppage::StuckDisk);
         }
-        if self.coverage.is_complete() { Stoppage::of(&self.follower.view) } else { Some(Stoppage::NoStore) }
+        if self.coverage.is_complete() { self.follower.stoppage(self.now) } else { Some(Stoppage::NoStore) }
     }
 
     fn report(&self, metrics: &mut Metrics) {

@@ -122,7 +122,7 @@ impl Upgrade {
                 let reports = remote.reports().await.unwrap_or_default();
                 reports
                     .iter()
-                    .filter(|it| it.ready && matches!(it.stoppage, None | Some(Stoppage::Frozen | Stoppage::Paused)))
+                    .filter(|it| it.ready && !matches!(it.stoppage, Some(Stoppage::NoStore | Stoppage::StuckDisk)))
                     .count()
                     == threads
             };

@@ -118,3 +118,23 @@ fn audits_that_run_at_once_all_pass() {
         assert!(audit.status.success(), "{}", String::from_utf8_lossy(&audit.stdout));
     }
 }
+
+/// annal-1, helm-7
+#[test]
+fn an_archive_that_stops_payments_shows_in_status_readiness_and_metrics() {
+    let place = crate::archive::Place::new();
+    let bank = crate::at_risk::limited_bank(&place, 0);
+    let (paid, coins) = (Paid::new(&bank.client(), bank.issue(1)), bank.issue(2));
+    place.set_mounted(false);
+    until("every signer and gateway to name the cause", || {
+        let mut front = bank.nodes().into_iter().filter(|node| ["signer", "gateway"].contains(&&*node.role));
+        front.all(|node| {
+            let text = page(&node, "/metrics").unwrap_or_default();
+            text.lines().any(|line| line.contains("cause=\"archive\"") && line.ends_with(" 1"))
+        })
+    });
+    is_stopped(&bank, &coins, "wait for the archive");
+    paid.still_stands(&bank.gateways());
+    place.set_mounted(true);
+    until("the gateway to be ready", || page(&bank.node("a-gateway"), "/ready").is_some());
+}

@@ -4,7 +4,7 @@
 //! whose log lacks one neither leads nor stands. The same exchange is the roll call of a starting sequencer: a query
 //! that names its incarnation was sent after the sender had shut out every earlier one.
 
-use crate::{Edition, Incarnation, Incarnations, LastSeen, Lineage, Mark, Position, Timestamp, View};
+use crate::{Edition, Incarnation, Incarnations, LastSeen, Lineage, Mark, Position, Stoppage, Timestamp, View};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// What a node knows for certain of the log.
@@ -59,6 +59,8 @@ pub struct ViewReply {
     pub leads: bool,
     /// Whether it leads under such a load that even the stores of its own zone should follow another sequencer.
     pub is_crowded: bool,
+    /// Why nothing commits, if it is elected and nothing does.
+    pub stall: Option<Stoppage>,
     /// Whether another sequencer holds its zone's vote.
     pub is_spare: bool,
     /// Its mark is the last committed entry that the sequencer has applied.

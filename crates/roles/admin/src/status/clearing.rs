@@ -1,6 +1,6 @@
 //! Works out whether a payment could clear, now or after the loss of a zone.
 
-use super::{Health, Look, Pace, STALL, ZoneStatus};
+use super::{Health, Look, Pace, ZoneStatus};
 use crate::EpochStatus;
 use tallow_protocol::{Ledger, Member, NodeId, Range, Role, Service, Stoppage};
 
@@ -9,10 +9,14 @@ impl Look<'_> {
     pub(super) fn stoppages(&self, ledger: &Ledger) -> Vec<String> {
         let sequencers = match self.bank.elected() {
             None => self.why_no_leader(ledger),
+            Some((leader, status)) if status.stall == Some(Stoppage::Archive) => vec![format!(
+                "{} leads, but has committed nothing more, since `at_risk` has it wait for the archive (mend the bucket)",
+                self.bank.name(leader)
+            )],
             Some((leader, _)) if self.pace == Some(Pace::Stalled) => vec![format!(
                 "{} leads, but has committed nothing for {} s (check the archive, and the sequencers' disks and links)",
                 self.bank.name(leader),
-                STALL.as_secs()
+                Stoppage::STALL.as_secs()
             )],
             Some(_) => Vec::new(),
         };
@@ -63,14 +67,26 @@ impl Look<'_> {
             None => self.view.members_with(Role::Sequencer).map(|member| member.id).collect(),
         };
         let left = self.outside(Role::Sequencer, Some(lost)).filter(|it| voters.contains(&it.id) && self.is_up(it));
-        let left: Vec<NodeId> = left.map(|member| member.id).collect();
-        let deaf = left.iter().find_map(|&node| {
-            let unheard = *self.bank.sequencer(node)?.unheard.iter().find(|peer| left.contains(peer))?;
-            Some(format!("{} does not hear {}", self.bank.name(node), self.bank.name(unheard)))
-        });
-        let no_majority = (2 * left.len() <= voters.len()).then(|| "no majority of sequencers".into()).or(deaf);
+        let no_majority = self.why_no_majority(&Vec::from_iter(left.map(|member| member.id)), voters.len());
         let lacking: Vec<_> = no_majority.into_iter().chain(self.lacking(Some(lost))).collect();
         ZoneStatus { name: lost.into(), survives_loss: lacking.is_empty(), lacking }
+    }
+
+    pub(super) fn is_deaf(&self, node: NodeId, peer: NodeId) -> bool {
+        self.bank.sequencer(node).is_some_and(|status| status.unheard.contains(&peer))
+    }
+
+    /// Why these voters could not lead the bank by themselves, if they could not.
+    fn why_no_majority(&self, left: &[NodeId], voters: usize) -> Option<String> {
+        let is_deaf = |node, peer| self.is_deaf(node, peer);
+        if could_lead(left, voters, &is_deaf) {
+            return None;
+        }
+        let mut pairs = left.iter().flat_map(|&node| left.iter().map(move |&peer| (node, peer)));
+        Some(match pairs.find(|&(node, peer)| is_deaf(node, peer)).filter(|_| 2 * left.len() > voters) {
+            Some((node, peer)) => format!("{} does not hear {}", self.bank.name(node), self.bank.name(peer)),
+            None => "no majority of sequencers".into(),
+        })
     }
 
     /// The stores, signers and gateways that a payment needs and would not find outside the lost zone.
@@ -115,6 +131,12 @@ impl Look<'_> {
     pub(super) fn is_up(&self, member: &Member) -> bool {
         self.examine(member).is_some_and(|(health, ..)| health == Health::Up)
     }
+}
+
+/// Whether one of the voters that are `left` could lead. It needs a majority, counting itself, that it hears and that hears it.
+pub(super) fn could_lead(left: &[NodeId], voters: usize, is_deaf: &impl Fn(NodeId, NodeId) -> bool) -> bool {
+    let followers = |node| left.iter().filter(|&&peer| !is_deaf(node, peer) && !is_deaf(peer, node)).count();
+    left.iter().any(|&node| 2 * followers(node) > voters)
 }
 
 /// Says how a pause or a freeze stops all payments, if it does: they have nowhere to go, or nothing to spend.

@@ -1,5 +1,6 @@
 //! How many more failures the bank can take, what it is healing, and which spares are running out.
 
+use super::clearing::could_lead;
 use super::{Health, Look, Margin, RoleMargin};
 use std::collections::BTreeMap;
 use tallow_protocol::message::healing::{Healing, Outlook};
@@ -19,8 +20,12 @@ impl Look<'_> {
 
     fn sequencer_margin(&self, voters: &[NodeId]) -> RoleMargin {
         let working = self.view.members_with(Role::Sequencer).filter(|it| voters.contains(&it.id) && self.is_up(it));
+        let working = Vec::from_iter(working.map(|member| member.id));
         let up = self.count_by_zone(Role::Sequencer, |member| self.is_up(member));
-        sequencer_failures(voters.len(), working.count(), up)
+        // Voters that do not hear each other are worth only as many as would survive the same failures.
+        let worth =
+            voters.len() / 2 + 1 + voter_failures(&working, voters.len(), &|node, peer| self.is_deaf(node, peer));
+        sequencer_failures(voters.len(), working.len().min(worth), up)
     }
 
     /// Payments go on while each range has one replica.
@@ -99,6 +104,15 @@ impl Look<'_> {
     }
 }
 
+/// How many of the working voters may fail at once, at the worst choice. No bank has so many that trying each is slow.
+fn voter_failures(working: &[NodeId], voters: usize, is_deaf: &impl Fn(NodeId, NodeId) -> bool) -> usize {
+    let after_loss_of = |lost: &NodeId| {
+        let left = Vec::from_iter(working.iter().copied().filter(|voter| voter != lost));
+        if could_lead(&left, voters, is_deaf) { 1 + voter_failures(&left, voters, is_deaf) } else { 0 }
+    };
+    working.iter().map(after_loss_of).min().unwrap_or(0)
+}
+
 /// How many sequencers may fail, given how many vote, how many of those work, and how many are up in each zone.
 ///
 /// A spare takes the vote of one that dies, so the log goes on for as long as two zones have a sequencer. But only a majority
@@ -164,6 +178,17 @@ mod tests {
         for (voters, working) in [(5, 3), (4, 3), (3, 2), (2, 2)] {
             assert_eq!(count(voters, working, [2, 1, 0]), (0, 0, vec![0, 0, 0]), "{working} of {voters}");
         }
+    }
+
+    /// Followers that cannot elect each other are no reserve against the leader's death (helm-6).
+    #[test]
+    fn the_margin_counts_only_voters_that_hear_each_other() {
+        let failures = |count: u32, deaf: &[(u32, u32)]| {
+            let voters = Vec::from_iter((1..=count).map(NodeId));
+            voter_failures(&voters, voters.len(), &|node, peer| deaf.contains(&(node.0, peer.0)))
+        };
+        assert_eq!([failures(3, &[]), failures(3, &[(2, 3)])], [1, 0]);
+        assert_eq!([failures(5, &[]), failures(5, &[(2, 3)]), failures(5, &[(2, 3), (4, 5), (2, 4)])], [2, 2, 1]);
     }
 
     /// graft-2

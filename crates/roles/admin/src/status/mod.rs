@@ -17,9 +17,6 @@ use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::Standing;
 use tallow_protocol::{Context, Ledger, Member, NoJob, NodeId, Position, Role, Stoppage, View};
 
-/// How long a leader may have entries waiting and commit none, before that counts as a stoppage.
-const STALL: Duration = Duration::from_secs(5);
-
 /// Asks every node how it is. It changes nothing, and works without a leader.
 #[derive(Debug, Default)]
 pub struct Status {
@@ -59,9 +56,10 @@ impl Status {
         let (_, leader) = bank.elected()?;
         let (since, committed) = *self.first_leader.get_or_insert((now, leader.committed));
         Some(match now - since {
+            _ if leader.stall.is_some() => Pace::Stalled,
             _ if bank.leader().is_some() => Pace::Prompt,
             waited if waited >= FRESH && leader.committed > committed => Pace::Slow,
-            waited if waited >= STALL => Pace::Stalled,
+            waited if waited >= Stoppage::STALL => Pace::Stalled,
             waited => Pace::Unknown(waited),
         })
     }
@@ -74,7 +72,7 @@ enum Pace {
     Prompt,
     /// It has committed only some.
     Slow,
-    /// It has committed none in [`STALL`].
+    /// It says that it is stalled, or has committed none in [`Stoppage::STALL`].
     Stalled,
     /// It has been watched for this long, which is too short to tell.
     Unknown(Duration),
@@ -97,7 +95,7 @@ impl Procedure for Status {
         let pace = self.pace(bank, cx.now);
         if let Some(Pace::Unknown(waited)) = pace {
             let text = "waiting for the leader to commit".into();
-            return Ok(Step::Working(Progress { text, done: waited.as_secs(), total: STALL.as_secs() }));
+            return Ok(Step::Working(Progress { text, done: waited.as_secs(), total: Stoppage::STALL.as_secs() }));
         }
         let Self { gateways, routes, spares, first_positions, .. } = self;
         let report =

@@ -147,3 +147,10 @@ fn a_move_to_a_silent_store_is_called_stalled() {
         "store-10 is silent: its move to store-13 is stalled, since that is silent too"
     );
 }
+
+/// Every gateway takes the leader's word for it, so `status` must not take longer or say otherwise (helm-7).
+#[test]
+fn a_leader_that_says_that_it_waits_for_the_archive_is_believed() {
+    let report = look(|_, [leader, ..]| leader.stall = Some(tallow_protocol::Stoppage::Archive));
+    assert!(says(&report.stoppages, "wait for the archive"), "{report}");
+}

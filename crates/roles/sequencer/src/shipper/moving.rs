@@ -170,6 +170,11 @@ impl Shippers {
         ))
     }
 
+    /// Whether the place that commits count on has entries to take, and has ceased to take them.
+    pub fn is_stuck(&self, group: &Group, now: Duration) -> bool {
+        self.in_charge(group).is_stuck(group, now)
+    }
+
     pub fn report(&self, group: &Group, metrics: &mut Metrics) {
         self.in_charge(group).report(self.status(group), group, metrics);
     }

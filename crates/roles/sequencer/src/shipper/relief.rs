@@ -98,7 +98,7 @@ impl Shipper {
         group.set_relief(relief);
     }
 
-    fn is_stuck(&self, group: &Group, now: Duration) -> bool {
+    pub(super) fn is_stuck(&self, group: &Group, now: Duration) -> bool {
         let has_cause = self.health.is_failing() || self.is_misplaced(&group.replicated().ledger);
         let patience = if has_cause { ASK_AFTER } else { ASK_AFTER_SILENCE };
         self.health.standstill(now) > patience

@@ -7,7 +7,7 @@ use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::{ClaimList, ReadIndex, Verdict};
 use tallow_protocol::message::feed::Follow;
 use tallow_protocol::message::sequencer_admin::{Action, Outcome};
-use tallow_protocol::{Command, Kind, Message, Slots, Write};
+use tallow_protocol::{Command, Kind, Message, Slots, Stoppage, Write};
 
 /// Each of the rig's deposits is worth 8.
 pub fn limited_bank(seed: u64, at_risk: u64) -> (Rig, SimBucket) {
@@ -270,4 +270,51 @@ fn nobody_hears_of_the_held_entries_that_a_recovery_keeps_until_they_are_archive
     assert_eq!(archived_keys(&bucket), sorted(keys_of(0..6)));
     let leader = rig.leader();
     assert!(tells_of_commits(&mut rig, leader));
+}
+
+/// A leader that the archive holds up is still heard and followed, so nobody else can tell (annal-1, helm-7).
+#[test]
+fn a_leader_says_when_the_archive_stops_its_commits_and_only_then() {
+    for (at_risk, deposits, stall) in [(0, 0, Some(Stoppage::Archive)), (24, 3, None), (24, 4, Some(Stoppage::Archive))]
+    {
+        let (mut rig, bucket) = limited_bank(2, at_risk);
+        let leader = rig.leader();
+        bucket.set_latency(ms(400));
+        assert_eq!(rig.until(ms(8000), |rig| rig.status(leader).stall), None, "a slow bucket is no stoppage");
+        bucket.set_latency(ms(1));
+        rig.run(ms(3000));
+        bucket.set_condition(Condition::Down);
+        count_commits(&mut rig, leader, 0..deposits);
+        rig.run(ms(2500));
+        assert_eq!((rig.status(leader).stall, rig.view_reply_of(leader).stall), (stall, stall));
+        bucket.set_condition(Condition::Sound);
+        rig.run(ms(2000));
+        assert_eq!(rig.view_reply().stall, None);
+    }
+}
+
+#[test]
+fn a_bucket_that_neither_answers_nor_fails_is_a_stoppage_too() {
+    let (mut rig, bucket) = limited_bank(2, 0);
+    let leader = rig.leader();
+    bucket.set_latency(ms(60_000));
+    rig.run(Stoppage::STALL + ms(1500));
+    assert_eq!(rig.view_reply_of(leader).stall, Some(Stoppage::Archive));
+}
+
+/// New pods may be what mends the bucket, and Kubernetes replaces no second sequencer until the first is ready.
+#[test]
+fn sequencers_can_be_replaced_one_by_one_while_the_archive_stops_commits() {
+    let (mut rig, bucket) = limited_bank(2, 0);
+    bucket.set_condition(Condition::Down);
+    rig.run(ms(3000));
+    for id in VOTERS {
+        rig.cut_power(id);
+        rig.run(ms(1000));
+        rig.start(id);
+        let is_ready = rig.until(ms(10_000), |rig| VOTERS.iter().all(|&id| rig.node(id).is_ready()).then_some(()));
+        assert!(is_ready.is_some(), "after replacing {id}: {:?}", VOTERS.map(|id| rig.status(id).standing));
+    }
+    rig.run(Stoppage::STALL);
+    assert!(VOTERS.iter().any(|&id| rig.status(id).stall == Some(Stoppage::Archive)));
 }

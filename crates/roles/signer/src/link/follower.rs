@@ -11,7 +11,7 @@ use std::time::Duration;
 use tallow_protocol::flow::{FLOOR_MAX, MinuteClock};
 use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
-use tallow_protocol::{Mark, Message, NodeId, Position, Role, Timestamp, View, Waits, late_after};
+use tallow_protocol::{Mark, Message, NodeId, Position, Role, Stoppage, Timestamp, View, Waits, late_after};
 
 const POLL_CALM: Duration = Duration::from_millis(250);
 /// While the leader is missing or late. The longer that lasts the less often it polls, since the leader may be busy.
@@ -56,6 +56,8 @@ pub(crate) struct Follower {
     /// The leader's last [`ViewReply::present`], and the id of the poll that it answers.
     present: Option<(Timestamp, u64)>,
     pub leader_clock: MinuteClock,
+    /// The leader's last [`ViewReply::stall`].
+    leader_stall: Option<Stoppage>,
     /// A poll's id is this plus the time in milliseconds, so an answer shows how old it may be.
     first_poll: u64,
     /// How long commits have lately taken.
@@ -91,6 +93,7 @@ impl Follower {
             marks: Marks::default(),
             present: None,
             leader_clock: MinuteClock::default(),
+            leader_stall: None,
             first_poll: super::first_id(random),
             commits: Waits::new(HALF_LIFE),
             floor: Duration::ZERO,
@@ -131,6 +134,11 @@ impl Follower {
     pub fn hears_leader(&self, now: Duration) -> bool {
         let limit = |since| (self.late_at(since) - since).clamp(SILENCE_MAX.start, SILENCE_MAX.end);
         self.leader.is_some() && self.route.unanswered_since().is_none_or(|since| now - since < limit(since))
+    }
+
+    /// Why the bank as a whole clears no payment, if the view or the leader says that it does not.
+    pub fn stoppage(&self, now: Duration) -> Option<Stoppage> {
+        Stoppage::of(&self.view).or(self.leader_stall.filter(|_| self.hears_leader(now)))
     }
 
     /// The present time, unless the leader doubts it or its word is old, as it is after a pause.
@@ -258,6 +266,7 @@ impl Follower {
             }
             (self.leader, self.term) = (Some(from), reply.term);
             self.is_outvoted = false;
+            self.leader_stall = reply.stall;
             self.present = reply.present.zip(Some(reply.id));
         } else if !reply.leads && reply.term >= self.term {
             self.lose(from);

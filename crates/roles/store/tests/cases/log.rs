@@ -137,6 +137,7 @@ impl Log {
                 let is_reliable = true;
                 Some(
                     ViewReply {
+                        stall: None,
                         id: query.id,
                         term: 1,
                         leads,
@@ -183,6 +184,7 @@ impl Log {
                 needs_leader: false,
                 stoppage: None,
                 held: None,
+                stall: None,
                 unheard: Vec::new(),
                 log_bytes: 0,
                 replicas: SEQUENCERS.map(|node| Replica { node, voter: true, matched: None }).into(),
