@@ -132,7 +132,7 @@ impl Changes {
             return Ok(());
         }
         listed.routes.extend(moved.iter().map(|old| (old.name.clone(), old.address.clone())));
-        let at_old = operator.run_as(listed, Status::new())?;
+        let at_old = operator.probe(listed, Status::new())?;
         for member @ Member { name, address, role, .. } in moved {
             let other_way = match role {
                 Role::Sequencer => "There is no other way: a sequencer cannot change its address.",

@@ -28,7 +28,7 @@ use std::process::ExitCode;
 use std::sync::Once;
 use std::time::{Duration, Instant};
 use tallow_admin::{Admin, Audit, AwaitArchive, Procedure, Progress, Verdict};
-use tallow_protocol::{Machine, Member, Role};
+use tallow_protocol::{Machine, Member, Role, Service, View};
 use tallow_runtime::{Driver, Rejection, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
 
@@ -49,6 +49,13 @@ pub struct Operator {
     pub is_dry_run: bool,
 }
 
+/// Whether a command shows the bank the folder's mark, and keeps a new one.
+#[derive(Clone, Copy, PartialEq)]
+enum Marks {
+    Exchanged,
+    Withheld,
+}
+
 impl Operator {
     pub fn open(folder: BankFolder) -> Result<Self> {
         folder.plan().map(|plan| Self::with_plan(folder, plan)).map_err(Into::into)
@@ -67,17 +74,22 @@ impl Operator {
 
     /// Runs a procedure, and shows its progress on standard error.
     pub fn run<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
-        self.drive(None, procedure, show_progress())
+        self.drive(None, Marks::Exchanged, procedure, show_progress())
     }
 
     /// Like [`Self::run`], with other credentials and members than those in `admin/`. Nodes that refuse those
     /// credentials count as silent, since only the caller can say why they might.
     pub fn run_as<P: Procedure + 'static>(&self, settings: Settings, procedure: P) -> Result<P::Output> {
-        self.drive(Some(settings), procedure, show_progress())
+        self.drive(Some(settings), Marks::Exchanged, procedure, show_progress())
+    }
+
+    /// Like [`Self::run_as`], for nodes that may be of the bank from which this one was restored. Its mark would stop them.
+    pub fn probe<P: Procedure + 'static>(&self, settings: Settings, procedure: P) -> Result<P::Output> {
+        self.drive(Some(settings), Marks::Withheld, procedure, show_progress())
     }
 
     pub fn quietly<P: Procedure + 'static>(&self, procedure: P) -> Result<P::Output> {
-        self.drive(None, procedure, |_| {})
+        self.drive(None, Marks::Exchanged, procedure, |_| {})
     }
 
     /// Runs a procedure that changes the bank, and [waits](Self::await_archive) until that is archived.
@@ -110,14 +122,16 @@ impl Operator {
         Ok(settings)
     }
 
-    /// A vault that has just been restored has no `admin/` beside it yet.
-    fn keeps_marks(&self) -> bool {
-        !self.is_dry_run && (self.folder.holds(Role::Admin) || self.folder.holds(Role::Operator))
+    /// A vault that has just been restored has no `admin/` beside it yet. A drill's mark would stop the real bank.
+    fn keeps_marks_of(&self, view: &View) -> bool {
+        let has_place = self.folder.holds(Role::Admin) || self.folder.holds(Role::Operator);
+        has_place && !self.is_dry_run && !view.paused.contains(&Service::Drill)
     }
 
     fn drive<P: Procedure + 'static>(
         &self,
         other_settings: Option<Settings>,
+        marks: Marks,
         procedure: P,
         mut show: impl FnMut(&Progress) + 'static,
     ) -> Result<P::Output> {
@@ -127,7 +141,7 @@ impl Operator {
             settings.look_up_members().await;
             settings
         })?;
-        let seen = self.folder.last_seen()?;
+        let seen = self.folder.last_seen()?.filter(|_| marks == Marks::Exchanged);
         let admin = Admin::new(procedure, settings.members.clone()).with_patience(self.patience).with_mark(seen);
         let admin = admin.with_role(settings.credentials.identity().role);
         let sequencers = settings.members.iter().filter(|member| member.role == Role::Sequencer);
@@ -155,7 +169,8 @@ impl Operator {
             crate::setup::withdraw_permits(&self.folder);
         }
         // A full or read-only disk must not keep an operator from looking at the bank or mending it.
-        if let Some((mark, view)) = admin.new_mark().filter(|_| self.keeps_marks())
+        if let Some((mark, view)) =
+            admin.new_mark().filter(|(_, view)| marks == Marks::Exchanged && self.keeps_marks_of(view))
             && let Err(error) = self.folder.save_last_seen(mark, view)
         {
             static WARNING: Once = Once::new();

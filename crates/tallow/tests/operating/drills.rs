@@ -28,6 +28,8 @@ fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
     rig.edit_plan(|plan| plan.replace(&live.url(), &copy.url()));
     rig.run(&["bundles"]);
     rig.start("all");
+    let marks = |rig: &Rig| ["admin", "treasury"].map(|it| std::fs::read(rig.dir().join(it).join("seen.json")).ok());
+    let real_marks = marks(&rig);
     assert!(rig.run(&drill).contains("restore drill"));
     rig.run(&["apply"]);
     rig.run(&["resume", "payments"]);
@@ -38,6 +40,9 @@ fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
         serde_json::from_slice::<Value>(&body).unwrap()["reason"] == "paused"
     });
     rig.run(&["audit", "--recount"]);
+    // A mark of the drill would stop the real bank (steward-8).
+    fail(rig.dir(), &["treasury", "payouts", "--after=0"], "restore drill");
+    assert!(marks(&rig) == real_marks);
 }
 
 /// A restore trusts no treasury key that only the archive knows (novice-1).

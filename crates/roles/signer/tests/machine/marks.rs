@@ -5,7 +5,7 @@ use tallow_cashu::Hex;
 use tallow_cashu::treasury::SignedMark;
 use tallow_curve::schnorr::SecretKey;
 use tallow_protocol::message::operation::Outcome;
-use tallow_protocol::{Command, Mark, Message};
+use tallow_protocol::{Command, Mark, Message, Service};
 
 /// Takes a mark from a later part of the log, which is then lost in a restore.
 fn lose_history(rig: &mut Rig) -> (Mark, SignedMark) {
@@ -102,6 +102,21 @@ fn a_mark_of_a_history_that_no_recovery_met_is_refused_by_name() {
     let request = rig.show(Some(Rig::mark_of(&rival)));
     let outcome = rig.outcome(request);
     assert!(matches!(&outcome, Some(Outcome::Refused(it)) if it.detail.contains("rival history")), "{outcome:?}");
+}
+
+/// The core system would next show it to the real bank, which would stop (steward-8).
+#[test]
+fn a_drill_gives_the_treasury_no_mark() {
+    let mut rig = Rig::new();
+    let old = Rig::mark_of(&rig.log);
+    rig.log.view.paused.insert(Service::Drill);
+    rig.log.recover(1, 100);
+    rig.run(300);
+    for seen in [None, Some(old)] {
+        let request = rig.show(seen);
+        let outcome = rig.outcome(request);
+        assert!(matches!(&outcome, Some(Outcome::Refused(it)) if it.detail.contains("drill")), "{outcome:?}");
+    }
 }
 
 #[test]

@@ -92,10 +92,10 @@ fn a_run_states_its_loss_though_it_has_lost_sight_of_the_leader_since() {
 }
 
 /// Looks at a whole bank. By the time, `leader` gives the end of its leader's log, or nothing if that node is silent. Ten
-/// entries are committed. Returns how the run ends, or when it fences.
-fn look_at_slow_bank(leader: impl Fn(Duration) -> Option<Position>) -> Result<Ending, Duration> {
+/// entries are committed, and no archive is in reach. Returns how the run ends, or when it fences.
+fn look_at_slow_bank(at_risk: Option<u64>, leader: impl Fn(Duration) -> Option<Position>) -> Result<Ending, Duration> {
     let (mut bank, (mut admin, mut cx), view) = (Bank::new(5, 10), command(), fixture::view(2));
-    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
+    (1..=3).for_each(|id| bank.log(id, 10, 10).ledger.at_risk = at_risk);
     bank.prove();
     while cx.halted.is_none() {
         cx.now += Duration::from_millis(50);
@@ -132,10 +132,21 @@ fn look_at_slow_bank(leader: impl Fn(Duration) -> Option<Position>) -> Result<En
 #[test]
 fn a_bank_whose_leader_is_only_slow_is_not_fenced() {
     let is_slow = |now| now < Duration::from_secs(6);
-    assert_eq!(look_at_slow_bank(|now| Some(if is_slow(now) { 11 } else { 12 })), Ok(Ending::Healthy), "a long sync");
-    assert_eq!(look_at_slow_bank(|now| (!is_slow(now)).then_some(10)), Ok(Ending::Healthy), "late answers");
-    let fenced_at = look_at_slow_bank(|_| Some(11)).expect_err("a leader that never commits is no leader");
+    assert_eq!(
+        look_at_slow_bank(None, |now| Some(if is_slow(now) { 11 } else { 12 })),
+        Ok(Ending::Healthy),
+        "a long sync"
+    );
+    assert_eq!(look_at_slow_bank(None, |now| (!is_slow(now)).then_some(10)), Ok(Ending::Healthy), "late answers");
+    let fenced_at = look_at_slow_bank(None, |_| Some(11)).expect_err("a leader that never commits is no leader");
     assert!(fenced_at < Duration::from_secs(11), "{fenced_at:?}");
+}
+
+/// The bucket is back after 25 s, and only then does the leader commit (steward-9).
+#[test]
+fn a_bank_whose_leader_only_waits_for_its_archive_is_not_fenced() {
+    let end = |now| Some(if now < Duration::from_secs(25) { 11 } else { 12 });
+    assert_eq!(look_at_slow_bank(Some(0), end), Ok(Ending::Healthy));
 }
 
 /// The fence of a recovery while the first sequencer is silent, by an operator whose folder has seen this generation.

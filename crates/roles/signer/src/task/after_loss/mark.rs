@@ -13,7 +13,7 @@ use crate::work::{Check, Checked};
 use smallvec::smallvec;
 use tallow_cashu::treasury::{Answer, FreshMark, MarkQuery, SignedMark};
 use tallow_cashu::{Code, Point, Refusal};
-use tallow_protocol::{LastSeen, Position};
+use tallow_protocol::{LastSeen, Position, Service};
 
 pub(in crate::task) enum MarkExchange {
     /// Under the keys that cannot be revoked, which needs no view.
@@ -64,6 +64,10 @@ impl MarkExchange {
                 (Self::Showing, Need::Mark)
             }
             (Self::Showing, Progress::Refreshed(_)) => (Self::Showing, Need::Mark),
+            // The real bank has the same keys, and would take a mark of this generation for proof that it has gone back.
+            (Self::Showing, Progress::Mark(_)) if known.view.paused.contains(&Service::Drill) => {
+                return Err(Refusal::new(Code::Malformed, "this bank is a restore drill, which gives no marks").into());
+            }
             (Self::Showing, Progress::Mark(new)) => {
                 // No read index can carry such a mark.
                 if !new.lineage.includes(seen()?.mark.generation()) {
