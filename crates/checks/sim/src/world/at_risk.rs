@@ -18,6 +18,8 @@ pub(crate) struct RiskWatch {
     witnessed_at: Duration,
     /// The last commit that was checked.
     checked: Mark,
+    /// Whether the bucket has gone back to an object that states a limit, and has yet to pass `end` again.
+    is_back_under_limit: bool,
 }
 
 impl World {
@@ -33,6 +35,7 @@ impl World {
         }
         let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
         let sequencers = self.nodes.iter().filter(|(_, node)| node.member.role == Role::Sequencer);
+        let was_back_under_limit = end.mark > before && std::mem::take(&mut archived.risk.is_back_under_limit);
         if end.mark > before {
             let running = sequencers.clone().filter(|(_, node)| node.running.is_some());
             archived.risk.witnesses = running.map(|(id, _)| self.observer.voters.process(*id)).collect();
@@ -43,12 +46,19 @@ impl World {
         }
         let log = self.log();
         if end.mark.term != before.term && log.holds(before) && log.holds(end.mark) {
-            let was_limited = log.ledger_at(before.position).at_risk.is_some();
+            let was_limited = was_back_under_limit || log.ledger_at(before.position).at_risk.is_some();
             if was_limited && self.observer.outage.take_word_of_archive() {
                 self.coverage.hit("at_risk: the archive vouches after a power cut");
             }
         }
         Ok(())
+    }
+
+    /// A bucket that goes back to before the limit was lifted vouches again, since a sequencer can go only by what it holds.
+    pub(crate) fn note_lost_objects(&mut self) {
+        let Some(archived) = self.archive.as_mut().filter(|_| self.setup.limits_risk) else { return };
+        let end = archived.snapshot().tip().expect("a copy has no faults").state;
+        archived.risk.is_back_under_limit |= end.at_risk.is_some();
     }
 
     /// Checks the latest commit that anyone has been told of.
