@@ -3,9 +3,9 @@
 /// Stands in for the standard macro, which panics if standard error is closed or full. That would change the exit status of a
 /// command that has moved money.
 macro_rules! eprintln {
-    ($($text:tt)*) => {{
-        _ = std::io::Write::write_all(&mut std::io::stderr(), (format!($($text)*) + "\n").as_bytes());
-    }};
+    ($($text:tt)*) => {
+        tallow_wallet::cli::remark(&format!($($text)*))
+    };
 }
 
 mod cli;

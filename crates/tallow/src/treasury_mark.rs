@@ -1,6 +1,7 @@
 //! The treasury's way to the bank, and the mark beside its key that covers every answer. A core system runs its commands
 //! far more often than an operator does, so it is the first to meet a bank that has gone back to a fresh backup.
 
+use crate::terminal::in_doubt;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use std::cell::RefCell;
@@ -60,7 +61,7 @@ impl Treasury {
         let client =
             Client::new(&plan.urls, plan.public_authority.as_deref())?.with_successor(successors.last().copied());
         let treasury = Self { client, key, bank, successors, path, mark: RefCell::default() };
-        treasury.renew("nothing was done")?;
+        treasury.renew("this run started nothing")?;
         Ok(treasury)
     }
 
@@ -96,10 +97,11 @@ impl Treasury {
     /// A mark replaces only the one that was shown for it. If other commands get in first twice, the second of them asked
     /// after we began, so its mark will do.
     fn renew(&self, progress: &str) -> Result<bool> {
-        let unwritable = || {
-            let folder = self.path.parent().expect("the file is in a folder").display();
-            format!("{progress}, but the bank's mark cannot be kept; make {folder} writable, with room on its disk")
-        };
+        // Even before any work this is no verdict on the input, since the run may be a repeat of one that moved money.
+        let folder = self.path.parent().expect("the file is in a folder").display();
+        let advice =
+            format!("{progress}, but the bank's mark cannot be kept; make {folder} writable, with room on its disk");
+        let unwritable = in_doubt(&advice);
         let mut saved = read(&self.path, &self.bank, &self.successors)?;
         for _ in 0..2 {
             let seen = match self.core().mark(saved.as_ref()).into_result() {
@@ -107,13 +109,13 @@ impl Treasury {
                 Err(Failure::Refused(refused)) => bail!("the bank does not take {}: {refused}", self.path.display()),
                 answer => answer?,
             };
-            let _turn = self.take_turn().with_context(unwritable)?.ok_or_else(|| {
+            let _turn = self.take_turn().map_err(|it| unwritable(it.into()))?.ok_or_else(|| {
                 Failure::Unknown(format!("another command is stuck while it writes {}", self.path.display()))
             })?;
             let shown = std::mem::replace(&mut saved, read(&self.path, &self.bank, &self.successors)?);
             if saved == shown || saved.is_none() {
                 let new = Saved { bank: self.bank, seen, at: Some(SystemTime::now()) };
-                write_atomically(&self.path, &serde_json::to_vec_pretty(&new)?).with_context(unwritable)?;
+                write_atomically(&self.path, &serde_json::to_vec_pretty(&new)?).map_err(|it| unwritable(it.into()))?;
                 saved = Some(new.seen);
                 break;
             }

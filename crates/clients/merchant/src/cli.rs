@@ -11,8 +11,8 @@ use std::io::Write;
 use std::path::{Path, PathBuf, absolute};
 use std::time::Duration;
 use tallow_cashu::{Hex, Point};
-use tallow_wallet::cli::{ENCRYPTED, Line, read_words};
-use tallow_wallet::{Origin, Seed, Settings, StorageKey, generate_words, random, read_text};
+use tallow_wallet::cli::{ENCRYPTED, Line, read_words, remark};
+use tallow_wallet::{Failure, Origin, Seed, Settings, StorageKey, generate_words, random, read_text};
 
 /// How long a command waits for the bank.
 const PATIENCE: Duration = Duration::from_secs(20);
@@ -104,24 +104,25 @@ pub fn run(args: Args) -> Result<()> {
             } else {
                 carry_out(command).and_then(|_| print(&secrets))?;
             }
-            eprintln!("Keep both, since they are shown only once. Whoever has the key or the words has the money.");
+            remark("Keep both, since they are shown only once. Whoever has the key or the words has the money.");
             return Ok(());
         }
         Action::Configure { name, changes } => {
             let shown = carry_out(Command::Configure { name, changes })?;
             if shown["bank_knows"] == false {
-                eprintln!("{UNTOLD}");
+                remark(UNTOLD);
             }
             shown
         }
         Action::Expired { name } => {
             let coins = carry_out(Command::Expired { name });
             runtime.shutdown_background();
-            coins?
+            // The shop may have finished saved orders meanwhile, so status 1 would be untrue of the money.
+            return print(&coins?).map_err(|error| Failure::Unknown(format!("{error:#}")).into());
         }
         Action::Encrypt => {
             Merchant::encrypt(&dir, key.as_ref().context("give the key's file with --storage-key")?)?;
-            eprintln!("{ENCRYPTED}");
+            remark(ENCRYPTED);
             json!({ "encrypted": true })
         }
         Action::Resume => carry_out(Command::Resume)?,

@@ -63,10 +63,10 @@ pub fn run(folder: &BankFolder, id: Option<&str>, amount: Typed) -> Result<ExitC
     let id = id.or(plan.dev.then_some(order_id::NEW)).unwrap_or_else(|| order_id::demand("issue"));
     let (id, unit) = (&order_id::choose(id)?, plan.unit);
     let (amount, treasury, key) = (amount.in_unit(&unit)?, Treasury::open(folder)?, folder.treasury_key()?);
-    let turn = take_turn(folder)?;
+    let turn = take_turn(folder).map_err(in_doubt(AGAIN))?;
     let intent = Intent { treasury: &treasury, key, name: Sale::of_treasury(id).name, amount };
     let path = path_of(folder, intent.name);
-    let issued = match read::<Record>(&path)? {
+    let issued = match read::<Record>(&path).map_err(in_doubt(AGAIN))? {
         Some(Record { amount: earlier, progress: Progress::Done(_) }) if earlier != amount => {
             eprintln!("refused for good: this order is for {}", show(earlier, &unit));
             return Ok(EXIT_REFUSED.into());
@@ -125,7 +125,7 @@ fn finish(intent: &Intent, begun: Option<Record>, path: &Path, folder: &BankFold
         _ => None,
     };
     let note = |(swap, keyset): &Attempt| {
-        if is_anothers { Ok(()) } else { save(Progress::Begun(swap.clone(), keyset.clone())) }
+        if is_anothers { Ok(()) } else { save(Progress::Begun(swap.clone(), keyset.clone())).map_err(in_doubt(AGAIN)) }
     };
     let Some(made) = intent.finish(begun, note)? else { return Ok(None) };
     let kept = keep(made, folder).and_then(|issued| save(Progress::Done(issued.clone())).map(|()| Some(issued)));

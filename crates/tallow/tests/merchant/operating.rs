@@ -181,6 +181,15 @@ fn a_shop_whose_words_could_not_be_printed_is_not_added() {
     market.add_shop("cafe", market.url(), &[]);
 }
 
+/// porter-2
+#[test]
+fn a_remark_that_cannot_be_printed_ends_no_command() {
+    let market = Market::start(&[]);
+    let mut add = Command::new(PROGRAM);
+    add.args(["merchant", "add-shop", "cafe", "--url", market.url()]).current_dir(market.path(""));
+    assert!(add.stderr(std::fs::File::create("/dev/full").unwrap()).output().unwrap().status.success());
+}
+
 /// kiosk-25
 #[test]
 fn a_folder_or_a_backup_that_has_lost_a_database_is_not_opened() {

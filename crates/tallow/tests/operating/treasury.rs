@@ -409,7 +409,8 @@ fn a_folder_that_cannot_keep_a_mark_says_so() {
         rustix::thread::remove_capability_from_bounding_set(rustix::thread::CapabilitySet::DAC_OVERRIDE).unwrap();
     }
     set_mode(0o500);
-    fail(bank.dir(), &["treasury", "deposit", text(&quote["request"]), "a"], "treasury writable");
+    let deposit = tallow(bank.dir(), &["treasury", "deposit", text(&quote["request"]), "a"]);
+    assert!(deposit.status.code() == Some(4) && String::from_utf8_lossy(&deposit.stderr).contains("treasury writable"));
     let status = tallow(bank.dir(), &["status", "--wait=2min"]);
     set_mode(0o700);
     assert!(status.status.success() && String::from_utf8_lossy(&status.stderr).contains("mark was not kept"));

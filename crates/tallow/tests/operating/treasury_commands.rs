@@ -128,7 +128,9 @@ fn a_command_on_a_full_disk_does_nothing() {
     let mut command = Command::new("sh");
     command.args(["-c", "trap '' XFSZ; ulimit -f 0; exec \"$@\"", "sh", TALLOW, "treasury", "deposit"]);
     let output = command.args([text(&quote(&bank, 5)["request"]), "a"]).current_dir(bank.dir()).output().unwrap();
-    assert!(output.status.code() == Some(1) && String::from_utf8_lossy(&output.stderr).contains("nothing was done"));
+    // The run may be a repeat of one that moved the money, so its status must not call the input bad (porter-1).
+    assert_eq!(output.status.code(), Some(4));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("this run started nothing"));
     assert_eq!(bank.run(&["treasury", "deposits", "--after=0"]), "");
 }
 

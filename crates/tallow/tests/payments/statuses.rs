@@ -407,3 +407,14 @@ fn json_and_csv_exclude_each_other_in_either_order() {
         assert_eq!(User::new(folder.path().into()).once(&command).status, 2);
     }
 }
+
+/// These commands finish saved orders, so they may have moved money by the time that their output fails (porter-2).
+#[test]
+fn a_balance_or_a_rescan_whose_output_fails_asks_for_a_repeat() {
+    let town = Town::start(&[]);
+    let ann = town.user("ann");
+    for command in ["balance", "rescan"] {
+        let status = ann.command(&[command]).stdout(fs::File::create("/dev/full").unwrap()).status().unwrap();
+        assert_eq!(status.code(), Some(4), "{command}");
+    }
+}

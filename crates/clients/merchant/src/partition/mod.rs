@@ -20,7 +20,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 use tallow_disk::OsDisk;
-use tallow_wallet::cli::Stamp;
+use tallow_wallet::cli::{Stamp, remark};
 use tallow_wallet::{Answer, Error, Logging, Outcome, Settings, Snapshot, StorageKey, Ticket, Turn, Wallet, random};
 use tokio::sync::oneshot;
 
@@ -97,7 +97,10 @@ impl Store {
             }
             let is_copy = !last.as_ref().is_some_and(|last| last.fits(&self.path));
             if is_copy {
-                eprintln!("{} may be an old copy, so its coins will be checked against the bank.", self.path.display());
+                remark(&format!(
+                    "{} may be an old copy, so its coins will be checked against the bank.",
+                    self.path.display()
+                ));
             }
             let stamp = Stamp::next(last.as_ref(), &self.disk, &self.path)?;
             let mut is_held = false;
@@ -110,11 +113,11 @@ impl Store {
                 stamp.save(shop)?;
             }
             if is_held {
-                eprintln!(
+                remark(&format!(
                     "The refunds and withdrawals of {} wait for `tallow merchant resume`. First replace any key that \
                      you have replaced since that copy was made.",
                     self.path.display()
-                );
+                ));
             }
             Ok(stamp)
         })?;
@@ -159,7 +162,7 @@ impl Partition {
         let run = move || {
             // What is in memory may be ahead of the disk, and only a restart reads that again.
             if let Err(error) = driver.run(&messages) {
-                eprintln!("error: {}: {error}", path.display());
+                remark(&format!("error: {}: {error}", path.display()));
                 std::process::exit(1);
             }
         };
