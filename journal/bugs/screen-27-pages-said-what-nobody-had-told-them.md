@@ -11,6 +11,9 @@
 | screen-31 | A token that was pasted after a refusal was added to the refused one. | The box kept its text. | A tap selects the refused token. | `a_token_that_is_pasted_after_a_refusal_replaces_the_refused_one` |
 | screen-32 | A payout whose answer was lost stayed "Unconfirmed" in the list, with no amount, after it was rejected. | The list asked only about links that had a refund. | It looks such a payout up by its token. The advice to bookmark comes before the click. | As for screen-30 |
 
+A tester of these fixes, a model, found that the list then said "not ordered" of a click that was still on its way (porter-6). It now says that the bank still may take the token, which screen-30's test checks.
+An expired token is no longer called ready. That has no test in a browser.
+
 ## Still open: screen-33
 
 These are small, and none gives a wrong verdict on money. **No test yet.**

@@ -17,3 +17,9 @@ The wallet is drawn before it is renewed, and a payment says that it is under wa
 ## Still open: the rest of screen-38 and screen-41
 
 Settling a locked payment early prints its locktime as a bare number. A cancelled top-up vanishes without a word. A request in another unit is confirmed in the wallet's own before it is refused. A wrong address prints raw HTML. **No test yet.**
+
+## What those fixes bred: porter-5
+
+A tester of the fixes, a model, found two faults. Saving the address only once the wallet was made hid a wallet whose restore was interrupted by a reload, so the address is now saved first, and put back if that fails.
+And the page took a payment for unfinished until the next Refresh, so it handed out a spent token again. It now renews before it decides, and calls a retry a repeat.
+The tests are "a reload during a restore opens the wallet" and "a standing request whose token was collected gets a new token".

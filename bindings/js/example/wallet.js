@@ -148,12 +148,16 @@ function onSubmit(id, action) {
   };
 }
 
-/** Another tab may have made a wallet, so nothing is saved until this one has. @param {typeof Wallet.create} make */
+/** A restore stores its wallet long before it returns, so the address is saved first. @param {typeof Wallet.create} make */
 async function begin(make) {
-  const bank = element("bank").value;
-  wallet = await make("example", options(bank));
-  localStorage.clear();
+  const [bank, before] = [element("bank").value, localStorage.getItem("bank")];
   localStorage.setItem("bank", bank);
+  wallet = await make("example", options(bank)).catch((/** @type {unknown} */ error) => {
+    // Another tab may have made a wallet meanwhile, for another bank.
+    if (before) localStorage.setItem("bank", before);
+    throw error;
+  });
+  Object.keys(localStorage).filter((key) => key !== "bank").forEach((key) => { localStorage.removeItem(key); });
   return wallet;
 }
 
@@ -199,13 +203,16 @@ onSubmit("paste", async (text) => {
     return;
   }
   // Some requests can be paid many times. Once a payment has ended, a retry of it would say "Paid" and pay nothing.
-  const [sent, { open }] = [await payments(own), await own.balance()];
+  const sent = await payments(own);
+  if (sent.has(hash)) await own.renew();
+  const { open } = await own.balance();
   const hasEnded = (/** @type {string} */ id) => sent.has(id) && !open.some((it) => it.id === id && it.state !== "delivered");
   let id = hash;
   for (let number = 2; hasEnded(id); number++) id = `${hash} #${number}`;
-  const question = id === hash ? `Pay at most ${show(amount)}` : `You have sent a payment for this before. Pay ${show(amount)} again`;
+  const earlier = id === hash ? "" : "You have sent a payment for this before. ";
+  const question = sent.has(id) ? "Repeat your unfinished payment of this?" : `${earlier}Pay at most ${show(amount)}, and the bank's fees?`;
   say();
-  if (confirm(`${question}, and the bank's fees? ${memo ?? ""}`)) await pay(own, id, text);
+  if (confirm(`${question} ${memo ?? ""}`)) await pay(own, id, text);
 });
 
 element("renew").onclick = () => act(renew);

@@ -39,21 +39,22 @@ async function funded(page: Page): Promise<Page> {
   return page;
 }
 
-async function restored(lost: Page): Promise<Page> {
+async function restored(lost: Page, prepare?: (heir: Page) => Promise<void>): Promise<Page> {
   await click(lost, "Show my words");
   await sees(lost, "Whoever has these words");
   const [words, page] = [await lost.locator("#text").innerText(), await tab()];
   await lost.close();
+  await prepare?.(page);
   await enter(page, "Words", words, "Restore");
   return page;
 }
 
 /** A counter's standing request for 21 (NUT-18). It has no id, so it can be paid many times. */
-function standingRequest(): string {
+function standingRequest(isPosted = true): string {
   const text = (it: string) => [...(it.length < 24 ? [0x60 + it.length] : [0x78, it.length]), ...Buffer.from(it)];
   const transport = [0xa2, ...["t", "post", "a", COUNTER].flatMap(text)];
-  const fields = [text("a"), 21, text("u"), text("sat"), text("m"), 0x81, text(town.url), text("t"), 0x81, transport];
-  return `creqA${Buffer.from([0xa4, ...fields.flat()]).toString("base64url")}`;
+  const fields = [text("a"), 21, text("u"), text("sat"), text("m"), 0x81, text(town.url), text("t")];
+  return `creqA${Buffer.from([0xa4, ...fields.flat(), ...(isPosted ? [0x81, ...transport] : [0x80])]).toString("base64url")}`;
 }
 
 // screen-35
@@ -107,6 +108,26 @@ void test("a standing request is said to be paid only when it has just been paid
   await has(page, "58 sat");
   const [notice, left] = await pay(page);
   assert.equal(notice === "Paid 21 sat.", left === 37, `${String(notice)} ${String(left)}`);
+});
+
+// porter-5
+void test("a standing request whose token was collected gets a new token", async () => {
+  const [page, shop] = [await funded(await tab()), await funded(await tab())];
+  for (const total of ["121 sat", "142 sat"]) {
+    await enter(page, "Request", standingRequest(false), "Go");
+    await page.locator("#page:enabled").waitFor();
+    await enter(shop, "Request", await page.locator("#text").innerText(), "Go");
+    await shop.locator("#page:enabled").waitFor();
+    assert.equal(await shop.locator("#balance").innerText(), total);
+  }
+});
+
+// porter-5
+void test("a reload during a restore opens the wallet", async () => {
+  const page = await restored(await funded(await tab()), async (heir) => {
+    await heir.route("**/v1/restore*", () => heir.reload(), { times: 1 });
+  });
+  await has(page, "100 sat");
 });
 
 // screen-34

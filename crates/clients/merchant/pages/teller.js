@@ -4,10 +4,12 @@
 import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
 const WAITING = "Waiting for the bank. Keep this page open.";
+const RECEIVE_NOW = "Receive this token in your wallet now. Until then, whoever sees it can spend it.";
 // How the list of links words each state, for a top-up and for a payout.
 const STATES = {
   waiting: ["waiting for your transfer", "ordered"],
   ready: ["your token is ready", "rejected, and your token is ready"],
+  expired: ["your token has expired", "rejected, and your token has expired"],
   collected: ["collected", "rejected, and collected"],
   cancelled: ["cancelled", "rejected, and cancelled"],
 };
@@ -24,6 +26,7 @@ write({ shop: terms.shop, unit: terms.unit, instructions: terms.instructions });
 const read = (href) => Object.fromEntries(new URLSearchParams(href.slice(1)));
 const linkTo = (claim) => `#${new URLSearchParams(Object.entries(claim).filter(([, value]) => value))}`;
 const stateOf = (news) => (news.collected ? "collected" : news.state);
+const hasExpired = (news) => stateOf(news) === "ready" && news.expired;
 // What to ask the server about a link. A payout has nothing to ask until it has a refund.
 const question = ({ ticket, amount, refund }) => (refund ? { ticket, refund } : { ticket, amount: Number(amount) });
 
@@ -71,10 +74,12 @@ async function wordFor(claim) {
   if (claim.token && !claim.refund) {
     const { token, destination, ticket } = claim;
     const payout = await ask("/payout", { token, destination, ticket, preview: true }, giveUp);
-    if (payout.unspent) return "not ordered";
+    // Only a payout that was clicked is listed, and that click may still be on its way.
+    if (payout.unspent) return "the bank has not taken it yet, and still may";
     claim = { refund: payout.refund, ticket: payout.ticketless ? undefined : ticket };
   }
-  return STATES[stateOf(await ask("/top-up", question(claim), giveUp))][claim.refund ? 1 : 0];
+  const news = await ask("/top-up", question(claim), giveUp);
+  return STATES[hasExpired(news) ? "expired" : stateOf(news)][claim.refund ? 1 : 0];
 }
 
 // Asks about one link at a time, the newest first.
@@ -94,9 +99,11 @@ async function follow(claim, waiting) {
     const news = await ask("/top-up", question(claim), onDoubt);
     const state = stateOf(news);
     keep(`${claim.refund ? "Payout" : "Top-up"} of ${news.price}`);
-    const arrival = claim.refund ? "The payout came back" : "✓ Your token is ready";
-    const problem = state === "ready" && news.expired ? "This token has expired. Ask the bank to redeem it." : "";
-    write({ status: "", problem, price: news.price, reference: news.reference, minted: news.token, arrival });
+    const [arrival, advice] = hasExpired(news)
+      ? ["This token has expired", "Ask the bank to redeem it, and show it to nobody else."]
+      : [claim.refund ? "The payout came back" : "✓ Your token is ready", RECEIVE_NOW];
+    element("arrival").classList.toggle("good", !hasExpired(news));
+    write({ status: "", advice, price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
     if (news.qr) element("qr").src = `data:image/svg+xml,${encodeURIComponent(news.qr)}`;
     show(state === "waiting" ? waiting : state);

@@ -737,6 +737,8 @@ fn a_payout_whose_answer_never_came_shows_its_click_and_then_its_fate() {
     let ticket = screen.browser.evaluate("new URLSearchParams(location.hash).get('ticket')");
     screen.go("about:blank");
     set_network(&mut screen, false, 0);
+    screen.go(&teller);
+    screen.browser.shows("has not taken it yet, and still may");
     let request = json!({ "token": token, "destination": "account 7", "ticket": ticket }).to_string();
     until("the melt", || crate::rig::agent().post(format!("{teller}/payout")).send(&request).unwrap().status() == 200);
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
