@@ -45,6 +45,16 @@ fn only_the_jobs_can_create_the_bank_and_only_until_it_has_run() {
 }
 
 #[test]
+#[ignore = "known bug: field-24"]
+#[should_panic(expected = "two first logs can be made on one host")]
+fn whatever_binds_a_sequencers_volume_keeps_away_from_other_sequencers() {
+    let (_scratch, folder, plan) = bank(KUBERNETES_EXAMPLE);
+    let jobs = of_kind(&Manifests::new(&folder, &plan).unwrap().new_bank().unwrap(), "Job");
+    let keeps_away = |job: &Value| job["spec"]["template"]["spec"]["affinity"]["podAntiAffinity"].is_object();
+    assert!(jobs.iter().all(keeps_away), "two first logs can be made on one host");
+}
+
+#[test]
 fn applying_restarts_no_pod_and_no_marker_outlives_its_pod() {
     let (_scratch, folder, plan) = bank(KUBERNETES_EXAMPLE);
     let sets = of_kind(&Manifests::new(&folder, &plan).unwrap().all().unwrap(), "StatefulSet");

@@ -102,6 +102,15 @@ mod tests {
     }
 
     #[test]
+    #[ignore = "known bug: field-20"]
+    #[should_panic(expected = "a command that has ended is waited for")]
+    fn a_command_may_leave_an_agent_running() {
+        let output =
+            output_of(Command::new("/bin/sh").args(["-c", "sleep 30 2>&- & echo keys"]), Duration::from_secs(10));
+        assert!(output.is_ok(), "a command that has ended is waited for");
+    }
+
+    #[test]
     fn a_bad_command_gets_an_error_that_repeats_none_of_its_output() {
         for (source, cause) in [
             (KeySource::Command(vec!["/no/such/program".into()]), "does not start"),

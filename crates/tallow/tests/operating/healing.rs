@@ -56,6 +56,24 @@ fn apply_leaves_a_healed_zone_alone_until_its_store_is_back() {
 }
 
 #[test]
+#[ignore = "known bug: helm-3"]
+#[should_panic(expected = "apply waits for a store that was healed away")]
+fn apply_does_not_wait_for_a_healed_store_that_died_again_during_the_move_back() {
+    let bank = Bank::start(&["--no-restart", "--spare-stores=1", "--heal-after=5s"]);
+    bank.await_health();
+    bank.end("a-store", Signal::KILL);
+    until("the spare to take over", || owns_all(&bank, "a-store-spare-1"));
+    // This is what an `apply` leaves that has failed to move the ranges back.
+    for path in ["vault", "admin"].map(|part| bank.dir().join(part).join("roster.json")) {
+        let mut roster: Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
+        roster["arriving"] = serde_json::json!(["a-store"]);
+        std::fs::write(path, roster.to_string()).unwrap();
+    }
+    let applied = tallow(bank.dir(), &["apply", "--patience=10s"]);
+    assert!(applied.status.success(), "apply waits for a store that was healed away");
+}
+
+#[test]
 fn a_spare_signer_and_gateway_stop_and_start_without_the_vault() {
     let bank = Bank::start(&["--no-restart"]);
     let spares = ["peak-signer", "peak-gateway"];

@@ -58,6 +58,24 @@ fn signers_take_their_keys_and_a_new_seed_from_a_command_and_outlast_its_failure
     Paid::new(&bank.client(), bank.issue(3));
 }
 
+/// While a signer fetches its keys it serves nobody, and all signers do so at once.
+#[test]
+#[ignore = "known bug: helm-1"]
+#[should_panic(expected = "a signer stopped serving to fetch its keys")]
+fn a_signer_takes_a_new_seed_from_its_command_without_a_restart() {
+    let bank = Bank::start(&[]);
+    let (vault, calls) = (bank.dir().join("vault/keys.json"), bank.dir().join("calls"));
+    let script = format!("cat {vault:?} | tee -a {calls:?}");
+    bank.edit_plan(|plan| format!("{plan}\n[keys]\ncommand = ['/bin/sh', '-c', '{script}']\n"));
+    bank.run(&["bundles"]);
+    bank.nodes().iter().filter(|it| it.role == "signer").for_each(|it| bank.end(&it.name, Signal::KILL));
+    bank.await_health();
+    bank.run(&["rotate", "seed"]);
+    let newest = fs::read_to_string(vault).unwrap();
+    let fetches = fs::read_to_string(calls).unwrap().matches(&newest).count();
+    assert!(fetches <= 3, "a signer stopped serving to fetch its keys");
+}
+
 #[test]
 fn the_old_treasury_key_stops_working() {
     let bank = Bank::start(&[]);

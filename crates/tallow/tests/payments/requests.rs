@@ -168,3 +168,20 @@ fn a_restored_wallet_asks_for_the_id_that_paid_a_reusable_request() {
     let reply = town.restored("ann").once(&["settle", &jar]);
     assert!(reply.status == 1 && reply.remarks.contains("--order, so give that id"), "{reply:?}");
 }
+
+#[test]
+#[ignore = "known bug: field-23"]
+#[should_panic(expected = "the payee was offered only the old payload")]
+fn a_payee_that_refuses_the_old_payload_is_offered_the_new_one() {
+    let (town, posts) = (Town::start(&[]), Arc::new(Mutex::new(0)));
+    let (ann, counter) = (town.user("ann"), Arc::clone(&posts));
+    let url = link::proxy_with(&town.url, move |_| {
+        *counter.lock().unwrap() += 1;
+        Some((400, br#"{"detail":"the payload has no token"}"#.into()))
+    });
+    ann.once(&[
+        "pay",
+        &PaymentRequest { transports: vec![Transport::post(&url, Vec::new())], ..tip_jar() }.to_string(),
+    ]);
+    assert!(*posts.lock().unwrap() > 1, "the payee was offered only the old payload");
+}

@@ -196,6 +196,45 @@ fn nothing_moves_if_healing_is_off() {
     assert_eq!((bank.changes.len(), bank.outlooks()), (0, vec![Outlook::Off]));
 }
 
+#[test]
+#[ignore = "known bug: helm-2"]
+#[should_panic(expected = "healing waits for a store that copies nothing")]
+fn a_spare_whose_disk_hangs_while_it_copies_is_replaced_in_turn() {
+    let mut bank = Bank::new(1, &[20, 21]);
+    (bank.silent, bank.copying) = ([10].into(), [20].into());
+    bank.run(WAIT + 5);
+    // A store whose disk hangs offers no room.
+    bank.free_bytes.insert(20, 0);
+    bank.run(20 * WAIT);
+    assert!(bank.owned(21) == 1 << 16, "healing waits for a store that copies nothing");
+}
+
+/// Store 20 is copying all the ranges of store 10.
+fn in_mid_move() -> Bank {
+    let mut bank = Bank { copying: [20].into(), ..Bank::new(1, &[20]) };
+    let zone = Zone::new(&bank.view, "zone-0");
+    zone.hand_on(&mut bank.view.placement, NodeId(10), &[(NodeId(20), 1 << 16)]);
+    bank
+}
+
+#[test]
+#[ignore = "known bug: helm-8"]
+#[should_panic(expected = "a move that needs only calling off is said to lack room")]
+fn a_store_that_dies_while_it_copies_needs_no_room() {
+    let mut bank = Bank { silent: [20].into(), free_bytes: [(10, COPY_BYTES / 2)].into(), ..in_mid_move() };
+    bank.run(5);
+    assert!(bank.outlooks() != [Outlook::NoRoom], "a move that needs only calling off is said to lack room");
+}
+
+#[test]
+#[ignore = "known bug: helm-9"]
+#[should_panic(expected = "a finished copy is never put to use")]
+fn a_move_is_finished_though_healing_is_off() {
+    let mut bank = Bank { healer: Healer::new(None), copying: [].into(), ..in_mid_move() };
+    bank.run(WAIT);
+    assert!(bank.owned(20) == 1 << 16, "a finished copy is never put to use");
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(32))]
 

@@ -69,6 +69,18 @@ fn an_expired_coin_is_redeemed_once_and_is_then_spent() {
 }
 
 #[test]
+#[ignore = "known bug: scribe-3"]
+#[should_panic(expected = "a spent coin waits for the leader")]
+fn spent_needs_no_leader_in_an_expired_keyset() {
+    let mut rig = Rig::new();
+    let coin = rig.coin("a", 8);
+    rig.run(Operation::Swap(rig.swap("a", "b")));
+    rig.expire();
+    let (mut task, read) = rig.start(status(&coin, Some(coin.id)));
+    assert!(matches!(rig.give(&mut task, rig.read(&read, &[])), Need::Reply(_)), "a spent coin waits for the leader");
+}
+
+#[test]
 fn a_status_query_that_began_before_the_expiry_finds_the_redemption() {
     let mut rig = Rig::new();
     let coin = rig.coin("a", 8);
