@@ -14,7 +14,7 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 PYTEST = ROOT / "interop/.tools/python/bin/pytest"
-PAGES = ("README.md", "docs/known-issues.md")
+PAGE = "docs/known-issues.md"
 ID = r"[a-z][a-z0-9-]*-\d+[a-z]?"
 PYTHON_MARK = re.compile(rf'@known_bug\("(?P<ids>{ID}(?:, {ID})*)"\)\ndef (?P<test>\w+)')
 RUST_MARK = re.compile(
@@ -117,6 +117,14 @@ def compare_with_page(page: str, marks: list[Mark]) -> Iterator[str]:
                 yield f"No file that {page} links to {bug} names its test, `{mark.test}`."
 
 
+def compare_with_readme() -> Iterator[str]:
+    """The README has a row for each kind of known issue."""
+    readme = (ROOT / "README.md").read_text()
+    for kind in re.findall(r"(?m)^## (.*)", (ROOT / PAGE).read_text()):
+        if f"| [{kind}]({PAGE}#{kind.lower().replace(' ', '-')}) |" not in readme:
+            yield f"README.md has no row for the known issues under {kind!r}."
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("action", choices=["list", "run", "check"])
@@ -139,7 +147,7 @@ def main() -> None:
         ]
         sys.exit(0 if all(passed) else 1)
     else:
-        sys.exit("\n".join(fault for page in PAGES for fault in compare_with_page(page, marks)) or None)
+        sys.exit("\n".join([*compare_with_page(PAGE, marks), *compare_with_readme()]) or None)
 
 
 if __name__ == "__main__":

@@ -16,3 +16,5 @@ A teller that kept each token would mend this, and would hold its customers' mon
 **Cost.** One more restore request for each expired keyset that comes before the token's. A refund from before tickets that was collected through another link now gets `untraced`, since the teller cannot tell that from an archived one.
 
 **Test.** `a_link_gives_its_expired_token_until_that_is_redeemed` and `a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent`. The second used to assert the false `token_spent`.
+
+**No test yet** shows what is left.

@@ -13,3 +13,5 @@ The manual for shops named only what was open.
 The shop would then ask about the refund's quote under a dummy password, since a refund's request does not cover the password. That needs a new kind of payout in the wallet's rows, and would serve wallets too.
 
 **Test.** `a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected` follows the manual's steps. Nothing tests a shop that leaves them out.
+
+**No test yet** shows what is left.

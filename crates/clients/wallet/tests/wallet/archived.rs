@@ -171,3 +171,16 @@ fn a_swap_that_cleared_unheard_is_untraced_once_the_keyset_of_its_outputs_is_arc
         assert_eq!(make_call(&mut app, call), Standing::Ended(Ending::Unproven), "{is_payer}: {}", app.doubt());
     }
 }
+
+#[test]
+#[ignore = "known bug: ebb-12"]
+#[should_panic(expected = "the money of a swap that cleared is nowhere")]
+fn a_swap_that_cleared_unheard_keeps_its_money_once_the_keyset_of_its_outputs_is_archived() {
+    let (bank, _, payee, _, token) = paid(None);
+    let (mut app, receive) = (app(bank, payee), |shop: &mut Shop| shop.receive(&token, For::Anything));
+    app.link().lost.set("/v1/swap");
+    assert_eq!(make_call(&mut app, receive), Standing::Working);
+    archive(&app);
+    make_call(&mut app, receive);
+    assert!(app.shop(|shop| Ok(shop.balance().expired)).unwrap() == 21, "the money of a swap that cleared is nowhere");
+}
