@@ -13,7 +13,8 @@
 |---|---|
 | Begin with the flag set | It would still be stale when a running bank gains its first archive. |
 | Send the flag with the view | A commit can overtake the view that names the archive. |
-| **Ask every time** | Chosen. |
+| Ask every time | In a bank without an archive, the simulator's trials of a lost leader then missed their bounds in 4 seeds of 24. Their payments spend notes. |
+| **Ask, unless the verdict that committed the spend says that there is no archive** | Chosen. That word is as new as the commit. |
 
 **Cost.** One more round trip to the leader for each call of the core system and each issue, and the archive's delay for an issue. A zone without a leader gives the retry of an issue or a redemption a 503, even in a bank without an archive.
 

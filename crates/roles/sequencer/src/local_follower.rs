@@ -32,7 +32,13 @@ impl LocalFollower {
     }
 
     /// Answers for all that has committed. `link` gives a signer's connection.
-    pub fn answer(&mut self, group: &mut Group, link: impl Fn(NodeId) -> Option<Peer>, cx: &mut Context) {
+    pub fn answer(
+        &mut self,
+        group: &mut Group,
+        has_no_archive: bool,
+        link: impl Fn(NodeId) -> Option<Peer>,
+        cx: &mut Context,
+    ) {
         while let Some(duty) = group.take_duty() {
             match duty {
                 Duty::Verdicts { signer, mut runs, floor, since } => {
@@ -41,7 +47,7 @@ impl LocalFollower {
                         run.held = (cx.now - since).into();
                         self.claims += u64::from(run.count);
                     }
-                    cx.reply(to, Verdicts { stamp: Some(group.stamp()), runs, floor });
+                    cx.reply(to, Verdicts { stamp: Some(group.stamp()), runs, floor, has_no_archive });
                 }
                 Duty::ReadIndexes(answered) => {
                     while let Some((_, to, id)) = self.read_indexes.pop_front_if(|(question, ..)| *question <= answered)

@@ -277,8 +277,9 @@ impl Sequencer {
 
         let has_more = self.feed.push(&self.group, cx)?;
         self.feed.forks.drain(..).for_each(|mark| _ = self.group.note_mark(&mark.forked()));
-        self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), cx);
-        self.local_follower.answer(&mut self.group, |signer| Some(self.polls.get(&signer)?.0), cx);
+        let has_no_archive = !self.shipper.is_required(self.group.state());
+        self.outbox.send(self.group.is_serving().then(|| self.group.stamp()), has_no_archive, cx);
+        self.local_follower.answer(&mut self.group, has_no_archive, |signer| Some(self.polls.get(&signer)?.0), cx);
         self.stall.watch(&self.group, self.shipper.is_stuck(&self.group, cx.now), cx.now);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));

@@ -7,7 +7,7 @@ use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
 use crate::link::{Claims, Coverage, Follower, Outside, Payouts, Query, ReadIndexes, Reads};
-use crate::task::{self, Known, Need, Progress, Request, Task};
+use crate::task::{self, Claimed, Known, Need, Progress, Request, Task};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
 use crate::work::{Raw, Tools};
@@ -117,6 +117,8 @@ struct Running {
     awaits_leader: bool,
     /// Whether a claim of this task has been sent to a leader.
     has_claimed: bool,
+    /// Whether its claim has committed in a bank without an archive.
+    has_no_archive: bool,
     began_at: Duration,
     /// Since when it has been waiting for a thread, or had one.
     computing_since: Option<Duration>,
@@ -208,7 +210,13 @@ impl Signer {
             }
             Message::StoreStatus(status) => self.coverage.handle(from.node, status, &self.follower.view),
             Message::Verdicts(verdicts) => {
+                let (has_no_archive, earlier) = (verdicts.has_no_archive, self.ready.len());
                 self.claims.handle(from.node, verdicts, &mut self.follower, cx.now, &mut self.ready, &mut self.tracer);
+                for (id, progress) in self.ready[earlier..].iter().filter(|_| has_no_archive) {
+                    if let (Some(running), Progress::Claimed(Claimed::Committed)) = (self.tasks.get_mut(id), progress) {
+                        running.has_no_archive = true;
+                    }
+                }
                 self.intake.floor = self.follower.floor;
                 self.claims.queued = self.intake.queued();
             }
@@ -378,6 +386,7 @@ impl Signer {
                 reads: 0,
                 awaits_leader: false,
                 has_claimed: false,
+                has_no_archive: false,
                 began_at: cx.now,
                 computing_since: None,
                 sent_after,
@@ -488,6 +497,7 @@ impl Signer {
             }
             Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
             Need::Leave(leavers, need) => self.leave_batch(id, leavers, need.map(|need| *need), cx),
+            Need::Reply(outcome) if running.has_no_archive => self.finish(id, outcome, cx),
             Need::Reply(outcome) => match self.outside.hold(id, running.task.operation(), outcome, cx.now) {
                 Some(outcome) => self.finish(id, outcome, cx),
                 None => running.awaits_leader = true,

@@ -504,6 +504,7 @@ fn a_distant_link_that_is_behind_takes_more_connections_and_keeps_its_order() {
                     stamp: None,
                     runs: vec![VerdictRun::new(id, 1, Verdict::Busy); 2400],
                     floor: Default::default(),
+                    has_no_archive: false,
                 }
                 .into(),
             };

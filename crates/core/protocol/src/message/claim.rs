@@ -100,6 +100,8 @@ pub struct Verdicts {
     pub runs: Vec<VerdictRun>,
     /// How long a commit takes however little it holds.
     pub floor: Micros,
+    /// Whether the bank has no archive as of these commits, so that no answer need wait for one.
+    pub has_no_archive: bool,
 }
 
 /// One verdict on claims with consecutive tags.

@@ -40,10 +40,10 @@ impl Outbox {
     }
 
     /// They go ahead of the turn's other messages. Those are large, and a signer takes a claim that a read index overtakes for lost.
-    pub fn send(&mut self, stamp: Option<Stamp>, cx: &mut Context) {
+    pub fn send(&mut self, stamp: Option<Stamp>, has_no_archive: bool, cx: &mut Context) {
         let others = cx.messages.len();
         for (to, runs) in std::mem::take(&mut self.runs) {
-            cx.reply(to, Verdicts { stamp, runs, floor: self.floor });
+            cx.reply(to, Verdicts { stamp, runs, floor: self.floor, has_no_archive });
         }
         cx.messages.rotate_left(others);
     }

@@ -90,7 +90,7 @@ impl Claims {
     pub fn handle(
         &mut self,
         from: NodeId,
-        Verdicts { stamp, runs, floor }: Verdicts,
+        Verdicts { stamp, runs, floor, .. }: Verdicts,
         follower: &mut Follower,
         now: Duration,
         ready: &mut Vec<(TaskId, Progress)>,

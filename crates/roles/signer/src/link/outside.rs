@@ -3,8 +3,8 @@
 //! The core system moves real money on them. If a loss could take back a melt that it has paid, the same coins could be melted
 //! and paid again, and no total of the bank would show it.
 //!
-//! The leader is asked every time, even in a bank without an archive. A signer that has just started, or whose bank has
-//! just been given an archive, could not otherwise know that there is one.
+//! The leader is asked every time, unless the very verdict that committed a spend says that the bank has no archive. A signer
+//! that has just started, or whose bank has just been given an archive, could not otherwise know that there is one.
 
 use super::Follower;
 use crate::{Context, TaskId};

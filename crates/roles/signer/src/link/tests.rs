@@ -300,7 +300,12 @@ fn a_copy_of_a_signer_takes_no_verdict_on_its_twins_claim() {
     let (own, mut claims, mut follower) = copy;
     assert_eq!(original.0.first_tag, own.first_tag);
     let signed = [original.0, own].map(|run| {
-        let verdicts = Verdicts { stamp: Some(Default::default()), runs: vec![run], floor: Default::default() };
+        let verdicts = Verdicts {
+            stamp: Some(Default::default()),
+            runs: vec![run],
+            floor: Default::default(),
+            has_no_archive: false,
+        };
         let mut ready = Vec::new();
         claims.handle(NodeId(2), verdicts, &mut follower, Duration::ZERO, &mut ready, &mut Default::default());
         ready.len()

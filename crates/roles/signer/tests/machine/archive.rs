@@ -16,17 +16,35 @@ fn await_archive(rig: &mut Rig, request: u64) -> Option<Outcome> {
     rig.outcome(request)
 }
 
-/// A restore would otherwise leave coins in circulation that the books never issued (novice-3).
-#[test]
-fn an_issue_waits_for_the_archive() {
-    let mut rig = Rig::new();
+/// Starts an issue and commits its claim, while the leader calls nothing archived.
+fn commit_issue(rig: &mut Rig, has_no_archive: bool) -> u64 {
     (rig.is_archived, rig.answers_read_indexes) = (false, false);
     let issue = rig.swap();
     let request = rig.ask(issue);
     let claims = rig.sent.iter().find_map(|it| if let Message::Claims(it) = it { Some(it) } else { None }).unwrap();
     let run = VerdictRun { chain: claims.claims.chain(), ..VerdictRun::new(claims.first_tag, 1, Verdict::Committed) };
-    rig.tell(LEADER, Verdicts { stamp: Some(rig.log.stamp()), runs: vec![run], floor: Default::default() });
+    rig.tell(
+        LEADER,
+        Verdicts { stamp: Some(rig.log.stamp()), runs: vec![run], floor: Default::default(), has_no_archive },
+    );
+    request
+}
+
+/// A restore would otherwise leave coins in circulation that the books never issued (novice-3).
+#[test]
+fn an_issue_waits_for_the_archive() {
+    let mut rig = Rig::new();
+    let request = commit_issue(&mut rig, false);
     assert!(matches!(await_archive(&mut rig, request), Some(Outcome::Swapped(_))));
+}
+
+/// Asking would cost another round trip between zones.
+#[test]
+fn an_issue_does_not_ask_about_an_archive_that_its_verdict_says_is_not_there() {
+    let mut rig = Rig::new();
+    let request = commit_issue(&mut rig, true);
+    rig.run(20);
+    assert!(matches!(rig.outcome(request), Some(Outcome::Swapped(_))));
 }
 
 /// A restore would otherwise let a coin be redeemed twice (ebb-1). This signer has had no read index since its start.

@@ -82,7 +82,7 @@ fn a_new_leader_is_found_at_once_though_commits_were_slow() {
     let runs = vec![VerdictRun { chain: chain.unwrap(), ..run }];
     rig.run(180);
     let (stamp, time, version) = (rig.log.stamp(), rig.log.view.time, rig.log.view.version);
-    rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default() });
+    rig.tell(LEADER, Verdicts { stamp: Some(stamp), runs, floor: Default::default(), has_no_archive: false });
     let read_index =
         rig.sent.iter().rev().find_map(|it| if let Message::ReadIndex(it) = it { Some(it.id) } else { None });
     rig.tell(LEADER, ReadIndexReply { id: read_index.unwrap(), stamp, time, version });
