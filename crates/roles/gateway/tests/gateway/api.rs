@@ -127,7 +127,7 @@ fn one_keyset_is_active_and_nutshell_is_not_shown_the_next() {
     let mut rig = Rig::cold();
     let listing = |epoch: u32, active| {
         let expiry = START + 20 + 10 * u64::from(epoch);
-        json!({ "id": keyset(epoch), "unit": "sat", "active": active, "input_fee_ppk": 0, "final_expiry": expiry, "marks": true })
+        json!({ "id": keyset(epoch), "unit": "sat", "active": active, "input_fee_ppk": 0, "final_expiry": expiry, "marks": true, "issuing": true })
     };
     assert_eq!(
         body(&rig.get("/v1/keysets", false)),
