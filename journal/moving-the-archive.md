@@ -27,6 +27,7 @@ The old place loses its charge if an operator offers the new one with `--without
 ## Wrong guesses
 
 - **That the old place should be in charge only while the log moves to the bundle's own.** A move is called off or redirected by an entry, which at `at_risk = 0` could then never commit.
+- **That a bundle without the old place could mean that there is none to wait for.** [Any other folder](bugs/digger-1-another-folder-ended-a-move-early.md) wrote such bundles.
 - **That `apply` could begin a new chain in the new place,** so as to trust nothing that was [copied there](bugs/ebb-4-half-a-copy-passed-for-whole.md). The new place may be another name of the old one, and the only whole chain would have ended.
 - **That a power cut during a move could go on needing an operator.** That lasted a second, and would now last days. So the two places vouch for the disks together, once both are read and the new one still says that the bank has not arrived.
 

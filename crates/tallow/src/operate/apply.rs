@@ -126,7 +126,7 @@ pub fn bundles(BundlesOptions { bank, without }: BundlesOptions) -> Result<()> {
     let operator = Operator::open(bank.open()?)?;
     let mut checked = Checked::open(&operator, GLANCE)?;
     if let Some(archive) = vet(&operator, &mut checked)? {
-        archive.refuse_move(&without)?;
+        archive.refuse_move(&checked.vault, &without)?;
         archive.with_secret(&operator.plan, &mut checked.vault)?.prepare(&operator.plan)?;
     } else {
         archive_change::keep_needed_archive(&operator)?;
@@ -177,7 +177,7 @@ pub fn check(operator: &Operator) -> Result<()> {
 /// Opens the vault for a command that writes bundles but applies no plan, so that no edit of the plan slips in unchecked.
 pub fn open_vault(operator: &Operator) -> Result<(Checked, View)> {
     let (mut checked, view) = Checked::with_bank(operator)?;
-    vet_with_bank(operator, &mut checked.vault, &view)?.refuse_any().map(|()| (checked, view))
+    vet_with_bank(operator, &mut checked.vault, &view)?.refuse_any(&checked.vault).map(|()| (checked, view))
 }
 
 /// Has the vault note that the bank has the plan's terms and archive.

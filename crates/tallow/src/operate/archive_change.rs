@@ -139,6 +139,8 @@ pub fn try_access_key(archive: &Archive, plan: &Plan) -> Result<()> {
 /// From the archive that the bank has to the one in its plan.
 pub struct Change {
     old: ArchiveFacts,
+    /// The access to the archive that the log names, if this folder has had that.
+    former: Option<ArchiveAccess>,
     new: Option<Archive>,
     /// Whether the bundles here reach the new archive in just the same way, with the same credentials.
     is_bundled: bool,
@@ -173,7 +175,10 @@ impl Change {
         let lacks_secret =
             !vault.has_archive_secret() && !is_in_use && access.as_ref().is_some_and(|it| !has_had_key(it));
         let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
-        Ok(Self { old, new, is_bundled, new_at_risk, lacks_secret })
+        let is_named = |it: &ArchiveAccess| old.named.is_some_and(|named| it.open().is_ok_and(|it| it.is_named(named)));
+        let known = [operator.folder.archive().ok().flatten(), ArchiveAccess::former(vault)?];
+        let former = known.into_iter().flatten().find(is_named);
+        Ok(Self { old, former, new, is_bundled, new_at_risk, lacks_secret })
     }
 
     /// Gives the vault of a bank from before release 0.6.0 its secret, if a new key begins. That changes the key, so it comes
@@ -226,22 +231,22 @@ impl Change {
     }
 
     /// `tallow bundles` commits nothing, and so cannot tell the old archive.
-    pub fn refuse_move(&self, without: &Without) -> Result<()> {
+    pub fn refuse_move(&self, vault: &Vault, without: &Without) -> Result<()> {
         self.refuse_during_restore(without)?;
         ensure!(self.new.is_some() || self.old.at_risk.is_none(), NEEDED_BY_LIMIT);
         ensure!(self.old.named.is_none() || !self.must_leave(without), ONLY_APPLY_MOVES);
-        Ok(())
+        self.keep_former(vault, without)
     }
 
     /// For a command that writes bundles for another purpose, and so must leave the nodes on their archive.
-    pub fn refuse_any(&self) -> Result<()> {
+    pub fn refuse_any(&self, vault: &Vault) -> Result<()> {
         let is_used = self.old.used.as_ref().is_some_and(|used| Some(used.fingerprint) == self.target());
         ensure!(
             !self.is_needed() || is_used,
             "the archive in bank.toml is not the bank's, so nothing was changed; first run `tallow apply`, or use the bank.toml \
              that was last applied"
         );
-        Ok(())
+        self.keep_former(vault, &Without { without: None })
     }
 
     pub fn try_access_key(&self, plan: &Plan) -> Result<()> {
@@ -295,12 +300,23 @@ impl Change {
         Ok(())
     }
 
+    /// Has the next bundles name the archive that the bank is leaving, if it is leaving one. Every command that writes bundles must,
+    /// since any operator's folder may write them during a move.
+    fn keep_former(&self, vault: &Vault, without: &Without) -> Result<()> {
+        let is_leaving = self.old.named.zip(self.target()).is_some_and(|(named, target)| named != target)
+            && (self.must_leave(without) || self.is_under_way() && !without.is_given());
+        ensure!(
+            !is_leaving || self.former.is_some(),
+            "vault/ lacks the archive that the bank is leaving, and needs until the new one is complete, so nothing was changed. \
+             Use a vault/ that has named that one, or if it is gone for good, run `tallow bundles --without archive`"
+        );
+        Ok(ArchiveAccess::keep_as_former(self.former.as_ref().filter(|_| is_leaving), vault)?)
+    }
+
     /// Comes before the bundles are written, while the leader can still write to the old archive.
     pub fn leave(&self, operator: &Operator, vault: &Vault, without: &Without) -> Result<()> {
         let ArchiveFacts { named, next, used, .. } = &self.old;
-        if *named == self.target() || self.new.is_none() {
-            ArchiveAccess::keep_as_former(None, vault)?;
-        }
+        self.keep_former(vault, without)?;
         if !self.must_leave(without) {
             if named.is_some() && self.new.is_none() {
                 eprintln!("{UNTOLD}");
@@ -314,23 +330,9 @@ impl Change {
              or if it is gone for good, add --without archive"
         );
         if let Some(archive) = self.new.as_ref().filter(|_| *named != self.target()) {
-            let former = self.former(operator, vault)?;
-            ensure!(
-                former.is_some() || needs_no_word,
-                "vault/ lacks the archive that the bank is to leave, and needs until the new one is complete. Apply a \
-                 bank.toml that names that one first, or if it is gone for good, add --without archive"
-            );
-            ArchiveAccess::keep_as_former(former.as_ref(), vault)?;
             archive.reserve().with_context(|| cannot_write(archive))?;
         }
         run_with_vault(operator, vault, LeaveArchive(self.target()))
-    }
-
-    /// The access to the archive that the log names, if this folder has had that.
-    fn former(&self, operator: &Operator, vault: &Vault) -> Result<Option<ArchiveAccess>> {
-        let is_named =
-            |it: &ArchiveAccess| self.old.named.is_some_and(|named| it.open().is_ok_and(|it| it.is_named(named)));
-        Ok([operator.folder.archive()?, ArchiveAccess::former(vault)?].into_iter().flatten().find(is_named))
     }
 
     /// The bundles must have been written.

@@ -173,7 +173,7 @@ fn certificates_at_once(operator: &Operator) -> Result<()> {
         && let Some((view, true)) = inquiry.ask_log(&likely, vault::GLANCE)?
     {
         let own = std::mem::replace(&mut inquiry.vault.authorities, likely);
-        vet_with_bank(operator, &mut inquiry.vault, &view)?.refuse_any()?;
+        vet_with_bank(operator, &mut inquiry.vault, &view)?.refuse_any(&inquiry.vault)?;
         inquiry.vault.authorities = own;
     }
     holdings.check_seeds(&inquiry.evidence).map_err(Error::from)?;

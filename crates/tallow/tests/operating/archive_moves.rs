@@ -50,11 +50,16 @@ fn a_region_that_is_lost_while_the_new_place_lacks_its_bases_loses_no_spend() {
     let key = fs::read_dir(old.folder()).unwrap().next().unwrap().unwrap().file_name();
     fs::create_dir_all(new.folder().join(&key)).unwrap();
     fs::write(new.folder().join(&key).join("rows-1"), []).unwrap();
+    let earlier = fs::read(rig.dir().join("vault/archive.json")).unwrap();
     rename(&rig, &old, &new);
     assert!(rig.run(&["apply"]).contains("uses both archives"));
     // No command has to wait for the end of the move, nor ends it early.
-    rig.run(&["apply"]);
     rig.run(&["bundles"]);
+    // Another operator's vault has never heard of the move, and may not know the old place either (digger-1).
+    fs::remove_file(rig.dir().join("vault/archive-former.json")).unwrap();
+    fail(rig.dir(), &["apply"], "vault/ lacks the archive that the bank is leaving");
+    tallow_setup::write_atomically(&rig.dir().join("vault/archive.json"), &earlier).unwrap();
+    rig.run(&["apply"]);
     let late = Paid::new(&rig.client(), coins);
     rig.erase("all");
     rig.start("all");

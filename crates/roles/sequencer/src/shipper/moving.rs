@@ -4,6 +4,8 @@
 //! sequencer's bundle names the former place too, and there is a [`Shipper`] for each. While the log names the former, that one
 //! is *in charge*, just as if the bundle had not changed: commits count on it. The other only fills the new place, with objects that a
 //! restore refuses, and has the log name that place once it is complete.
+//!
+//! The former place stays in charge even if the bundle lacks it. Such a leader counts on no archive, and hands over if it can.
 
 use super::job::Outcome;
 use super::{Done, Shipper, place, shuts_out};
@@ -13,7 +15,7 @@ use crate::state::State;
 use std::time::Duration;
 use tallow_archive::{Archive, TipState};
 use tallow_protocol::message::sequencer_admin::ArchiveStatus;
-use tallow_protocol::{Command, Incarnations, Ledger, Metrics, Peer, Position, View};
+use tallow_protocol::{Command, Fingerprint, Incarnations, Ledger, Metrics, Peer, Position, View};
 
 /// What a shipper does in this turn.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,10 +59,28 @@ impl Shippers {
     /// An operator who has given that place up, or has recovered the bank without it, has ended its charge. After a drill it may
     /// even be the live bank's.
     fn former(&self, group: &Group) -> Option<&Shipper> {
-        self.former.archive.as_ref()?;
+        // This spares a bank that is not moving a look through its uncommitted entries.
+        self.former.archive.as_ref().map(drop).or(group.replicated().ledger.next_archive.map(drop))?;
+        self.former_by(group.named_archives(), group)
+    }
+
+    /// The same, by this `archive` and `next_archive` of a ledger.
+    fn former_by(
+        &self,
+        (named, next): (Option<Fingerprint>, Option<Option<Fingerprint>>),
+        group: &Group,
+    ) -> Option<&Shipper> {
         let is_given_up = self.own.end().is_some_and(|end| place::may_stand_in(end, &group.state().ledger));
-        let is_outdated = self.former.end().is_some_and(|end| end.fence < group.generation());
-        Some(&self.former).filter(|it| it.is_own(group.named_archives().0) && !is_given_up && !is_outdated)
+        let is_needed = match self.former.is_own(named) {
+            true => self.former.end().is_none_or(|end| end.fence >= group.generation()),
+            false => named.is_some() && !self.own.is_own(named) && self.own.is_own(next.flatten()),
+        };
+        Some(&self.former).filter(|_| is_needed && !is_given_up)
+    }
+
+    /// Whether the former place is in charge, and the bundle lacks it.
+    fn lacks_former(&self, group: &Group) -> bool {
+        self.former(group).is_some_and(|former| !former.is_own(group.named_archives().0))
     }
 
     fn in_charge(&self, group: &Group) -> &Shipper {
@@ -79,7 +99,7 @@ impl Shippers {
 
     /// The log after this position is still to be shipped to either place.
     pub fn shipped(&self, group: &Group) -> Position {
-        self.own.shipped(group).min(self.in_charge(group).shipped(group))
+        if self.lacks_former(group) { 0 } else { self.own.shipped(group).min(self.in_charge(group).shipped(group)) }
     }
 
     /// The core system waits throughout a move, so the former place answers no query.
@@ -109,7 +129,7 @@ impl Shippers {
         };
         // The former place says that the bank is leaving. But no commit counts on the new one while that says so too.
         let (end, _) = former.seen.as_ref().filter(|(_, known)| known == incarnations && own.is_abandoned)?;
-        Some((TipState { is_abandoned: false, ..end.clone() }, incarnations.clone()))
+        (!self.lacks_former(group)).then(|| (TipState { is_abandoned: false, ..end.clone() }, incarnations.clone()))
     }
 
     /// See [`Shipper::check_fence`].
@@ -138,15 +158,16 @@ impl Shippers {
     /// See [`Shipper::adoption`].
     pub fn adoption(&self, ledger: &Ledger, group: &Group) -> Option<Command> {
         let is_filled = || self.own.is_complete() && self.goal.is_some_and(|goal| self.own.shipped(group) >= goal);
-        (self.former(group).is_none() || is_filled()).then(|| self.own.adoption(ledger, group)).flatten()
+        let is_leaving = self.former_by((ledger.archive, ledger.next_archive), group).is_some();
+        (!is_leaving || is_filled()).then(|| self.own.adoption(ledger, group)).flatten()
     }
 
     /// That of the bundle's own archive, which is as far behind as either place.
     pub fn status(&self, group: &Group) -> Option<ArchiveStatus> {
         let own = self.own.status(group)?;
+        let own = ArchiveStatus { position: own.position.min(self.shipped(group)), ..own };
         let Some(former) = self.former(group).and_then(|it| it.status(group)) else { return Some(own) };
         Some(ArchiveStatus {
-            position: own.position.min(former.position),
             seconds_behind: own.seconds_behind.zip(former.seconds_behind).map(|(own, former)| own.max(former)),
             value_behind: own.value_behind.max(former.value_behind),
             ..own
@@ -156,6 +177,13 @@ impl Shippers {
     pub fn alarm(&self, group: &Group) -> Option<String> {
         let own = self.own.alarm(group);
         let Some(former) = self.former(group) else { return own };
+        if self.lacks_former(group) {
+            let cause = "its bundle lacks the archive that the bank is leaving, and needs until the move has ended";
+            return Some(format!(
+                "{cause}; run `tallow bundles` where the move was begun, or if that archive is gone, `tallow bundles --without \
+                 archive`, and copy the bundles"
+            ));
+        }
         if former.health.is_failing() || former.health.is_late() {
             let way_out = "the bank needs it until the move has ended, so if it is gone for good, run `tallow bundles --without archive`";
             return former.alarm(group).map(|alarm| format!("{alarm}; {way_out}"));

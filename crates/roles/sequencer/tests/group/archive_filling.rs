@@ -108,3 +108,23 @@ fn the_two_places_vouch_for_the_disks_after_a_power_cut_only_if_both_can_be_read
     new.set_condition(Condition::Sound);
     assert!(clears(&mut rig, LATE + 1, 6000));
 }
+
+/// A folder that has never known the old place writes such bundles.
+#[test]
+fn a_leader_whose_bundle_lacks_the_old_place_does_not_end_the_move_early() {
+    let (mut rig, [old, new]) = moving_bank(5);
+    rig.former_bucket = None;
+    restart_with(&mut rig, &new);
+    rig.inbox.clear();
+    assert!(!clears(&mut rig, LATE + 1, 4000), "a spend counted on a place that lacks the older ones");
+    assert!(
+        VOTERS.iter().all(|id| rig.status(*id).alarms.concat().contains("lacks the archive that the bank is leaving"))
+    );
+
+    // One right bundle is enough, since its sequencer is given the lead.
+    let follower = VOTERS.into_iter().find(|id| rig.status(*id).leader != Some(NodeId(*id))).unwrap();
+    rig.former_bucket = Some(old.clone());
+    rig.kill(follower);
+    rig.start(follower);
+    assert!(clears(&mut rig, LATE + 2, 10_000) && has(&old, LATE + 2));
+}
