@@ -33,6 +33,15 @@ pub fn second_spends(record: &[Call]) -> impl Iterator<Item = String> {
     })
 }
 
+/// The same swap, with no output that the bank has seen.
+fn with_new_outputs(swap: &str) -> String {
+    let mut swap = json(swap);
+    for output in swap["outputs"].as_array_mut().unwrap() {
+        output["B_"] = json!(serial(&format!("rival of {}", output["B_"])));
+    }
+    swap.to_string()
+}
+
 /// The fixture's markers are of another boot, so the bank first asks about its disks. That must be all it needs.
 fn answer_for_outage(bank: &Unpacked) {
     let is_held = |status: &Value| status["stoppages"].to_string().contains("the disks may be backups");
@@ -65,7 +74,9 @@ fn keeps_its_word(bank: &Unpacked) {
         match call.status {
             Some(200) => assert_eq!((status, &as_before(call, &response)), (200, &call.response), "{}", call.request),
             // Code 10001 refuses a witness and not a spend, so a request that got it may since have become a retry.
-            Some(400) if json(&call.response)["code"] != 10001 => assert_eq!(status, 400, "{}", call.request),
+            Some(400) if json(&call.response)["code"] != 10001 => {
+                assert!(status == 400 || bank.cannot_tell(&response), "{status} for {}", call.request);
+            }
             _ => {}
         }
         let request = json(&call.request.to_lowercase());
@@ -78,7 +89,10 @@ fn keeps_its_word(bank: &Unpacked) {
         }
     }
     for (index, rival) in second_spends(&record).enumerate() {
-        let (status, response) = bank.answer(index, "/v1/swap", &rival);
+        let (mut status, mut response) = bank.answer(index, "/v1/swap", &rival);
+        if bank.cannot_tell(&response) {
+            (status, response) = bank.answer(index, "/v1/swap", &with_new_outputs(&rival));
+        }
         assert_eq!((status, &json(&response)["code"]), (400, &json!(11001)), "{rival}");
     }
     for (index, call) in record.iter().enumerate().filter(|(_, call)| call.path == "/v1/checkstate") {

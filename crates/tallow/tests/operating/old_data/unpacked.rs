@@ -49,6 +49,7 @@ pub struct Unpacked {
     nodes: BTreeMap<String, Child>,
     bundles: BTreeMap<String, PathBuf>,
     pub gateways: Vec<String>,
+    pub has_accepted_loss: bool,
     scratch: TempDir,
     _ports: TcpListener,
     _turn: Turn,
@@ -94,7 +95,7 @@ impl Unpacked {
             });
         }
         let bundles = nodes.iter().map(|node| (node.name.clone(), folder.bundle_path(node))).collect();
-        Self { nodes: BTreeMap::new(), bundles, gateways, scratch, _ports, _turn }
+        Self { nodes: BTreeMap::new(), bundles, gateways, has_accepted_loss: false, scratch, _ports, _turn }
     }
 
     pub fn dir(&self) -> &Path {
@@ -138,6 +139,11 @@ impl Unpacked {
         fs::remove_dir_all(self.dir().join(MEMORY)).unwrap();
     }
 
+    /// Whether this is the 503 for outputs that an old release signed, which only a bank that has accepted a loss may give.
+    pub fn cannot_tell(&self, response: &str) -> bool {
+        self.has_accepted_loss && response.contains("cannot tell whether it has signed these outputs")
+    }
+
     /// Sends one request to one gateway until it gets a last word, or is told that it is too early.
     pub fn answer(&self, gateway: usize, path: &str, request: &str) -> (u16, String) {
         let client = Client::new(&self.gateways[gateway % self.gateways.len()..][..1], None).unwrap();
@@ -145,7 +151,8 @@ impl Unpacked {
         until("an answer", || {
             let attempt = client.attempt(path, Some(request.as_bytes()), PATIENCE).ok();
             let attempt = attempt.map(|(status, body)| (status, String::from_utf8(body).unwrap()));
-            reply = attempt.filter(|(status, body)| *status != 503 || body.contains("not yet"));
+            reply =
+                attempt.filter(|(status, body)| *status != 503 || body.contains("not yet") || self.cannot_tell(body));
             reply.is_some()
         });
         reply.unwrap()
