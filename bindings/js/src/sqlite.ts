@@ -180,6 +180,8 @@ async function sync(path: string, flags: string): Promise<void> {
 }
 
 async function syncNames(file: string): Promise<void> {
-  // Windows cannot sync a folder.
-  if (process.platform !== "win32") await sync(dirname(file), "r");
+  await sync(dirname(file), "r").catch((error: unknown) => {
+    // Windows and some shared file systems cannot sync a folder. SQLite does without that too.
+    if (!["EINVAL", "ENOTSUP", "EPERM", "EISDIR"].includes((error as { code?: string }).code ?? "")) throw error;
+  });
 }

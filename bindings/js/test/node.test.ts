@@ -212,6 +212,20 @@ void test("after a crash in a write, a new backup and an old one are both sound"
   }
 });
 
+void test("a folder that cannot be synced is no failure, and a disk that fails to sync is one", async () => {
+  await (await funded("roy")).close();
+  const invoice = (code: string) => `const handle = await (await import("node:fs/promises")).open(".");
+    const [methods, { sync }] = [Object.getPrototypeOf(handle), handle];
+    await handle.close();
+    methods.sync = async function () {
+      if ((await this.stat()).isDirectory()) throw Object.assign(new Error(), { code: "${code}" });
+      return sync.call(this);
+    };
+    console.log(await wallet.invoice("${code}", 5).then(() => "done", (error) => error.code))`;
+  assert.equal((await elsewhere("roy", "", invoice("EINVAL"))).stdout, "done\n");
+  assert.equal((await elsewhere("roy", "", invoice("EIO"))).stdout, "storage_failed\n");
+});
+
 // Each row passes its own checksum (pouch-8).
 void test("a row that is missing or old is noticed", async () => {
   const rowsOf = (name: string) => {
