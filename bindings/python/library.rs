@@ -26,10 +26,11 @@ pub struct Options {
     pub storage_key: Option<String>,
 }
 
-/// The text that UniFFI would make has the storage key in it.
+/// The text that UniFFI would make has the storage key in it, and any password of a URL.
 impl fmt::Display for Options {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { urls, patience, ca, storage_key } = self;
+        let urls = Vec::from_iter(urls.iter().map(|url| tallow_client::public_url(url)));
         let key = if storage_key.is_some() { "<hidden>" } else { "None" };
         write!(
             f,

@@ -152,10 +152,11 @@ def test_the_command_opens_the_folder_and_the_words_restore_it(bank: Bank, tmp_p
     assert (restored.balance().available, restored.send("tip", 21).token) == (79, token)
 
 
-def test_printed_options_hide_the_storage_key() -> None:
-    secret = tallow.Options(urls=["https://bank.example"], storage_key="5a" * 32)
+def test_printed_options_hide_the_storage_key_and_passwords() -> None:
+    secret = tallow.Options(urls=["https://ann:hunter2@bank.example"], storage_key="5a" * 32)
     assert "bank.example" in str(secret)
     assert "5a" * 32 not in f"{secret} {secret!r}"
+    assert "hunter2" not in f"{secret} {secret!r}"
 
 
 def test_an_encrypted_folder_opens_only_with_its_key(bank: Bank, tmp_path: Path) -> None:
