@@ -27,3 +27,7 @@ These are the longest sales in the finds' own scripts, on four cores of a busy m
 | A restart with 12,000 withdrawals | 37 s, 89 s | Under 0.1 s |
 | A new keyset, with 1,200 shops | 30 s, 44 s | 0.4 s |
 | A start from a backup, with 300 shops and ten keysets | 46 s | 0.8 s |
+| A restart with 120,000 withdrawals | Not run | Under 0.1 s |
+| A new keyset, with 10,000 shops | Not run | 0.9 s |
+
+Each script watches only the first 15 to 20 s, in which the larger cases do not finish their background work.
