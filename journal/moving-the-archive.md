@@ -22,12 +22,13 @@ None but the last was built, so the figures are from [sizing](../docs/sizing.md#
 The sequencers' bundles name both places, and each has a shipper. While the log names the old one, its shipper is in charge, exactly as with the old bundle. [One archive at a time](one-archive-at-a-time.md) already made any mix of bundles safe,
 so the only new thing is a second writer on which nothing counts. Its objects say that the bank has not arrived. Once the new place is complete and has the log as of the start of the filling, the leader appends `SetArchive`. The log's format is unchanged.
 
-The old place loses its charge if an operator offers the new one with `--without archive`, or after a recovery. The second matters for a drill from a copy that was taken during a move, whose log still names the live bank's old place.
+The old place loses its charge if an operator offers the new one with `--without archive`, or restores the bank from another place. The second matters for a drill from a copy that was taken during a move, whose log still names the live bank's old place.
 
 ## Wrong guesses
 
 - **That the old place should be in charge only while the log moves to the bundle's own.** A move is called off or redirected by an entry, which at `at_risk = 0` could then never commit.
 - **That a bundle without the old place could mean that there is none to wait for.** [Any other folder](bugs/digger-1-another-folder-ended-a-move-early.md) wrote such bundles.
+- **That any recovery could end its charge.** [One from the disks](bugs/digger-3-a-recovery-ended-a-move-early.md) leaves it whole.
 - **That `apply` could begin a new chain in the new place,** so as to trust nothing that was [copied there](bugs/ebb-4-half-a-copy-passed-for-whole.md). The new place may be another name of the old one, and the only whole chain would have ended.
 - **That a power cut during a move could go on needing an operator.** That lasted a second, and would now last days. So the two places vouch for the disks together, once both are read and the new one still says that the bank has not arrived.
 

@@ -56,8 +56,7 @@ impl Shippers {
 
     /// The shipper of the former place, while that is in charge.
     ///
-    /// An operator who has given that place up, or has recovered the bank without it, has ended its charge. After a drill it may
-    /// even be the live bank's.
+    /// An operator who has given that place up, or has restored the bank from another, has ended its charge.
     fn former(&self, group: &Group) -> Option<&Shipper> {
         // This spares a bank that is not moving a look through its uncommitted entries.
         self.former.archive.as_ref().map(drop).or(group.replicated().ledger.next_archive.map(drop))?;
@@ -71,11 +70,15 @@ impl Shippers {
         group: &Group,
     ) -> Option<&Shipper> {
         let is_given_up = self.own.end().is_some_and(|end| place::may_stand_in(end, &group.state().ledger));
-        let is_needed = match self.former.is_own(named) {
-            true => self.former.end().is_none_or(|end| end.fence >= group.generation()),
-            false => named.is_some() && !self.own.is_own(named) && self.own.is_own(next.flatten()),
-        };
+        let is_moving = named.is_some() && !self.own.is_own(named) && self.own.is_own(next.flatten());
+        let is_needed = is_moving || self.former.is_own(named) && !self.has_recovered(group);
         Some(&self.former).filter(|_| is_needed && !is_given_up)
+    }
+
+    /// Whether a recovery has begun a generation of which the former place knows nothing. After a drill, that place is the live
+    /// bank's, which one object of this generation would stop.
+    fn has_recovered(&self, group: &Group) -> bool {
+        self.former.end().is_some_and(|end| end.fence < group.generation())
     }
 
     /// Whether the former place is in charge, and the bundle lacks it.
@@ -152,7 +155,10 @@ impl Shippers {
         let is_next = self.own.is_own(replicated.ledger.next_archive.flatten()) && group.may_ship();
         self.goal = is_next.then(|| self.goal.unwrap_or(replicated.position()));
         let duty = if is_next { Duty::Filling } else { Duty::Watching };
-        self.former.flush(Duty::InCharge, group, cx).min(self.own.flush(duty, group, cx))
+        // Only a look at the bundle's own place since then shows whether that recovery has taken it over.
+        let is_unsure = self.has_recovered(group) && self.own.looked_in != Some(group.generation());
+        let of_former = if is_unsure { Duty::Watching } else { Duty::InCharge };
+        self.former.flush(of_former, group, cx).min(self.own.flush(duty, group, cx))
     }
 
     /// See [`Shipper::adoption`].

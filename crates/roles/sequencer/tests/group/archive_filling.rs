@@ -5,7 +5,7 @@ use crate::archive_moves::{begin_anew, begin_move};
 use crate::at_risk::{cut_power_everywhere, limited_bank};
 use crate::rig::{Rig, VOTERS, keys_of, ms};
 use tallow_archive::{ArchiveInputCopy, Base, Condition, Error, SimBucket};
-use tallow_protocol::{Command, NodeId, Slots};
+use tallow_protocol::{Command, Generation, NodeId, Slots};
 
 /// The deposits before this one are in no log.
 const LATE: u64 = 3000;
@@ -127,4 +127,34 @@ fn a_leader_whose_bundle_lacks_the_old_place_does_not_end_the_move_early() {
     rig.kill(follower);
     rig.start(follower);
     assert!(clears(&mut rig, LATE + 2, 10_000) && has(&old, LATE + 2));
+}
+
+/// `recover` refuses both places during a move, so the operator goes on without either.
+#[test]
+fn the_old_place_stays_in_use_after_a_recovery_from_the_disks() {
+    let (mut rig, [old, _]) = moving_bank(6);
+    let [leader, follower, _] = rig.roles();
+    rig.recover_from(leader, [leader, follower]);
+    rig.inbox.clear();
+    assert!(clears(&mut rig, LATE + 1, 6000) && has(&old, LATE + 1), "no place has both this spend and the older ones");
+    assert!(old.archive().catalogue().unwrap().complete().covers(Slots::ALL));
+}
+
+/// The log of such a drill names the live bank's old place, and its bundles may too.
+#[test]
+fn a_recovery_that_has_taken_over_another_place_writes_nothing_to_the_old_one() {
+    for is_next in [false, true] {
+        let (mut rig, [old, new]) = moving_bank(7);
+        let (copy, [leader, follower, _]) = (if is_next { new } else { old.undamaged().on("copy") }, rig.roles());
+        copy.set_condition(Condition::Down);
+        restart_with(&mut rig, &copy);
+        rig.run(ms(2000));
+        rig.recover_from(leader, [leader, follower]);
+        rig.run(ms(3000));
+        copy.set_condition(Condition::Sound);
+        copy.archive().close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+        rig.inbox.clear();
+        assert!(clears(&mut rig, LATE + 1, 8000) && has(&copy, LATE + 1));
+        assert_eq!(old.archive().tip().unwrap().state.fence, Generation::default());
+    }
 }
