@@ -16,7 +16,7 @@ or [send the log where no restore looks](bugs/ebb-14-a-stray-name-moved-the-log.
 | Read each small object at every look | Chosen. A look already read one header for each base, and now reads its manifest too. |
 | Remember which names were authentic | Not built. It saves those reads, but two nodes could then disagree about one listing for as long as they run. |
 
-The log's end needs more, since a damaged last object is no more authentic than a stray. A bad object that directly follows the last sound one takes up its number, and counts as damage, as before. Any name beyond a gap is ignored.
+The log's end needs more, since a damaged last object is no more authentic than a stray. A bad object that directly follows the last sound one takes up its number, and counts as damage, as before. Any name beyond a gap is ignored, [even if it is unreadable](bugs/digger-5-an-unreadable-stray-stopped-payments.md).
 Skipping "a short run" of numbers, as the report proposed, would still let a stray end a chain. A last object that is damaged, after one that is missing, now passes for a stray. The [leader's marks](bugs/ebb-7-the-logs-end-vanished-unseen.md) expose that.
 
 The notes of single pieces are still taken by name. They only say what to read or upload again, and there can be very many.

@@ -11,8 +11,15 @@ use crate::log::{self, LogObject, Tip, TipState};
 use crate::{Archive, Error, Fetched, numbered};
 use tallow_protocol::{Mark, Timestamp};
 
-/// The folder of the leader's marks. Each has the number of an object of the log, and holds its last entry's mark.
+/// The folder of the leader's marks.
 pub(crate) const ENDS: &str = "ends";
+
+/// The last of the leader's marks. They rise with their numbers.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct MarkedEnd {
+    number: u64,
+    entry: Mark,
+}
 
 /// The archive as a restore sees it.
 #[derive(Clone)]
@@ -27,19 +34,30 @@ pub(crate) struct End {
 }
 
 impl Archive {
-    /// Leaves evidence that the log has reached this object, for a restore that finds it missing.
-    pub fn mark_end(&self, tip: &Tip) -> Result<(), Error> {
-        self.create(&numbered::name(ENDS, tip.number), &tip.state.mark).map(drop)
+    /// Leaves evidence that the log has reached this object, for a restore that finds it missing. Pass what the last call returned,
+    /// unless that failed or another leader may have written since.
+    ///
+    /// A mark takes the number of its object, by which it is pruned. But a log that has lost its end is written again in fewer
+    /// objects, and a mark must still come after all earlier ones.
+    pub fn mark_end(&self, tip: &Tip, last: Option<MarkedEnd>) -> Result<MarkedEnd, Error> {
+        let (last, entry) = (last.map_or_else(|| self.marked_end(), Ok)?, tip.state.mark);
+        if entry <= last.entry {
+            return Ok(last);
+        }
+        let mut number = tip.number.max(last.number + 1);
+        while self.create(&numbered::name(ENDS, number), &entry)?.is_none() {
+            number += 1;
+        }
+        Ok(MarkedEnd { number, entry })
     }
 
-    /// The entry in the last sound object of those marks.
-    fn marked_end(&self) -> Result<Mark, Error> {
+    fn marked_end(&self) -> Result<MarkedEnd, Error> {
         for object in self.read_down(ENDS, u64::MAX) {
-            if let (_, Fetched::Sound(_, mark)) = object? {
-                return Ok(mark);
+            if let (number, Fetched::Sound(_, entry)) = object? {
+                return Ok(MarkedEnd { number, entry });
             }
         }
-        Ok(Mark::default())
+        Ok(MarkedEnd::default())
     }
 
     pub(crate) fn end(&self) -> Result<End, Error> {
@@ -47,7 +65,7 @@ impl Archive {
         let mut bases = self.authentic(self.bases_in(BASES)?, Base::manifest)?;
         let drafts = Vec::from_iter(self.bases_in(DRAFTS)?.into_iter().filter(|draft| !bases.contains(draft)));
         bases.extend(self.heartbeats(drafts.into_iter())?.into_iter().map(|(draft, _)| draft));
-        let (scrubbed, marked) = (self.scrubbed_through()?, self.marked_end()?);
+        let (scrubbed, marked) = (self.scrubbed_through()?, self.marked_end()?.entry);
         let listed = Catalogue { flaws: Vec::new(), ..self.catalogue()? };
         let Tip { number: last, state: latest, .. } = &listed.tip;
         let rank = |end: &End| (end.catalogue.tip.state.mark, end.lost.is_none(), end.catalogue.complete().count());

@@ -173,28 +173,35 @@ pub enum Appended {
 }
 
 impl Archive {
-    /// Finds the end of the log. A name beyond a gap that is not authentic is a stray, and no part of the log.
+    /// Finds the end of the log. A name beyond a gap that does not prove authentic is a stray, and no part of the log.
     ///
-    /// It never looks past an object that it cannot read, since that may be ahead of every disk.
+    /// It looks past no other object that it cannot read, since that may be ahead of every disk.
     pub fn tip(&self) -> Result<Tip, Error> {
-        let (mut sound, mut damaged) = (Tip::default(), None::<RangeInclusive<u64>>);
-        let mut is_linked = true;
+        // The lowest run of objects in a row that are not sound, and why one of those could not be read.
+        let (mut damaged, mut unreadable) = (None::<RangeInclusive<u64>>, None);
+        let (mut sound, mut is_linked) = (Tip::default(), true);
         for object in self.read_down::<LogObject>(LOG, u64::MAX) {
-            match object? {
-                (number, Fetched::Sound(header, last)) => {
-                    is_linked = last.begins_chain(number) || self.has_object(number - 1, last.previous.as_ref())?;
-                    sound = Tip { number, state: last.state, damage: None, header: Some(header) };
-                    break;
-                }
-                (number, Fetched::Damaged) => {
-                    let above = damaged.filter(|run| *run.start() == number + 1);
-                    damaged = Some(number..=above.map_or(number, |run| *run.end()));
-                }
-                (_, Fetched::Unreadable(error)) => return Err(error),
+            let (number, object) = object?;
+            if let Fetched::Sound(header, last) = object {
+                is_linked = last.begins_chain(number) || self.has_object(number - 1, last.previous.as_ref())?;
+                sound = Tip { number, state: last.state, damage: None, header: Some(header) };
+                break;
+            }
+            let above = damaged.filter(|run| *run.start() == number + 1);
+            unreadable = unreadable.filter(|_| above.is_some()).or(object.readable().err());
+            let last = above.map_or(number, |run| *run.end());
+            damaged = Some(number..=last);
+            // So many in a row are no strays, and the whole log may be unreadable.
+            if let Some(error) = unreadable.take_if(|_| last - number >= OBJECTS_AT_ONCE as u64) {
+                return Err(error);
             }
         }
+        let damaged = damaged.filter(|run| *run.start() == sound.number + 1);
+        if let Some(error) = unreadable.filter(|_| damaged.is_some() || sound.number == 0) {
+            return Err(error);
+        }
         let state = TipState { chain: None, ..sound.state.clone() };
-        Ok(match damaged.filter(|run| *run.start() == sound.number + 1).map(|run| *run.end()) {
+        Ok(match damaged.map(|run| *run.end()) {
             Some(number) => Tip { number, state, damage: Some(name(number)), header: self.header(number)? },
             None if is_linked => sound,
             None => Tip { state, damage: Some(name(sound.number - 1)), ..sound },

@@ -5,12 +5,15 @@ use super::{SHIP_EVERY, Shipper};
 use crate::Context;
 use crate::packed::command;
 use std::time::Duration;
+use tallow_archive::MarkedEnd;
 use tallow_protocol::Command;
 use tallow_protocol::message::peer::LogEntry;
 
 #[derive(Debug, Default)]
 pub(super) struct Ends {
     pub is_marking: bool,
+    /// Its own last mark, while it has led ever since.
+    pub last: Option<MarkedEnd>,
     /// Whether the object that is being written needs a mark, and whether one that is written does.
     is_coming: bool,
     is_due: bool,
@@ -29,8 +32,9 @@ impl Ends {
         self.is_due |= self.is_coming;
     }
 
-    pub fn finish_mark(&mut self, has_failed: bool) {
-        (self.is_marking, self.is_due) = (false, self.is_due || has_failed);
+    /// There is no mark if the call has failed.
+    pub fn finish_mark(&mut self, mark: Option<MarkedEnd>) {
+        (self.is_marking, self.is_due, self.last) = (false, self.is_due || mark.is_none(), mark);
     }
 }
 
@@ -44,7 +48,7 @@ impl Shipper {
         if cx.now < self.ends.not_before {
             return self.ends.not_before;
         }
-        self.spawn(Call::Mark(tip.clone()), cx);
+        self.spawn(Call::Mark(tip.clone(), self.ends.last), cx);
         self.ends = Ends { is_marking: true, is_due: false, not_before: cx.now + SHIP_EVERY, ..self.ends };
         Duration::MAX
     }

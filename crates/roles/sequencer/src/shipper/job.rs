@@ -1,6 +1,6 @@
 //! The shipper's calls to the bucket.
 
-use tallow_archive::{Appended, Archive, Catalogue, Error, Tip, TipState};
+use tallow_archive::{Appended, Archive, Catalogue, Error, MarkedEnd, Tip, TipState};
 use tallow_protocol::Summary;
 use tallow_protocol::message::peer::LogEntry;
 
@@ -17,7 +17,7 @@ pub(crate) struct Task {
 pub(super) enum Call {
     Look,
     Probe,
-    Mark(Tip),
+    Mark(Tip, Option<MarkedEnd>),
     /// Finds the end of the log, and then probes, unless the place is empty and must not be.
     Try {
         may_be_empty: bool,
@@ -41,7 +41,7 @@ pub(crate) struct Done {
 pub(super) enum Outcome {
     Looked(Result<Box<Catalogue>, Error>),
     Probed(Result<(), Error>),
-    Marked(Result<(), Error>),
+    Marked(Result<MarkedEnd, Error>),
     Tried(Result<Box<Tip>, Error>),
     Appended(Result<Appended, Error>),
 }
@@ -50,7 +50,7 @@ impl Task {
     pub fn run(self) -> Done {
         let Self { archive, is_former, call } = self;
         let outcome = match call {
-            Call::Mark(tip) => Outcome::Marked(archive.mark_end(&tip)),
+            Call::Mark(tip, last) => Outcome::Marked(archive.mark_end(&tip, last)),
             Call::Look => Outcome::Looked(archive.catalogue().map(Box::new)),
             Call::Probe => Outcome::Probed(archive.probe()),
             Call::Try { may_be_empty } => Outcome::Tried(archive.tip().and_then(|tip| match tip.number {

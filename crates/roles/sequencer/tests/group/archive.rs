@@ -183,6 +183,24 @@ fn a_restore_refuses_a_log_that_has_lost_a_spend_at_its_end() {
     assert!(!bucket.archive().verify(|_| true, drop).unwrap().is_sound());
 }
 
+/// The leader writes a lost end again in fewer objects, so the marks of that end have higher numbers than the log.
+#[test]
+fn the_marks_of_an_end_that_was_lost_hide_no_later_loss() {
+    let (mut rig, bucket) = bank(21);
+    let log = || Vec::from_iter(bucket.names().into_iter().filter(|name| name.contains("/log/")));
+    rig.run(ms(1000));
+    for deposits in [0..20, 20..21] {
+        let before = log().len();
+        deposits.for_each(|n| _ = (rig.commit(n..n + 1), rig.run(ms(600))));
+        VOTERS.into_iter().for_each(|id| rig.kill(id));
+        log()[before..].iter().for_each(|name| bucket.remove(name).unwrap());
+        assert!(!bucket.archive().verify(|_| true, drop).unwrap().is_sound(), "a lost end went unseen");
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+        rig.run(ms(3000));
+        assert!(bucket.archive().verify(|_| true, drop).unwrap().is_sound());
+    }
+}
+
 #[test]
 fn a_stray_with_the_logs_highest_name_moves_nothing() {
     let (mut rig, bucket) = bank(20);

@@ -43,7 +43,7 @@ fn the_leaders_mark_shows_that_the_last_objects_are_missing_until_their_entries_
     let (earlier, entries) = (bank.tip.clone(), [bank.spend(), bank.spend()]);
     bank.ship(entries[..1].into());
     bank.ship(entries[1..].into());
-    bank.archive.mark_end(&bank.tip).unwrap();
+    bank.archive.mark_end(&bank.tip, None).unwrap();
     [1, 2].into_iter().for_each(|it| bank.remove(&format!("log/000000/000/{:03}", earlier.number + it)));
     assert_eq!((bank.restore(false), bank.is_restorable()), (None, false));
     bank.tip = earlier;

@@ -13,6 +13,9 @@ fn a_stray_name_beyond_the_log_is_not_its_end() {
         let (mut bank, _) = Bank::aged();
         bank.bucket.add_stray(&format!("log/{stray}"));
         assert_eq!(bank.archive.tip().unwrap(), bank.tip, "{stray}");
+        // Another account's object may be unreadable too.
+        bank.bucket.make_unreadable(&bank.name(stray));
+        assert_eq!(bank.archive.tip().unwrap(), bank.tip, "{stray}");
         bank.run(2);
         bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
         assert_eq!((bank.restore(false), bank.is_restorable()), (Some(bank.keys.clone()), true), "{stray}");
@@ -25,6 +28,16 @@ fn a_stray_in_the_logs_next_name_is_passed_over_as_damage() {
     [1, 2, 4].iter().for_each(|it| bank.bucket.add_stray(&format!("log/000000/000/{:03}", bank.tip.number + it)));
     let tip = bank.archive.tip().unwrap();
     assert_eq!((tip.number, tip.state.chain, tip.state.mark), (bank.tip.number + 2, None, bank.tip.state.mark));
+}
+
+#[test]
+fn no_unreadable_object_that_may_be_the_banks_is_taken_for_a_stray() {
+    for count in [1, 2, 100] {
+        let (bank, _) = Bank::aged();
+        let log = bank.bucket.names().into_iter().rev().filter(|name| name.contains("/log/"));
+        log.take(count).for_each(|name| bank.bucket.make_unreadable(&name));
+        assert!(matches!(bank.archive.tip(), Err(Error::Unreadable(..))), "{count}");
+    }
 }
 
 /// Release 0.7.0 went on after a stray name, however far that was.
