@@ -41,7 +41,7 @@ Node has no `flock`, and SQLite's POSIX lock ends when its process closes any de
 
 Our first idea was to take the lock again for each write. A waiting process would then have stolen the turn in plain use. A further lock for the write alone could be ended by a backup on another thread.
 
-So writers exclude each other by names. Each finishes a draft under a random name in `NAME.drafts`, deletes every other draft there, reads the file's revision, and renames its draft. Of two writers, take the one
+So writers exclude each other by names. Each finishes a draft under a random name in `NAME.tallow-drafts`, deletes every other draft there, reads the file's revision, and renames its draft. Of two writers, take the one
 that lists the drafts later. The other's draft was complete by then, so it is either deleted, and cannot be renamed, or already renamed, and the revision shows that. Both may fail, and neither can undo the other's write.
 
 SQLite ignores a folder that cannot be synced, as on Windows and some shared file systems. Our first version would have failed every call on the latter. Those errors are now passed over, and any other is reported.

@@ -79,7 +79,8 @@ export class SqliteStorage implements WalletStorage {
   write(expected: string | undefined, changes: Change[]): Promise<boolean> {
     return this.#withFile(false, async (file) => {
       if (revisionOf(file) !== expected) return false;
-      const drafts = `${file}.drafts`;
+      // This folder is deleted whole, so it must not have a name that an app might use.
+      const drafts = `${file}.tallow-drafts`;
       const draft = join(drafts, randomUUID());
       try {
         await mkdir(drafts, { recursive: true });

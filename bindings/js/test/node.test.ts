@@ -208,7 +208,7 @@ void test("after a crash in a write, a new backup and an old one are both sound"
   for (const name of ["ray.new", "ray"]) {
     const ray = await Wallet.open(town.path(name), town.options);
     expect(await ray.renew(), "renewed");
-    assert.deepEqual([await available(ray), existsSync(town.path(`${name}.drafts`))], [977n, false]);
+    assert.deepEqual([await available(ray), existsSync(town.path(`${name}.tallow-drafts`))], [977n, false]);
   }
 });
 
