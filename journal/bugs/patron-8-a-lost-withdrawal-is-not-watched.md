@@ -12,6 +12,6 @@ The manual for shops named only what was open.
 **What was not tried.** The server could do without that step for future withdrawals. The melt could seal the destination's hash in the mark of one of its inputs, as a swap seals its note, and a scan could read it there.
 The shop would then ask about the refund's quote under a dummy password, since a refund's request does not cover the password. That needs a new kind of payout in the wallet's rows, and would serve wallets too.
 
-**Test.** `a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected` follows the manual's steps. Nothing tests a shop that leaves them out.
+**Test.** `a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected` follows the manual's steps. `a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms` leaves them out, and is expected to fail.
 
 **No test yet** shows what is left.

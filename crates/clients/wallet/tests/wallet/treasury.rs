@@ -147,6 +147,18 @@ fn a_rescan_takes_back_a_payout_that_is_rejected_very_late() {
     );
 }
 
+#[test]
+#[ignore = "known bug: patron-8"]
+#[should_panic(expected = "the rejected payout stayed at the bank")]
+fn a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms() {
+    let (mut bank, mut lost, _) = world(0);
+    lost.order(&mut bank, withdraw(900, "here")).unwrap();
+    let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
+    assert_eq!(restored.available(), 100);
+    bank.reject(0);
+    assert!(check_all(&mut restored, &mut bank).unwrap() == 1000, "the rejected payout stayed at the bank");
+}
+
 /// basket-6
 #[test]
 fn a_server_comes_to_each_old_payout_in_turn() {
