@@ -133,7 +133,14 @@ impl<'a> Manifests<'a> {
         fits.then_some(bundle).ok_or_else(stale)
     }
 
-    /// Where the node needs a token for the archive's role, if it does.
+    /// Where the node needs a token, if it does. During a move, a sequencer may need one only for the archive that it is leaving.
+    fn any_token_file(&self, node: &PlannedNode) -> Option<String> {
+        let former =
+            || Some(ArchiveAccess::read(&self.folder.bundle_path(node)).ok()??.former_role()?.token_file.clone());
+        self.token_file(node).map(Into::into).or_else(former)
+    }
+
+    /// Where the node needs a token for the role in the plan, if it does.
     fn token_file(&self, node: &PlannedNode) -> Option<&str> {
         match (&self.plan.archive.as_ref()?.s3.as_ref()?.credentials, node.role) {
             (PlannedCredentials::Role(identity), Role::Sequencer | Role::Store) => Some(&identity.token_file),

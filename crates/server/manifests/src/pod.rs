@@ -143,7 +143,8 @@ impl Manifests<'_> {
 
     /// The service account's token, for the archive's role. The kubelet renews it.
     fn token(&self, node: &PlannedNode) -> Option<Mount> {
-        let (folder, file) = self.token_file(node)?.rsplit_once('/')?;
+        let path = self.any_token_file(node)?;
+        let (folder, file) = path.rsplit_once('/')?;
         let token = ServiceAccountTokenProjection {
             audience: Some("sts.amazonaws.com".into()),
             // It then outlasts an API server that is down for over four hours.

@@ -5,7 +5,7 @@ use serde_json::Value;
 use std::fs;
 use std::time::Duration;
 use tallow_manifests::{Error, Manifests};
-use tallow_setup::{BankFolder, KUBERNETES_EXAMPLE, Plan};
+use tallow_setup::{ArchiveAccess, BankFolder, KUBERNETES_EXAMPLE, Plan, PlannedCredentials};
 use tempfile::TempDir;
 
 fn bank(text: &str) -> (TempDir, BankFolder, Plan) {
@@ -119,4 +119,24 @@ fn a_plan_that_has_not_been_applied_gets_no_secrets_but_a_new_image_needs_no_app
         assert!(matches!(all(old, new), Err(Error::StaleBundle(_))), "{new}");
     }
     assert!(all("tallow:0.8.0", "tallow:next").unwrap().contains("tallow:next"));
+}
+
+/// Payments count on the archive that the bank is leaving until the move has ended.
+#[test]
+fn sequencers_keep_their_token_during_a_move_to_an_archive_that_needs_none() {
+    let (scratch, folder, plan) = bank(KUBERNETES_EXAMPLE);
+    let vault = folder.vault(&plan).unwrap();
+    ArchiveAccess::keep_as_former(folder.archive().unwrap().as_ref(), &vault).unwrap();
+    let credentials = scratch.path().join("credentials");
+    tallow_setup::write_atomically(&credentials, b"aws_access_key_id = a\naws_secret_access_key = b\n").unwrap();
+    let mut moved = plan.clone();
+    let archive = moved.archive.as_mut().unwrap();
+    archive.url = "s3://another/tallow".into();
+    archive.s3.as_mut().unwrap().credentials = PlannedCredentials::File(credentials);
+    folder.write_bundles(&moved, &vault).unwrap();
+    drop(vault);
+    for set in of_kind(&Manifests::new(&folder, &moved).unwrap().without_secrets().unwrap(), "StatefulSet") {
+        let (name, has_token) = (set["metadata"]["name"].to_string(), set.to_string().contains("serviceAccountToken"));
+        assert_eq!(has_token, name.contains("sequencer"), "{name}");
+    }
 }

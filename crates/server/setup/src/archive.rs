@@ -149,6 +149,11 @@ impl ArchiveAccess {
         if let S3Credentials::Role(identity) = &self.s3.as_ref()?.credentials { Some(identity) } else { None }
     }
 
+    /// The role that it takes at the archive which the bank is leaving.
+    pub fn former_role(&self) -> Option<&WebIdentity> {
+        self.former.as_ref()?.role()
+    }
+
     /// Whether it encrypts with the same key.
     pub fn has_key_of(&self, other: &Self) -> bool {
         self.key == other.key

@@ -4,6 +4,7 @@
 //! was read at or after the end of one object of the log, so the base and the objects after that one hold every record of its slots,
 //! some of them twice.
 
+use crate::index::page_name;
 use crate::log::{self, LogObject, Tip};
 use crate::notes::Note;
 use crate::{Archive, Error, Fetched, Flaw, numbered, seal};
@@ -135,17 +136,33 @@ impl Archive {
     /// Lists it, and checks that the bank has written each manifest and note.
     pub fn catalogue(&self) -> Result<Catalogue, Error> {
         // In this order no base is ahead of the tip, unless the bucket has gone back.
-        let (mut names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
-        names.retain(|name| Base::parse(name).is_some() || Note::parse(name).is_some());
-        let names = self.authentic(names, |name| format!("{BASES}/{name}"))?;
-        let mut catalogue = Catalogue { tip, bases: self.anchored(newest_first(&names))?, ..Catalogue::default() };
-        for note in names.iter().filter_map(|name| Note::parse(name)) {
+        let (names, tip) = (self.bucket.list(&self.path(BASES))?, self.tip()?);
+        let notes = self.authentic(names.iter().filter_map(|name| Note::parse(name)).collect(), Note::name)?;
+        let bases = self.anchored(self.finished(newest_first(&names))?)?;
+        let mut catalogue = Catalogue { tip, bases, ..Catalogue::default() };
+        for note in notes {
             match note {
                 Note::Damaged(flaw) => catalogue.flaws.push(flaw),
                 Note::Worn(flaw) => catalogue.worn.push(flaw),
             }
         }
         self.with_genesis(catalogue)
+    }
+
+    /// Those of these listed bases that the bank has written. If the manifest is unreadable, the first page or chunk must show that.
+    pub(crate) fn finished(&self, listed: Vec<Base>) -> Result<Vec<Base>, Error> {
+        let mut bases = Vec::new();
+        for (base, manifest) in listed.iter().zip(self.glance(&listed, Base::manifest)?) {
+            let is_sound = |it: &Fetched<_>| matches!(it, Fetched::Sound(..));
+            let is_authentic = match manifest {
+                Fetched::Unreadable(_) => {
+                    self.glance(&[page_name(base, 1), base.chunk(1)], String::clone)?.iter().any(is_sound)
+                }
+                manifest => is_sound(&manifest),
+            };
+            bases.extend(is_authentic.then_some(*base));
+        }
+        Ok(bases)
     }
 
     /// Those of these bases for which the log is known to have the very object that they were begun after.

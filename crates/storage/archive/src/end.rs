@@ -62,7 +62,7 @@ impl Archive {
 
     pub(crate) fn end(&self) -> Result<End, Error> {
         // These are read first, so that none is ahead of a log that is still growing.
-        let mut bases = self.authentic(self.bases_in(BASES)?, Base::manifest)?;
+        let mut bases = self.finished(self.bases_in(BASES)?)?;
         let drafts = Vec::from_iter(self.bases_in(DRAFTS)?.into_iter().filter(|draft| !bases.contains(draft)));
         bases.extend(self.heartbeats(drafts.into_iter())?.into_iter().map(|(draft, _)| draft));
         let (scrubbed, marked) = (self.scrubbed_through()?, self.marked_end()?.entry);

@@ -40,7 +40,7 @@ impl<T> Fetched<T> {
 pub(crate) type Raw = Result<Option<Bytes>, Error>;
 
 /// Any body.
-struct Ignored;
+pub(crate) struct Ignored;
 
 impl BorshDeserialize for Ignored {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
@@ -117,13 +117,18 @@ impl Archive {
         self.read_raw(names, None)?.into_iter().enumerate().map(fetch).collect()
     }
 
-    /// Those of these listed things whose small objects the bank has sealed. One that is unreadable may be the bank's, and stays.
-    pub(crate) fn authentic<T>(&self, mut listed: Vec<T>, name: impl Fn(&T) -> String) -> Result<Vec<T>, Error> {
+    /// Fetches the small object of each of these things, to see only whether it is sound.
+    pub(crate) fn glance<T>(&self, listed: &[T], name: impl Fn(&T) -> String) -> Result<Vec<Fetched<Ignored>>, Error> {
         let mut objects = Vec::new();
         for some in listed.chunks(SMALL_AT_ONCE) {
-            objects.extend(self.fetch::<Ignored>(&Vec::from_iter(some.iter().map(&name)))?);
+            objects.extend(self.fetch(&Vec::from_iter(some.iter().map(&name)))?);
         }
-        let mut objects = objects.into_iter();
+        Ok(objects)
+    }
+
+    /// Those of these listed things whose small objects the bank has sealed. One that is unreadable may be the bank's, and stays.
+    pub(crate) fn authentic<T>(&self, mut listed: Vec<T>, name: impl Fn(&T) -> String) -> Result<Vec<T>, Error> {
+        let mut objects = self.glance(&listed, name)?.into_iter();
         listed.retain(|_| !matches!(objects.next(), Some(Fetched::Damaged)));
         Ok(listed)
     }

@@ -17,6 +17,9 @@ pub const UNTOLD: &str = "warning: the bank's earlier archive does not say that 
 const NEEDED_BY_LIMIT: &str = "`at_risk` is set, so with no archive the bank could commit nothing, and nothing was changed. Only \
     `tallow apply` lifts the limit, and that takes an archive that works.";
 
+/// The key under which the vault notes the archive that it has last applied.
+const SETTING: &str = "archive";
+
 const ONLY_APPLY_MOVES: &str = "only `tallow apply` moves the archive, so nothing was changed; if the old one is gone for good, add --without archive";
 
 #[derive(Debug, clap::Args)]
@@ -114,7 +117,7 @@ pub fn settings(bank: (Option<Fingerprint>, Option<u64>), plan: (Option<Fingerpr
         Setting { key, in_bank, in_plan, is_lifted: false }
     }
     [
-        setting("archive", [bank.0, plan.0]),
+        setting(SETTING, [bank.0, plan.0]),
         Setting { is_lifted: lifts(bank.1, plan.1), ..setting("archive.at_risk", [bank.1, plan.1]) },
     ]
 }
@@ -144,6 +147,8 @@ pub struct Change {
     new: Option<Archive>,
     /// Whether the bundles here reach the new archive in just the same way, with the same credentials.
     is_bundled: bool,
+    /// Whether the log's move is to the archive that this folder has last applied.
+    is_own_move: bool,
     new_at_risk: Option<u64>,
     /// Whether the plan begins a new key, and the vault has no secret yet to keep that from a thief of a signer.
     lacks_secret: bool,
@@ -178,7 +183,9 @@ impl Change {
         let is_named = |it: &ArchiveAccess| old.named.is_some_and(|named| it.open().is_ok_and(|it| it.is_named(named)));
         let known = [operator.folder.archive().ok().flatten(), ArchiveAccess::former(vault)?];
         let former = known.into_iter().flatten().find(is_named);
-        Ok(Self { old, former, new, is_bundled, new_at_risk, lacks_secret })
+        let agreed = vault.roster.agreed.get(SETTING);
+        let is_own_move = old.next.flatten().is_some_and(|next| agreed == Some(&next.to_string()));
+        Ok(Self { old, former, is_own_move, new, is_bundled, new_at_risk, lacks_secret })
     }
 
     /// Gives the vault of a bank from before release 0.6.0 its secret, if a new key begins. That changes the key, so it comes
@@ -256,7 +263,8 @@ impl Change {
     pub fn settings(&self) -> [Setting; 2] {
         // A leader writes to a new bank's archive a moment before it names it.
         let begun = self.old.used.as_ref().filter(|used| !used.is_misplaced).map(|used| used.fingerprint);
-        let in_bank = if self.is_under_way() { self.target() } else { self.old.named.or(begun) };
+        let in_bank =
+            if self.is_under_way() || self.is_own_move { self.old.next.flatten() } else { self.old.named.or(begun) };
         settings((in_bank, self.old.at_risk), (self.target(), self.new_at_risk))
     }
 

@@ -55,6 +55,11 @@ fn a_region_that_is_lost_while_the_new_place_lacks_its_bases_loses_no_spend() {
     assert!(rig.run(&["apply"]).contains("uses both archives"));
     // No command has to wait for the end of the move, nor ends it early.
     rig.run(&["bundles"]);
+    // Nor does the move pass for another operator's change, if this one redirects it.
+    let third = Place::new();
+    rename(&rig, &new, &third);
+    rig.run(&["apply", "--dry-run"]);
+    rename(&rig, &third, &new);
     // Another operator's vault has never heard of the move, and may not know the old place either (digger-1).
     fs::remove_file(rig.dir().join("vault/archive-former.json")).unwrap();
     fail(rig.dir(), &["apply"], "vault/ lacks the archive that the bank is leaving");

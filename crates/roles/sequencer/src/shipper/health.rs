@@ -83,6 +83,10 @@ impl Health {
         self.incident.take_if(|(_, at)| now >= *at + INCIDENT_MEMORY);
     }
 
+    pub fn error(&self) -> Option<&String> {
+        self.write_error.as_ref().or(self.look_error.as_ref())
+    }
+
     pub fn is_failing(&self) -> bool {
         self.look_error.is_some() || self.write_error.is_some()
     }

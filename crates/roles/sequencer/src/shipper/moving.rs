@@ -194,10 +194,15 @@ impl Shippers {
             let way_out = "the bank needs it until the move has ended, so if it is gone for good, run `tallow bundles --without archive`";
             return former.alarm(group).map(|alarm| format!("{alarm}; {way_out}"));
         }
-        if self.goal.is_none() || self.own.health.is_failing() {
+        if self.goal.is_none() {
             return own;
         }
         let (new, old) = (self.archive()?.url(), former.archive.as_ref()?.url());
+        if let Some(error) = self.own.health.error() {
+            return Some(format!(
+                "the archive at {new} cannot be used, so the move waits, and the core system too: {error}"
+            ));
+        }
         Some(format!(
             "the archive at {new} lacks some older records, so the bank keeps using the one at {old}, and the core system \
              waits until the stores have written their bases"

@@ -75,6 +75,8 @@ fn payments_wait_for_the_old_place_until_it_is_given_up_and_never_for_the_new_on
     let (mut rig, [old, new]) = moving_bank(2);
     new.set_condition(Condition::Down);
     assert!(clears(&mut rig, LATE + 1, 1000));
+    rig.run(ms(2000));
+    assert!(alarms(&mut rig).contains("cannot be used, so the move waits"));
     new.set_condition(Condition::Sound);
     old.set_condition(Condition::Down);
     rig.inbox.clear();

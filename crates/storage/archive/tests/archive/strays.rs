@@ -74,6 +74,10 @@ fn a_stray_name_of_a_base_or_of_the_first_object_makes_no_archive_complete() {
     assert!(!bank.is_complete());
     bank.bucket.add_stray(&format!("bases/{base}"));
     assert!(!bank.is_complete());
+    let unreadable = format!("bases/{}", Base { nonce: 77, ..base });
+    bank.bucket.add_stray(&unreadable);
+    bank.bucket.make_unreadable(&bank.name(&unreadable));
+    assert!(!bank.is_complete());
 }
 
 #[test]
