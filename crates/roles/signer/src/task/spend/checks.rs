@@ -30,8 +30,6 @@ pub(in crate::task) fn signatures(draft: &Draft, deal: Deal, known: &Known) -> R
 
 /// Lists the locks, unless they were found open when the coins were verified. Some cost far more to check than coins do, so this
 /// follows [`signatures`].
-///
-/// A lock that is past its locktime makes the permit rest on the view.
 pub(in crate::task) fn locks(
     draft: &Draft,
     permit: &mut Permit,
@@ -43,9 +41,8 @@ pub(in crate::task) fn locks(
     }
     let attempts = deal.lock_attempts(&draft.locks).map_err(stays_locked)?;
     let log_time = known.view.time;
-    // Log time can go back. The leader then returns any claim that is dated before it did.
     if attempts.iter().any(|attempt| attempt.is_past_locktime(log_time)) {
-        (permit.absent_at, permit.rests_on_view) = (permit.absent_at.min(known.position), true);
+        permit.rest_on_time(log_time, known);
     }
     let names_opener = draft.change_record.is_some();
     Ok(attempts.into_iter().map(|attempt| Check::Lock { attempt: Box::new(attempt), log_time, names_opener }).collect())

@@ -22,8 +22,8 @@ use deal::Deal;
 use draft::{Draft, Offer};
 use std::mem::take;
 use tallow_curve::Signed;
-use tallow_protocol::Position;
 use tallow_protocol::message::operation::{Doubt, Outcome};
+use tallow_protocol::{Position, Timestamp};
 use verdict::{Bar, Permit, Verdict};
 
 #[expect(clippy::large_enum_variant, reason = "every spend reaches the larger one")]
@@ -35,10 +35,20 @@ pub(super) enum Spend {
 pub(super) struct Drafted {
     draft: Draft,
     stage: Stage,
-    /// Whether its signatures and locks have been checked in a way that no change of the view can void.
-    is_verified_for_good: bool,
+    verified: Verified,
     /// Whether its reads must not end at the first input that is found.
     needs_every_input: bool,
+}
+
+/// Whether a spend's signatures and locks can go unchecked when it is claimed again. Checking heavy locks takes so long that the
+/// read before it would be too old for the leader each time.
+#[derive(Clone, Copy)]
+enum Verified {
+    /// They have not been checked, or a change of the view can void the spend's authority.
+    No,
+    ForGood,
+    /// They hold unless log time goes back to before this, since a lock that is open stays open.
+    From(Timestamp),
 }
 
 enum Stage {
@@ -67,12 +77,8 @@ impl Spend {
             (Self::Decoding(offer), Progress::Decoded(decoded)) => {
                 // An output that cannot be signed is refused here, before the coins are at stake.
                 let draft = take(offer).draft(on_curve(decoded)?, deal, setting.known);
-                let mut drafted = Drafted {
-                    draft,
-                    stage: Stage::Reading(None),
-                    is_verified_for_good: false,
-                    needs_every_input: false,
-                };
+                let mut drafted =
+                    Drafted { draft, stage: Stage::Reading(None), verified: Verified::No, needs_every_input: false };
                 let need = drafted.read(setting.refreshed.unwrap_or(0), None, deal, setting);
                 *self = Self::Drafted(drafted);
                 Ok(need)
@@ -119,10 +125,15 @@ impl Drafted {
                         self.stage = Stage::SeekingDisplaced(search);
                         Ok(need)
                     }
-                    Verdict::Claim(permit) if self.is_verified_for_good && !permit.rests_on_view => {
-                        Ok(self.claim(&permit, deal))
-                    }
-                    Verdict::Claim(permit) => self.check_signatures(permit, deal, setting),
+                    Verdict::Claim(permit) if permit.rests_on_view => self.check_signatures(permit, deal, setting),
+                    Verdict::Claim(mut permit) => match self.verified {
+                        Verified::ForGood => Ok(self.claim(&permit, deal)),
+                        Verified::From(time) if time <= known.view.time => {
+                            permit.rest_on_time(time, known);
+                            Ok(self.claim(&permit, deal))
+                        }
+                        Verified::No | Verified::From(_) => self.check_signatures(permit, deal, setting),
+                    },
                 }
             }
             (Stage::SeekingDisplaced(search), progress) => match search.advance(progress) {
@@ -241,7 +252,11 @@ impl Drafted {
         if let (Deal::Melt(melt), Some(change_record)) = (deal, &self.draft.change_record) {
             refund::check_holder(&melt.quote, change_record.holder, setting.known)?;
         }
-        self.is_verified_for_good = !permit.rests_on_view;
+        self.verified = match permit.locks_judged_at {
+            _ if permit.rests_on_view => Verified::No,
+            Some(time) => Verified::From(time),
+            None => Verified::ForGood,
+        };
         Ok(self.claim(permit, deal))
     }
 

@@ -43,8 +43,18 @@ pub(in crate::task) struct Permit {
     pub deadline: Option<Timestamp>,
     /// Whether a change of the view can void the spend's authority, which must then be checked before each claim.
     pub rests_on_view: bool,
+    /// The log time at which its locks were judged, if a locktime had passed by then.
+    pub locks_judged_at: Option<Timestamp>,
     /// The keys of the outputs that a loss has [left](mending::is_remnant) of this spend.
     pub remnants: Box<[Key]>,
+}
+
+impl Permit {
+    /// Notes that the spend's locks were found open at this log time, which may have been what opened them. Log time can go back.
+    /// The leader then returns any claim that is dated before it did, so the claim is dated by the view.
+    pub fn rest_on_time(&mut self, log_time: Timestamp, known: &Known) {
+        (self.absent_at, self.locks_judged_at) = (self.absent_at.min(known.position), Some(log_time));
+    }
 }
 
 /// `barred` comes from an earlier [`Verdict::Wait`] for the same draft.
@@ -168,7 +178,7 @@ fn permit(draft: &Draft, answers: &Answers, absent_at: Position, deal: Deal, kno
     // Once another keyset is active, a copy may have been refused.
     let active_until = deal.signs_outputs(&draft.locks).then(|| view.active_epoch().ends_at - 1);
     let deadline = deal.sale().and_then(|sale| sale.first.expiry).into_iter().chain(active_until).min();
-    Ok(Permit { absent_at, deadline, rests_on_view, remnants: Box::default() })
+    Ok(Permit { absent_at, deadline, rests_on_view, locks_judged_at: None, remnants: Box::default() })
 }
 
 /// Whether a locked secret is spent under another keyset, by an earlier spend or by this one. A witness signs the
