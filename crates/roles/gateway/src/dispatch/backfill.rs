@@ -24,11 +24,8 @@ const PAUSE: Range<Duration> = Duration::from_millis(120)..Duration::from_millis
 const SETTLED: Range<Duration> = Duration::from_millis(200)..Duration::from_millis(700);
 /// Nothing is timed for this long after an overload, while the queues behind the gateway drain.
 const AFTERMATH: Duration = Duration::from_millis(600);
-/// The backlog may add this part of the base to an operation's time, or else as much as the base exceeds the next. A longer base
-/// is mostly distance, over which work goes in bursts.
-const LEEWAY_PART: u32 = 3;
-const BASE_SHORT: Duration = Duration::from_millis(70);
-/// It may always make operations take this long.
+/// The backlog may make operations take this many times the base, or else this long.
+const HORIZON_BASES: f64 = 1.5;
 const HORIZON_MIN: Duration = Duration::from_millis(20);
 /// Beside syncs and distances that take longer than this, the signers' whole room adds little to a new request's time.
 const FLOOR_LONG: Duration = Duration::from_millis(150);
@@ -60,14 +57,14 @@ pub(super) struct Backfill {
     /// Whether the floor is so long that the backlog needs no window.
     is_unlimited: bool,
     phase: Phase,
-    /// The last two bases, the later one last.
-    bases: [Duration; 2],
+    /// The mean times of the last two periods, the later one last.
+    means: [Duration; 2],
     /// Nothing that is sent before this time is timed.
     times_from: Duration,
     period: Period,
 }
 
-/// What has been timed since the last base was taken.
+/// What has been timed since the last mean was taken.
 #[derive(Default)]
 struct Period {
     began_at: Duration,
@@ -96,14 +93,15 @@ impl Backfill {
         if SETTLED.contains(&elapsed) && now >= self.period.began_at + PERIOD / 2 {
             let ended = std::mem::replace(&mut self.period, Period { began_at: now, ..Period::default() });
             if ended.work > 0.0 {
-                self.bases = [self.bases[1], Duration::from_secs_f64(ended.work_seconds / ended.work)];
+                let (base, mean) = (self.base(), Duration::from_secs_f64(ended.work_seconds / ended.work));
+                // Without a backlog there is no pause, and a longer time may only show that the bank is nearly full.
+                self.means = [self.means[1], if has_backlog || base.is_zero() { mean } else { mean.min(base) }];
             }
         }
-        let base = self.bases[1];
-        let leeway = (base / LEEWAY_PART).max(base.saturating_sub(BASE_SHORT));
-        self.horizon = if is_deserted { HORIZON_MIN / 2 } else { (base + leeway).max(HORIZON_MIN) };
+        let base = self.base();
+        self.horizon = if is_deserted { HORIZON_MIN / 2 } else { base.mul_f64(HORIZON_BASES).max(HORIZON_MIN) };
         self.is_unlimited = floor > FLOOR_LONG;
-        let pause = (PAUSE_BASES * self.lesser_base()).clamp(PAUSE.start, PAUSE.end);
+        let pause = (PAUSE_BASES * base).clamp(PAUSE.start, PAUSE.end);
         self.phase = match PERIOD - elapsed {
             _ if !has_backlog => Phase::Clear,
             left if left > pause => Phase::Sending,
@@ -112,15 +110,16 @@ impl Backfill {
         };
     }
 
-    fn lesser_base(&self) -> Duration {
-        self.bases[0].min(self.bases[1])
+    /// A pause times few operations, so a rise counts only once it is seen twice.
+    fn base(&self) -> Duration {
+        self.means[0].min(self.means[1])
     }
 
     /// Takes in that a new request has `waited` long for room. Unless the backlog itself can explain that, there is an overload,
-    /// and recent times show its queue.
+    /// and recent times show its queue. The first pause after it sets the base alone.
     pub(super) fn note_wait(&mut self, waited: Duration, now: Duration) {
         if waited >= 2 * self.horizon {
-            (self.bases, self.times_from) = ([self.lesser_base(); 2], now + AFTERMATH);
+            (self.means, self.times_from) = ([self.base(), Duration::MAX], now + AFTERMATH);
             (self.period.work, self.period.work_seconds) = (0.0, 0.0);
         }
     }
