@@ -6,11 +6,9 @@
 
 **Cause.** A signer hands back what waits for the leader once the leader is silent for a second. A leader that holds its commits still answers polls.
 
-**Fix.** A claim or read index that has had no answer for a second longer than any commit takes counts as the same stall. The signer hands that work back, and gateways treat the time as an outage.
-The retry now gets its signatures at once, and new payments wait 55 s.
+**Fix.** While the leader says that it commits nothing, a signer hands back the spends that wait for it, and gateways treat the time as an outage.
+The retry now gets its signatures at once, and new payments wait 55 s. A first fix went by the signer's own clock, and bred [usher-1](usher-1-slow-commits-starve-queries.md).
 
-The leader could have said that it holds commits, which would be quicker. The signer's own clock also covers every other cause, such as disks that hang under a majority.
+**Cost.** A retry can still wait until the leader says so: 1 s if the bucket fails, and 5 s if it hangs. It is refused if a thread already holds 64 MiB of payments.
 
-**Cost.** A retry can still wait in the first 3.5 s of such an outage, since syncs may take 2.5 s. It is refused if a thread already holds 64 MiB of payments.
-
-**Test.** `work_that_waits_for_held_commits_is_given_back`.
+**Test.** `spends_that_wait_for_held_commits_are_given_back_and_queries_are_kept`.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tallow_cashu::lock::LOCKTIME_MARGIN;
 use tallow_curve::{Backend, Fault};
 use tallow_disk::Disk;
-use tallow_protocol::flow::{Charge, Intake};
+use tallow_protocol::flow::{Charge, Intake, Lane};
 use tallow_protocol::message::operation::{
     Catalogue, Doubt, Moment, OUTAGE_AFTER, Operation, Outcome, PAYMENT_ITEMS_MAX, Ping, Pong, RequestId, Requests,
 };
@@ -315,15 +315,9 @@ impl Signer {
         cx.reply(to, pong);
     }
 
-    /// When the oldest claim or read index that has no answer was asked for.
-    fn waiting_since(&self) -> Option<Duration> {
-        [self.claims.waiting_since(), self.read_indexes.waiting_since()].into_iter().flatten().min()
-    }
-
-    /// For how much longer than usual the leader has been silent, or has committed nothing for us.
+    /// For how much longer than usual the leader has been silent. Commits that it holds count as an outage at once.
     fn leader_stall(&self, now: Duration) -> Duration {
-        let commits = self.waiting_since().map(|since| self.follower.commit_stall(since, now));
-        self.follower.stall(now).max(commits.unwrap_or_default())
+        self.follower.stall(now).max(if self.follower.are_commits_held(now) { OUTAGE_AFTER } else { Duration::ZERO })
     }
 
     /// Whether it is in the bank's generation, and can remember what it tells a client.
@@ -644,8 +638,14 @@ impl Machine for Signer {
             self.advance(cx);
         }
         // Only the signer can tell these from tasks that are slow. Kept here, they would fill their gateways' windows.
-        if self.leader_stall(cx.now) >= OUTAGE_AFTER {
-            let ids: Vec<_> = self.tasks.iter().filter(|(_, it)| it.awaits_leader).map(|(id, _)| *id).collect();
+        // While the leader only holds its commits, queries stay. One that began again each time might never meet a commit.
+        let (is_silent, is_held) =
+            (self.follower.stall(cx.now) >= OUTAGE_AFTER, self.follower.are_commits_held(cx.now));
+        if is_silent || is_held {
+            let is_stuck = |it: &Running| {
+                it.awaits_leader && (is_silent || !matches!(it.charge.lane, Lane::Status | Lane::Restore))
+            };
+            let ids: Vec<_> = self.tasks.iter().filter(|(_, it)| is_stuck(it)).map(|(id, _)| *id).collect();
             ids.into_iter().for_each(|id| self.finish(id, Outcome::Unknown(Doubt::NoLeader), cx));
         }
 
@@ -667,7 +667,8 @@ impl Machine for Signer {
         let compute_due = self.compute.flush(self.threads, &self.tools, began_at, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
-        let waiting_since = self.waiting_since();
+        let waiting_since =
+            [self.claims.waiting_since(), self.read_indexes.waiting_since()].into_iter().flatten().min();
         if self.is_stopping && self.seen.is_synced(&self.follower.marks.kept) {
             cx.halt(Halt::Finished);
         }

@@ -8,7 +8,7 @@ use crate::task::V2Feed;
 use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
-use tallow_protocol::flow::{FLOOR_MAX, MinuteClock};
+use tallow_protocol::flow::MinuteClock;
 use tallow_protocol::message::claim::ReadIndexReply;
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{Mark, Message, NodeId, Position, Role, Stoppage, Timestamp, View, Waits, late_after};
@@ -158,10 +158,9 @@ impl Follower {
         self.route.unanswered_since().map_or(Duration::ZERO, stall)
     }
 
-    /// For how much longer than any commit takes the leader has left unanswered what we asked at this time. A leader that holds
-    /// its commits, as it does for an archive that is away, still answers polls.
-    pub fn commit_stall(&self, asked_at: Duration, now: Duration) -> Duration {
-        (now - asked_at).saturating_sub(self.usual_wait(asked_at).max(FLOOR_MAX))
+    /// Whether the leader answers, and says that it commits nothing, as it does while its archive is away.
+    pub fn are_commits_held(&self, now: Duration) -> bool {
+        self.leader_stall.is_some() && self.hears_leader(now)
     }
 
     /// Takes in how long a claim took to commit.

@@ -2,10 +2,11 @@
 
 use crate::rig::{GATEWAY, LEADER, Rig};
 use tallow_cashu::StatusRequest;
+use tallow_protocol::flow::Lane;
 use tallow_protocol::message::claim::{ReadIndexReply, Verdict, VerdictRun, Verdicts};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::{Command, Message, fixture};
+use tallow_protocol::{Command, Message, Stoppage, fixture};
 
 /// api-3, record-3: a gateway cannot tell such work from work that is slow.
 #[test]
@@ -32,23 +33,31 @@ fn work_that_needs_a_leader_waits_through_a_failover_and_is_given_back_in_an_out
 /// famine-2: the leader answers polls, and holds its commits for an archive that is away. What waits for those commits would
 /// fill the signer's room, and keep out the retries that need no commit.
 #[test]
-fn work_that_waits_for_held_commits_is_given_back() {
+fn spends_that_wait_for_held_commits_are_given_back_and_queries_are_kept() {
     let mut rig = Rig::new();
     rig.answers_read_indexes = false;
-    let operations = [rig.swap(), rig.status()];
-    let earlier = operations.clone().map(|operation| rig.ask(operation));
-    rig.run(3000);
-    assert_eq!(earlier.map(|request| rig.outcome(request)), [None, None], "the leader may only have slow disks");
-    rig.run(600);
-    let later = operations.map(|operation| rig.ask(operation));
-    let doubts = [Doubt::Undecided, Doubt::NoLeader, Doubt::NoLeader, Doubt::NoLeader];
-    for (request, doubt) in earlier.into_iter().chain(later).zip(doubts) {
-        assert_eq!(rig.outcome(request), Some(Outcome::Unknown(doubt)));
-    }
+    let (swap, status) = (rig.swap(), rig.status());
+    let mut requests = rig.requests(status);
+    (requests.start[0].1.lane, requests.start[0].0) = (Lane::Status, u64::MAX);
+    rig.tell(GATEWAY, requests);
+    let earlier = rig.ask(swap.clone());
+    rig.run(8000);
+    assert_eq!(
+        [earlier, u64::MAX].map(|request| rig.outcome(request)),
+        [None, None],
+        "slow commits are no outage (usher-1)"
+    );
+
+    rig.log.stall = Some(Stoppage::Archive);
+    rig.run(300);
+    let later = rig.ask(swap);
+    let doubts = [Doubt::Undecided, Doubt::NoLeader].map(|doubt| Some(Outcome::Unknown(doubt)));
+    assert_eq!([earlier, later].map(|request| rig.outcome(request)), doubts);
     assert!(rig.pong().stall_micros >= 1_000_000, "gateways are not told of the outage");
-    rig.answers_read_indexes = true;
+
+    (rig.log.stall, rig.answers_read_indexes) = (None, true);
     rig.run(3000);
-    assert_eq!(rig.pong().stall_micros, 0);
+    assert_eq!((rig.outcome(u64::MAX), rig.pong().stall_micros), (Some(Outcome::Status(vec![None])), 0));
 }
 
 #[test]

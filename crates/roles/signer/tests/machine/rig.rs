@@ -15,7 +15,7 @@ use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
-use tallow_protocol::{Key, Metrics, Position, Slots, Term, View, fixture};
+use tallow_protocol::{Key, Metrics, Position, Slots, Stoppage, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
 pub const LEADER: u32 = 1;
@@ -28,6 +28,8 @@ pub struct Log {
     pub lineage: Lineage,
     /// By how many seconds log time is behind.
     pub lag: u64,
+    /// Why the leader says that it commits nothing.
+    pub stall: Option<Stoppage>,
     pub head: Mark,
 }
 
@@ -90,6 +92,7 @@ impl Log {
             id,
             term: self.head.term.number,
             leads: true,
+            stall: self.stall,
             stamp: self.stamp(),
             lineage: self.lineage.clone(),
             is_reliable: true,
@@ -110,7 +113,8 @@ impl Rig {
         (view.charter.bank, view.charter.receipt_key) = (secrets().bank(), secrets().receipt_key());
         view.treasury_keys = vec![Hex(treasury.public())];
         let (disk, mut cx) = (SimDisk::new(1), Context::new(1));
-        let mut log = Log { view: view.clone(), lineage: Lineage::default(), lag: 0, head: Mark::default() };
+        let mut log =
+            Log { view: view.clone(), lineage: Lineage::default(), lag: 0, stall: None, head: Mark::default() };
         log.elect(100);
         let mut rig = Self {
             signer: start(&view, &disk, &mut cx),
