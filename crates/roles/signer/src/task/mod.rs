@@ -155,6 +155,7 @@ pub(crate) struct Task {
     state: State,
 }
 
+#[allow(clippy::large_enum_variant, reason = "nearly every task is a spend, and a box would cost each an allocation")]
 enum State {
     /// It starts from the top once the signer has caught up with the leader.
     Refreshing,

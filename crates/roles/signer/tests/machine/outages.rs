@@ -41,7 +41,10 @@ fn spends_that_wait_for_held_commits_are_given_back_and_queries_are_kept() {
     (requests.start[0].1.lane, requests.start[0].0) = (Lane::Status, u64::MAX);
     rig.tell(GATEWAY, requests);
     let earlier = rig.ask(swap.clone());
-    rig.run(8000);
+    for _ in 0..16 {
+        rig.run(500);
+        rig.pong();
+    }
     assert_eq!(
         [earlier, u64::MAX].map(|request| rig.outcome(request)),
         [None, None],
@@ -56,7 +59,7 @@ fn spends_that_wait_for_held_commits_are_given_back_and_queries_are_kept() {
     assert!(rig.pong().stall_micros >= 1_000_000, "gateways are not told of the outage");
 
     (rig.log.stall, rig.answers_read_indexes) = (None, true);
-    rig.run(3000);
+    rig.run(1000);
     assert_eq!((rig.outcome(u64::MAX), rig.pong().stall_micros), (Some(Outcome::Status(vec![None])), 0));
 }
 
