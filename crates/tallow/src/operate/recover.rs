@@ -205,17 +205,20 @@ pub fn run(options: Options) -> Result<ExitCode> {
 /// Under a limit, nothing commits until the bucket answers. So giving up one that is out of reach would reopen the bank no
 /// sooner, and would hide its spends for good once it is back.
 fn refuse_useless_sacrifice(Operator { folder, plan, .. }: &Operator) -> Result<()> {
-    if plan.archive.as_ref().is_some_and(|planned| planned.at_risk.is_some())
-        && let Some(access) = folder.archive()?
-        && let Err(error @ tallow_archive::Error::Bucket(_)) = access.open()?.tip()
-    {
-        bail!(
-            "under `at_risk` no payment clears without the archive, which cannot be read: {error}\nNothing was changed. Run \
-             this again without `--without archive` once it is back. If it is lost for good, first name another `url` in \
-             bank.toml, and run `tallow bundles --without archive`"
-        );
+    if plan.archive.as_ref().is_none_or(|planned| planned.at_risk.is_none()) {
+        return Ok(());
     }
-    Ok(())
+    let state = match folder.archive()?.map(|access| access.open()).transpose()?.map(|archive| archive.tip()) {
+        Some(Err(error)) => format!("cannot be read: {error}"),
+        // A share that is not mounted looks like this, and no leader writes there.
+        Some(Ok(tip)) if tip.number == 0 => "is empty".into(),
+        Some(Ok(_)) | None => return Ok(()),
+    };
+    bail!(
+        "under `at_risk` no payment clears without the archive, which {state}\nNothing was changed. Run this again without \
+         `--without archive` once it is back. If it is lost for good, first name a `url` that works in bank.toml, and run \
+         `tallow bundles --without archive`"
+    )
 }
 
 /// A restore takes its archive over, so a drill on the bank's own would stop the bank. `ledger` is the archived one.

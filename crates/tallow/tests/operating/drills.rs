@@ -77,6 +77,10 @@ fn under_a_limit_an_archive_that_is_only_away_is_not_given_up() {
     place.set_mounted(false);
     rig.start("all");
     fail(rig.dir(), &["recover", "--accept-loss=1", "--without=archive"], "once it is back");
+    // The mount point alone is there (digger-2).
+    std::fs::create_dir(place.folder()).unwrap();
+    fail(rig.dir(), &["recover", "--accept-loss=1", "--without=archive"], "which is empty");
+    std::fs::remove_dir_all(place.folder()).unwrap();
     place.set_mounted(true);
     until("a recovery", || crate::bank::tallow(rig.dir(), &["recover", "--accept-loss=1"]).status.success());
     paid.still_stands(&rig.gateways());
