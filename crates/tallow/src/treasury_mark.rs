@@ -88,6 +88,12 @@ impl Treasury {
         Err(Failure::Unknown("the bank keeps changing its leader".into()))
     }
 
+    /// Waits until the archive has all that has cleared. A restore of outputs does not wait for it, so call this before
+    /// handing out money that a search has found. An empty page of a feed waits, and changes nothing.
+    pub fn await_archive(&self) -> Result<(), Failure> {
+        self.ask(|core| core.doubtful_payouts(0)).map(drop).map_err(|it| Failure::Unknown(it.to_string()))
+    }
+
     fn core(&self) -> CoreSystem<'_> {
         CoreSystem { client: &self.client, key: &self.key, bank: self.bank }
     }

@@ -60,6 +60,9 @@ impl<'a> Minter<'a> {
                 Err(doubt) => return Err(doubt),
             }
         }
+        if !found.is_empty() {
+            self.treasury.await_archive()?;
+        }
         Ok(found)
     }
 

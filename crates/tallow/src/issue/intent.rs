@@ -92,6 +92,7 @@ impl Intent<'_> {
                 && !found.signatures.is_empty()
             {
                 let coins = swap.finish(&keyset, &found.signatures).map_err(|bad| Failure::Unknown(bad.to_string()))?;
+                self.treasury.await_archive()?;
                 return Ok(Some(((swap, keyset), coins)));
             }
         }

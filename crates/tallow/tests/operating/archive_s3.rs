@@ -157,8 +157,9 @@ fn a_bank_archives_to_s3_and_rides_out_a_server_that_hangs() {
     fs::write(&path, credentials).unwrap();
     bank.under_load(&bank.gateways(), || _ = bank.run(&["apply"]));
 
-    server.process.signal(Signal::STOP).unwrap();
+    // The load's coins are issued first, since an issue waits for the archive.
     bank.under_load(&bank.gateways(), || {
+        server.process.signal(Signal::STOP).unwrap();
         until("an alarm", || bank.status()["alarms"].to_string().contains("s3://bank/tallow"))
     });
     server.process.signal(Signal::CONT).unwrap();

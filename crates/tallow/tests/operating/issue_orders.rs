@@ -84,6 +84,23 @@ fn only_the_treasury_can_use_the_name_of_an_order() {
     assert_eq!(issue(&bank, "7", "1001").0, Some(0));
 }
 
+/// The second run finds the token by restoring its outputs, which does not wait for the archive (notary-1).
+#[test]
+fn an_order_that_another_copy_has_issued_is_printed_only_once_it_is_archived() {
+    let place = crate::archive::Place::new();
+    let bank = Bank::start(&[&place.flag(), "--epoch=5s", "--spendable=1h", "--retry-window=1h"]);
+    let (client, (_, token)) = (bank.client(), issue(&bank, "7", "1001"));
+    let keyset = read_token(&client, &token).coins[0].id;
+    let coins = bank.issue(1);
+    fs::remove_dir_all(bank.dir().join("treasury/orders")).unwrap();
+    until("the next keyset", || client.active_keyset().into_result().unwrap().info.id != keyset);
+    place.set_mounted(false);
+    exchange(&client, &coins).into_result().unwrap();
+    assert_eq!(issue(&bank, "7", "1001"), (Some(4), String::new()));
+    place.set_mounted(true);
+    until("the same token", || issue(&bank, "7", "1001") == (Some(0), token.clone()));
+}
+
 /// issue-3
 #[test]
 fn an_order_whose_keyset_is_archived_is_not_issued_again_and_says_why() {

@@ -138,12 +138,13 @@ fn without_its_archive_a_bank_is_paused_in_full_and_says_what_a_statement_waits_
     let share = tempfile::tempdir().unwrap();
     let archive = share.path().join("archive");
     let bank = Bank::start(&["--archive", &format!("file://{}", archive.display())]);
+    let coins = bank.issue(1);
     run(&bank, "statement");
     until("the archive to be out of reach", || {
         _ = std::fs::rename(&archive, tempfile::tempdir_in(&share).unwrap().keep());
         std::fs::write(&archive, "").is_ok()
     });
-    bank.issue(1);
+    Paid::new(&bank.client(), coins);
     let command = |words| crate::bank::tallow(bank.dir(), words);
     let (pause, statement) = std::thread::scope(|scope| {
         let statement = scope.spawn(|| command(&["statement"]));

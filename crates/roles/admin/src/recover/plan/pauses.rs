@@ -2,7 +2,7 @@
 
 use super::{Exposure, Plan};
 use crate::recover::RecoverOptions;
-use crate::recover::survey::Inventory;
+use crate::recover::survey::{Holder, Inventory};
 use tallow_protocol::{Amendment, Service};
 
 impl Plan {
@@ -16,10 +16,12 @@ impl Plan {
         if self.exposure() == Exposure::Unknown && !options.changes_are_current {
             paused.insert(Service::Payments);
         }
+        let is_disk_of_drill =
+            |it: Holder| !inventory.known.is_archive(it.node) && it.ledger.view.paused.contains(&Service::Drill);
         if options.is_drill {
             paused.insert(Service::Drill);
-        } else if inventory.input_copies().all(|it| inventory.known.is_archive(it.node) || it.last().position == 0) {
-            // A drill's copy of the bucket may be the last one left, so a real restore from it alone must be possible.
+        } else if !inventory.input_copies().any(is_disk_of_drill) {
+            // The archive alone makes no drill. A drill's copy may be the last one left, or a drill may have taken the real one.
             paused.remove(&Service::Drill);
         }
         if paused == view.paused {
