@@ -12,9 +12,11 @@ impl Ledger {
         if is_paused(Service::Drill) {
             return Err(Restriction::Drill);
         }
+        // A loss may have revived a stolen key of the treasury, whose deposits would be minted later.
+        let moves_money = claim.is_by_treasury() || claim.writes.iter().any(|it| self.view.epoch(it.epoch).is_some());
         // The spend of a retry has cleared, and its signatures are out.
-        let is_payment = !claim.provisos.is_retry && claim.writes.iter().any(|it| self.view.epoch(it.epoch).is_some());
-        if is_payment && is_paused(Service::Payments) { Err(Restriction::Paused(Service::Payments)) } else { Ok(()) }
+        let is_held = moves_money && !claim.provisos.is_retry && is_paused(Service::Payments);
+        if is_held { Err(Restriction::Paused(Service::Payments)) } else { Ok(()) }
     }
 
     /// Checks a claim that has a note or writes to the books. No other can meet a restriction.

@@ -25,8 +25,8 @@ pub enum Service {
     Deposits,
     /// Quotes for payouts, and melts.
     Payouts,
-    /// Every new spend of a coin, and every new coin. An unknown loss pauses these, since it may have undone a freeze, a
-    /// revocation or a new key.
+    /// Every new spend of a coin, every new coin, and all that the treasury's key records. An unknown loss pauses these,
+    /// since it may have undone a freeze, a revocation or a new key.
     Payments,
     /// Every claim, in a bank that was restored as a drill. Its signers have the real bank's seeds, so any coin that they
     /// signed would be money there. No command ends this pause.
@@ -106,7 +106,7 @@ mod tests {
     fn a_pause_of_payments_holds_every_new_coin_and_spend_and_a_drill_holds_every_claim() {
         let claims = [spend(1, 1, 4), issue(4), spend(BOOKS, 1, 4), melt(4), deposit(4), as_retry(spend(1, 1, 4))];
         for (service, restriction, held) in
-            [(Service::Payments, Restriction::Paused(Service::Payments), 4), (Service::Drill, Restriction::Drill, 6)]
+            [(Service::Payments, Restriction::Paused(Service::Payments), 5), (Service::Drill, Restriction::Drill, 6)]
         {
             let mut ledger = Ledger::new(fixture::view(1));
             [issue(16), deposit(16)].iter().for_each(|claim| ledger.apply_claim(claim));
@@ -162,6 +162,16 @@ mod tests {
             assert_eq!([issue(1), spend(1, 1, 1), spend(BOOKS, CANCELLED, 1)].map(|it| met(&ledger, it)), [None; 3]);
             ledger.apply_command(3, &Command::Pause { service, paused: false });
         }
+    }
+
+    /// notary-3
+    #[test]
+    fn a_pause_of_payments_holds_all_that_the_treasury_records() {
+        let mut ledger = bank(Limits::default());
+        ledger.apply_command(2, &Command::Pause { service: Service::Payments, paused: true });
+        let refund = Claim { payout: Some(PayoutStep::Reject { number: 0, amount: 8 }.into()), ..deposit(8) };
+        let results = [deposit(1), refund, spend(BOOKS, CANCELLED, 1), issue(1), melt(1)].map(|it| met(&ledger, it));
+        assert_eq!(results, [Some(Restriction::Paused(Service::Payments)); 5]);
     }
 
     #[test]

@@ -61,6 +61,7 @@ fn a_real_bank_does_not_become_a_drill_by_its_archive() {
     (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
     let mut known = bank.known(&fixture::view(2).members);
     archived.ledger.view.paused.insert(Service::Drill);
+    archived.ledger.view.version = 15;
     bank.store_holding(ARCHIVE.0, archived, Slots::ALL.into());
     known.add_folder(ARCHIVE, Err("the archive".into()));
     known.learn(ARCHIVE, &bank.answers[&ARCHIVE]);
