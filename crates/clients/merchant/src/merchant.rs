@@ -78,7 +78,8 @@ impl Merchant {
             let store = Store::open(path, (!is_plain).then_some(key))?;
             // An encrypted backup may have been copied in beside a plain log, which closing deletes.
             store.map(Store::close).transpose()?;
-            Ok(Wallet::encrypt(&OsDisk::new(path)?, key)?)
+            Wallet::encrypt(&OsDisk::new(path)?, key)?;
+            Ok(tallow_wallet::folder::return_to_owner(path)?)
         })
     }
 

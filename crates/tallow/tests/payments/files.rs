@@ -1,5 +1,6 @@
 //! A dispute and a restore by the command line, with files as Windows and mail programs save them.
 
+use crate::town::Town;
 use crate::user::{PROGRAM, User};
 use std::path::Path;
 use std::process::Command;
@@ -42,4 +43,19 @@ fn a_payer_who_takes_locked_coins_back_is_shown_up_offline_and_can_restore_them(
     let keys = payee.run(&["keys"]);
     let verdict = judge.run(&["verify", &evidence, "--bank-key", keys.rsplit(' ').next().unwrap()]);
     assert!(verdict.ends_with("21 went back to the payer, whose key signed for it"), "{verdict}");
+}
+
+/// pupil-3
+#[test]
+fn encrypting_leaves_the_wallet_to_its_owner_and_ignores_files_that_no_release_wrote() {
+    use std::os::unix::fs::{MetadataExt, chown};
+    let town = Town::start(&[]);
+    let (ann, key) = (town.user("ann"), town.path("storage.key"));
+    std::fs::write(&key, tallow_cashu::Hex(tallow_wallet::random()).to_string()).unwrap();
+    std::fs::write(ann.folder.join("invoice-1001.json"), "{}").unwrap();
+    // Only root may give a folder away. For anybody else, the new file has the right owner anyway.
+    _ = chown(&ann.folder, Some(1234), Some(1234));
+    ann.ok(&["encrypt", "--storage-key", key.to_str().unwrap()]);
+    let [folder, file] = [ann.folder.clone(), ann.folder.join("wallet.redb")].map(|it| it.metadata().unwrap().uid());
+    assert_eq!(file, folder);
 }

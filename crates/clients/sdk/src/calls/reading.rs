@@ -76,7 +76,8 @@ fn open_order(shop: &mut Shop, key: Key, order: &Order) -> std::result::Result<O
         Task::Pay(it) if it.token.is_empty() || it.settling.is_some() || it.is_withdrawal() => {
             (State::Pending, it.amount)
         }
-        Task::Pay(it) => (if shop.was_accepted(key)? { State::Delivered } else { State::Sent }, it.amount),
+        Task::Pay(it) if shop.was_accepted(key)? => (State::Delivered, it.amount),
+        Task::Pay(it) => (if shop.has_address(key)? { State::Pending } else { State::Sent }, it.amount),
         Task::Deposit(quote) => (if order.swap.is_some() { State::Pending } else { State::Requested }, quote.amount),
         Task::Receive(it) => (State::Pending, it.amount),
         Task::Sale(_) | Task::Refresh | Task::Naming(_) => return Ok(None),

@@ -53,3 +53,16 @@ fn a_payment_that_was_spent_unsigned_after_its_locktime_is_untraced() {
     let outcome = block_on(payer.pay("tea", &request)).unwrap();
     assert_eq!((outcome.status, outcome.state), (Status::Unknown, State::Untraced));
 }
+
+/// Only `pay` posts a token, so an app must see that there is more to do (patron-7).
+#[test]
+fn a_payment_is_listed_as_pending_until_its_payee_has_accepted_it() {
+    let world = World::new(0);
+    let mut payer = world.app(100);
+    let request = pay_unanswered(&world, &mut payer);
+    done(block_on(payer.renew()));
+    assert_eq!(block_on(payer.balance()).unwrap().open[0].state, State::Pending);
+    world.payees_status.set(Some(200));
+    done(block_on(payer.pay("tea", &request)));
+    assert_eq!(block_on(payer.balance()).unwrap().open[0].state, State::Delivered);
+}

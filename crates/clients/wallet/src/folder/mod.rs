@@ -174,7 +174,8 @@ impl Folder {
         let folder = self.with_key(is_encrypted.then(|| key.clone()));
         drop(folder.open()?);
         folder.ensure_no_remains()?;
-        Ok(Wallet::encrypt(&folder.disk, key)?)
+        Wallet::encrypt(&folder.disk, key)?;
+        Ok(return_to_owner(&folder.path)?)
     }
 
     fn ensure_no_remains(&self) -> Result<()> {
@@ -182,7 +183,7 @@ impl Folder {
         ensure!(
             names.is_empty(),
             "{} still has {} files of a release before 0.5.0, which may show its seed and its coins. The wallet no longer \
-             reads them. Delete every *.json and *.json.new but state.json, and run `encrypt` again",
+             reads them. Move away any files of your own, delete every *.json and *.json.new but state.json, and run `encrypt` again",
             self.path.display(),
             names.len()
         );
@@ -342,4 +343,17 @@ pub fn scan_unless_scanning(shop: &mut Shop, given: Option<u64>, usual: u64) -> 
         Some(running) if given.map_or(running >= usual, |given| running == given) => Ok(()),
         _ => shop.rescan(given.unwrap_or(usual)),
     }
+}
+
+/// Gives a folder's files to the folder's owner. Encrypting makes new ones, which that user could not open if root had made them.
+pub fn return_to_owner(folder: &Path) -> std::io::Result<()> {
+    use std::os::unix::fs::{MetadataExt, lchown};
+    let owner = folder.metadata()?;
+    for path in [crate::FILE].iter().chain(&crate::STAMP_FILES).map(|name| folder.join(name)) {
+        // A file with another link may be somebody else's, which the folder's owner has linked here.
+        if path.symlink_metadata().is_ok_and(|it| it.uid() == 0 && it.nlink() == 1) && owner.uid() != 0 {
+            lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+        }
+    }
+    Ok(())
 }

@@ -58,7 +58,14 @@ pub fn is_leftover(name: &str) -> bool {
 pub fn remains(disk: &dyn Disk) -> Result<Vec<String>> {
     let is_retired = bytes_of(disk, STATE)?.as_deref() == Some(RETIRED.as_bytes());
     let mut names = disk.list()?;
-    names.retain(|name| name.contains(".json") && !(is_retired && name == STATE));
+    // The other files were named by a kind and an id in hex, or by an id alone. A user's own files are not to be deleted.
+    let has_id = |name: &str| {
+        let id = name.split(".json").next().and_then(|stem| stem.rsplit('-').next());
+        id.is_some_and(|id| id.len() >= 16 && id.bytes().all(|byte| byte.is_ascii_hexdigit()))
+    };
+    let is_old =
+        |name: &str| is_leftover(name) || name.starts_with(STATE_ASIDE) || name.contains(".json") && has_id(name);
+    names.retain(|name| is_old(name) && !(is_retired && name == STATE));
     names.sort();
     Ok(names)
 }

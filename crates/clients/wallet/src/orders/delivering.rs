@@ -35,6 +35,10 @@ fn delivered_row(key: Key) -> String {
     format!("delivered {}", key.id())
 }
 
+fn addressed_row(key: Key) -> String {
+    format!("addressed {}", key.id())
+}
+
 fn ordered_row(request: &PaymentRequest) -> String {
     format!("ordered {}", payment_id(request, None))
 }
@@ -51,12 +55,20 @@ impl Shop<'_> {
         if key.id() != payment_id(request, None) {
             self.set_remark(&ordered_row(request), &())?;
         }
+        if request.post().is_some() {
+            self.set_remark(&addressed_row(key), &())?;
+        }
         Ok(key)
     }
 
     /// Whether a reusable request has been paid under a caller's id, so that the request alone does not name a payment.
     pub fn was_paid_by_name(&mut self, request: &PaymentRequest) -> Result<bool, Error> {
         Ok(self.remark(&ordered_row(request))? == Some(()))
+    }
+
+    /// Whether a payment's token is for the wallet to post, and not for its caller to hand over.
+    pub fn has_address(&mut self, key: Key) -> Result<bool, Error> {
+        Ok(self.remark(&addressed_row(key))? == Some(()))
     }
 
     /// Whether a payment's payee has said that it has the money.

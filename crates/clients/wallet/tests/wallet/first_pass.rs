@@ -105,3 +105,18 @@ fn the_words_of_another_wallet_lose_nothing_either() {
     phone.work(&mut bank).unwrap();
     assert_eq!((phone.wallet.scan_gap(), phone.available()), (None, funds));
 }
+
+/// A restore makes the token of each past payment again (pouch-6).
+#[test]
+fn past_payments_add_little_to_the_first_pass() {
+    let (mut bank, _, mut user) = world(0);
+    user.fund(&mut bank, 30_000);
+    let (_, before) = first_pass(&mut bank, Origin::Current);
+    for number in 0..50 {
+        user.order(&mut bank, |shop| shop.send(Some(&name(&number.to_string())), 1 + 7 * number)).unwrap();
+    }
+    let (mut phone, bytes) = first_pass(&mut bank, Origin::Current);
+    phone.work(&mut bank).unwrap();
+    assert_eq!(phone.wallet.unsettled().len(), 50);
+    assert!(bytes - before < 50 * 3000, "{}", bytes - before);
+}
