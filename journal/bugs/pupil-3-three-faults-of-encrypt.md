@@ -12,11 +12,11 @@
 
 **Tests.** `a_killed_servers_folder_is_encrypted_though_an_earlier_attempt_got_halfway` failed before. The other test of shops in its file checks that an encrypted log's sales are kept.
 
-## Open
+## Fixed: root locked the owner out, and a user's own files were to be deleted
 
-| Symptom | Cause |
-|---|---|
-| After root has run `encrypt`, the folder's owner gets "Permission denied". | The encrypted database is a new file, which belongs to whoever made it. |
-| `tallow wallet encrypt` refuses a folder with any `.json` file, such as `evidence.json`. It calls that a file of a release before 0.5.0, and says to delete it. | `remains`, in `crates/clients/wallet/src/import/mod.rs`, goes by the extension alone. |
+| Symptom | Cause | Fix |
+|---|---|---|
+| After root had run `encrypt`, the folder's owner got "Permission denied". | The encrypted database is a new file, which belongs to whoever made it. | Root gives the new files to the folder's owner. |
+| `tallow wallet encrypt` refused a folder with any `.json` file, such as `evidence.json`, and said to delete it. | It went by the extension alone. | It goes by the names that old releases used. |
 
-**No test yet.**
+**Test.** `encrypting_leaves_the_wallet_to_its_owner_and_ignores_files_that_no_release_wrote`.

@@ -4,7 +4,9 @@ use crate::town::Town;
 use crate::user::{PROGRAM, User};
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 use tallow::LocalBank;
+use tallow_wallet::folder::Folder;
 
 /// Saves `text` as UTF-16 with a byte order mark, wrapped with CRLF, and returns the file's name.
 fn save(folder: &Path, name: &str, text: &str, width: usize) -> String {
@@ -58,4 +60,20 @@ fn encrypting_leaves_the_wallet_to_its_owner_and_ignores_files_that_no_release_w
     ann.ok(&["encrypt", "--storage-key", key.to_str().unwrap()]);
     let [folder, file] = [ann.folder.clone(), ann.folder.join("wallet.redb")].map(|it| it.metadata().unwrap().uid());
     assert_eq!(file, folder);
+}
+
+/// An error here would have the caller repeat a `receive` that has been reported, and then not ship (porter-3).
+#[test]
+fn a_report_that_cannot_be_noted_stands_and_leaves_a_folder_that_doubts_itself() {
+    let town = Town::start(&[]);
+    let ann = town.user("ann");
+    let open = || {
+        let folder = Folder::new(&ann.folder, Duration::ZERO, |_| {}).unwrap();
+        (folder.wallet().unwrap().unwrap(), folder)
+    };
+    let (mut wallet, folder) = open();
+    assert!(!folder.was_copy());
+    folder.stamp_report(&mut wallet, |_| Err(std::io::Error::other("the sync failed").into())).unwrap();
+    drop((wallet, folder));
+    assert!(open().1.was_copy());
 }

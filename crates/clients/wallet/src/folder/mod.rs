@@ -195,6 +195,24 @@ impl Folder {
         Ok(wallet.with_shop(MAIN, |shop| self.stamp_in(shop, change))?.supersede(&self.disk).map_err(Error::Disk)?)
     }
 
+    /// The same for the change which says that a result has been reported, where an error would have the caller ask again.
+    ///
+    /// A change whose sync has failed may be saved or not, so that repeat might call the result old, or report it as new once more.
+    /// So the report stands, and the folder passes for a copy from then on, which knows that it cannot tell.
+    pub fn stamp_report(&self, wallet: &mut Wallet, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<()> {
+        self.stamp(wallet, change).or_else(|error| {
+            let is_gone =
+                |file| self.disk.remove(file).is_ok() || matches!(self.path.join(file).try_exists(), Ok(false));
+            if !crate::STAMP_FILES.into_iter().all(is_gone) {
+                return Err(error);
+            }
+            (self.remark)(&format!(
+                "warning: {error:#}; the result stands, and the next command checks the wallet's coins"
+            ));
+            Ok(())
+        })
+    }
+
     fn stamp_in(&self, shop: &mut Shop, change: impl FnOnce(&mut Shop) -> Result<(), Error>) -> Result<Stamp, Error> {
         let stamp = Stamp::next(Stamp::of(shop)?.as_ref(), &self.disk, &self.path)?;
         change(shop)?;

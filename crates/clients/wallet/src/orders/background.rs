@@ -72,8 +72,10 @@ impl Shop<'_> {
         }
     }
 
-    /// The same for a step of a walk. A shop's orders wait for its scan, which is then no background work.
+    /// The same for a step of a walk. A shop's orders wait for its scan, and after a recovery for the walk of the active keyset.
+    /// Those are then no background work.
     pub(super) fn await_place_for_walk(&mut self) -> Step<()> {
-        if self.scan_gap().is_some() && !self.memory.jobs.is_empty() { Ok(()) } else { self.await_place() }
+        let holds_up_orders = self.scan_gap().is_some() || self.keysets().active().is_ok_and(|it| it.awaits_walk());
+        if holds_up_orders && !self.memory.jobs.is_empty() { Ok(()) } else { self.await_place() }
     }
 }

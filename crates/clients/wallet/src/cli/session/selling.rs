@@ -130,7 +130,7 @@ impl Session {
         };
         // This comes last, so that a run which died before it had reported is not taken for one that had. The new stamp makes
         // a backup from during the command differ from the folder.
-        self.folder.stamp(&mut self.online.wallet, |shop| {
+        self.folder.stamp_report(&mut self.online.wallet, |shop| {
             if let Some(Order { task: Task::Receive(it), ending: Some(Ending::Cleared { .. }), .. }) =
                 shop.order(key)?
                 && order.is_some()
