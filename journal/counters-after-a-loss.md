@@ -22,6 +22,7 @@ Any change is a signed counter behind the hole. Before a payment that would have
 
 - The original no longer met a restored copy on its next counter. So its probe also asks about the floor's first counter.
 - The restored copy no longer met the original's late swap. So the counters that it left become a gap, which its scans and the search of a retired keyset walk.
+- We missed that an original which is still used goes on in that gap ([tinker-1](bugs/tinker-1-the-floor-hid-the-original.md)). So the probe asks about the gap's first counter too.
 
 **Costs.**
 

@@ -143,3 +143,6 @@ That build also failed seed 149.
 
 Four times the share for restores at the gateway changed nothing in that seed. The rest was chosen on the seed that failed, and the total fell by only 1.4%, so this is weak evidence and the bug stays open.
 `searches_leave_most_of_a_slow_bank_to_a_scan` still passes.
+
+`119 --market` failed as Stuck once in 0.8.0, in a build just after ac1eadd4, at a bank of slowness 16. One user's scan of several keysets was still making progress when the time was up, with under a third of its last restores answered.
+The two runs of `0..200` before it had no failure, and the seed passes again on later code, which moves every seed. So we cannot say whether [the later start of searches](ebb-13-a-search-came-too-early.md) has made this more likely.

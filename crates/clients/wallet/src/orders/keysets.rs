@@ -40,7 +40,7 @@ pub struct Entry {
     /// The floor to which it goes before it next takes a counter, since a lost copy may have used the lower ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_floor: Option<u64>,
-    /// The floor that it had before it went there, and the end of its signed counters then.
+    /// The floor that it had before it went there, and the end of the counters that are known to be signed there.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left_at: Option<(u64, u64)>,
     /// The next counter when a recount last found that the bank had lost the latest outputs.

@@ -54,6 +54,14 @@ impl Entry {
         self.counters.add_gap(start..end);
     }
 
+    /// Notes that a copy has gone on as far as `end` from this floor, if that is the one which the shop has left.
+    pub fn follow_below_floor(&mut self, floor: u64, end: u64, reach: u64) {
+        if self.left_at.is_some_and(|(left, start)| left == floor && start < end) {
+            self.left_at = Some((floor, end));
+            self.counters.add_gap(end..end + reach + 1);
+        }
+    }
+
     /// Whether the bank has lost its latest outputs, and has signed none since.
     pub fn ends_in_hole(&self) -> bool {
         self.hole_end.is_some_and(|end| self.counters.signed_end() <= end)

@@ -101,10 +101,13 @@ impl Shop<'_> {
         Ok(())
     }
 
-    /// Whether a copy has used this counter, or the first one of the floor to which [a restored copy goes](super::losses).
+    /// Whether a copy has used this counter, or the next one on the other side of the floor to which [a restored copy goes](super::losses).
     fn has_copy_signed(&self, id: KeysetId, next: u64, heard: &Heard) -> Step<bool> {
         let entry = &self.keysets()[id];
         let counters = [next].into_iter().chain(floors(entry.info.generation).next_back().filter(|it| *it > next));
+        // A server's original has gone to the floor too, and its own swaps may still be on their way below it.
+        let left = entry.left_at.map(|(_, counter)| counter).filter(|_| self.memory.stored.reach == REACH);
+        let counters = counters.chain(left.filter(|counter| entry.counters.is_unsigned(*counter)));
         let ask = || Pause::ask(Question::Restore(self.seed().outputs(id, counters.map(|counter| (counter, 1)))));
         let found = heard.restored.get(&id).ok_or_else(ask)?;
         let [(0, _)] = found[..] else { return Ok(!found.is_empty()) };

@@ -308,7 +308,7 @@ impl Shop<'_> {
             }
             entry.raise_floor(floor);
         }
-        let mut has_news = false;
+        let (mut has_news, end) = (false, found.last().map_or(0, |(place, _)| counter(*place) + 1));
         for (place, coin) in found {
             let entry = self.memory.stored.keysets.entry(id);
             let (is_news, is_misplaced) = (entry.counters.is_unsigned(counter(place)), floor < entry.floor);
@@ -317,6 +317,8 @@ impl Shop<'_> {
                 self.keep(coin, Belief::Found, is_misplaced)?;
             }
         }
+        let stored = &mut self.memory.stored;
+        stored.keysets.entry(id).follow_below_floor(floor, end, stored.reach);
         if has_news {
             self.suspect();
         }

@@ -166,3 +166,22 @@ fn a_lost_copys_late_swap_below_the_floor_is_found() {
     restored.catch_up(&mut bank);
     assert_eq!(restored.available(), 107);
 }
+
+/// tinker-1
+#[test]
+fn a_restored_wallet_on_the_floor_notices_each_time_that_its_original_has_earned() {
+    let (mut bank, _, mut original) = world(0);
+    bank.generation = 1;
+    original.restart(&mut bank);
+    let mut restored = User::restore(&mut bank, 2, Origin::Current, 300);
+    restored.fund(&mut bank, 7);
+    let mut earned = 7;
+    for tokens in [0, 1, 40, 0, 1] {
+        (0..tokens).for_each(|_| original.fund(&mut bank, 511));
+        earned += tokens * 511;
+        restored.restart(&mut bank);
+        restored.wallet.read(|shop| shop.probe());
+        restored.work(&mut bank).unwrap();
+        assert_eq!((restored.available(), restored.wallet.was_surprised()), (earned, tokens > 0), "{tokens}");
+    }
+}
