@@ -81,6 +81,27 @@ impl Recorder {
         })
     }
 
+    /// A coin that the bank has signed. Unlike a note, it can be spent while the archive is incomplete.
+    pub fn signed_coin(&self) -> Result<Coin> {
+        let Payments(deals) = self.spend(&self.notes(1))?;
+        let coins = seed::isolate(|| self.wallet().press(&deals[0]));
+        coins.into_iter().next().context("the retry of a payment had no answer")
+    }
+
+    /// Like [`Self::can_pay`], with this coin.
+    pub fn can_pay_with(&self, coin: Coin) -> bool {
+        let mut wallet = self.wallet();
+        seed::isolate(|| {
+            let deal = wallet.private_swap(coin);
+            let has_cleared = (0..self.shared.gateways.len()).any(|gateway| {
+                wallet.client.pinned = Some(gateway);
+                wallet.client.send(&deal).is_some_and(|coins| !coins.is_empty())
+            });
+            self.shared.enter(deal);
+            has_cleared
+        })
+    }
+
     /// Makes so many payments side by side, each at one attempt.
     pub fn pay_at_once(&self, count: usize) {
         let coins = self.notes(count);

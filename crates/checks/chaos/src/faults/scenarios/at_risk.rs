@@ -1,6 +1,6 @@
 //! A bank that puts nothing at risk, whose record must show no loss even when every disk is destroyed.
 
-use super::operator::{accept_doubt, run_recover};
+use super::operator::{accept_doubt, run_recover_with};
 use super::steps::{power_cut, spend_at_risk, swap_disk};
 use crate::faults::Stage;
 use crate::record::Service;
@@ -30,10 +30,13 @@ pub fn nothing_at_risk(stage: &mut Stage) -> Result<()> {
     power_cut(stage)?;
     stage.heal(Service::Some)?;
 
+    // Spending a note issues money, which waits until the restored bank has written its archive anew.
+    let coin = stage.recorder.signed_coin()?;
     power_cut(stage)?;
     stage.phase("  destroy every disk, and restore from the bucket", Service::None);
     stage.bank.names(|node| node.role != "gateway").iter().try_for_each(|name| swap_disk(stage, name, false))?;
     stage.bank.lift_faults()?;
-    run_recover(stage, &accept_doubt(stage).each_ref().map(String::as_str))?;
+    let flags = accept_doubt(stage);
+    run_recover_with(stage, &flags.each_ref().map(String::as_str), || stage.recorder.can_pay_with(coin))?;
     stage.heal(Service::Some)
 }

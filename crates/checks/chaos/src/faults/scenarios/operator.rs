@@ -111,12 +111,17 @@ pub fn is_held(status: &Output) -> bool {
 
 /// `tallow recover` may succeed only once payments clear, or wait for nothing but the operator after a loss.
 pub fn run_recover(stage: &Stage, flags: &[&str]) -> Result<()> {
+    run_recover_with(stage, flags, || stage.recorder.can_pay())
+}
+
+/// The same, for a scenario that has its own way to try a payment.
+pub fn run_recover_with(stage: &Stage, flags: &[&str], can_pay: impl FnOnce() -> bool) -> Result<()> {
     stage.bank.command(&[&["recover"], flags].concat())?;
     let accepts_loss = flags.iter().any(|flag| flag.starts_with("--accept-loss"));
     if accepts_loss {
         stage.bank.command(&["resume", "payments"])?;
     }
-    ensure!(stage.recorder.can_pay(), "`tallow recover` has succeeded, but no payment clears");
+    ensure!(can_pay(), "`tallow recover` has succeeded, but no payment clears");
     if accepts_loss { resume_mints(stage) } else { Ok(()) }
 }
 
