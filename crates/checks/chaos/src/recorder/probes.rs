@@ -81,11 +81,11 @@ impl Recorder {
         })
     }
 
-    /// A coin that the bank has signed. Unlike a note, it can be spent while the archive is incomplete.
-    pub fn signed_coin(&self) -> Result<Coin> {
-        let Payments(deals) = self.spend(&self.notes(1))?;
-        let coins = seed::isolate(|| self.wallet().press(&deals[0]));
-        coins.into_iter().next().context("the retry of a payment had no answer")
+    /// Coins that the bank has signed. Spending a note issues money, so its answer needs a leader and a complete archive.
+    pub fn signed_coins(&self, count: usize) -> Result<Vec<Coin>> {
+        let (Payments(deals), mut wallet) = (self.spend(&self.notes(count))?, self.wallet());
+        let coin = |deal: &Arc<Deal>| wallet.press(deal).pop().context("the retry of a payment had no answer");
+        seed::isolate(|| deals.iter().map(coin).collect())
     }
 
     /// Like [`Self::can_pay`], with this coin.

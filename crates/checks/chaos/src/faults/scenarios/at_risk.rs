@@ -31,7 +31,7 @@ pub fn nothing_at_risk(stage: &mut Stage) -> Result<()> {
     stage.heal(Service::Some)?;
 
     // Spending a note issues money, which waits until the restored bank has written its archive anew.
-    let coin = stage.recorder.signed_coin()?;
+    let coin = stage.recorder.signed_coins(1)?.remove(0);
     power_cut(stage)?;
     stage.phase("  destroy every disk, and restore from the bucket", Service::None);
     stage.bank.names(|node| node.role != "gateway").iter().try_for_each(|name| swap_disk(stage, name, false))?;

@@ -36,7 +36,7 @@ pub fn lose_zone(stage: &mut Stage) -> Result<()> {
 pub fn no_leader(stage: &mut Stage) -> Result<()> {
     for is_cut in [true, false] {
         stage.phase("spend", Service::Some);
-        let payments = stage.recorder.spend(&stage.recorder.notes(COINS_AT_RISK))?;
+        let payments = stage.recorder.spend(&stage.recorder.signed_coins(COINS_AT_RISK)?)?;
         // An audit passes only once every store has applied what came before it.
         stage.bank.command(&["audit"])?;
         let [leader, followers @ ..] = stage.bank.sequencers()?;
