@@ -4,7 +4,7 @@ One entry for each design decision: the problem, the options with their numbers,
 was true when they were written; the [manual](../docs/README.md) describes today's product. "The design" is the plan that we started
 from, which lives on as the [architecture](../docs/architecture.md). Older entries use some words that the code has since dropped, and [the glossary](../docs/glossary.md#in-the-code) translates them.
 
-The first sections cover the basic design, by subject. The later ones follow the releases, up to [0.7.0](#towards-070).
+The first sections cover the basic design, by subject. The later ones follow the releases, up to [0.8.0](#towards-080).
 Each bug has [a file of its own](bugs), and the designs that lost are in [experiments](../experiments/README.md).
 
 ## What to build
@@ -227,6 +227,16 @@ Each bug has [a file of its own](bugs), and the designs that lost are in [experi
 - [A second reading of the tests that changed](changed-tests-for-0.7.md)
 - [The rewritten manual, against the promises](manual-check-0.7.md)
 - [The last check of the promises, on real processes](last-check-of-0.7.md)
+
+## Towards 0.8.0
+
+- [What the archive believes](names-and-bad-objects.md), and [moving it](moving-the-archive.md)
+- [What a loss holds back, and what ends each hold](holds-after-a-loss.md)
+- [Draining a backlog](draining-a-backlog.md)
+- [Each call of the library opens the wallet anew](each-call-opens-the-wallet.md), and [which counters a copy uses after a loss](counters-after-a-loss.md)
+- [The Node wallet's file](node-wallet-file.md), and [a server's background work](background-work-of-shops.md)
+- [A second reading of the tests that changed](changed-tests-for-0.8.md)
+- [What testers tried, and the leads that nobody has run](leads-of-0.8.md)
 
 ## Measurements that have left the manual
 

@@ -1,0 +1,56 @@
+# What testers tried towards 0.8.0, and the leads that nobody has run
+
+Every tester was a model, on real processes. The finds have files in [bugs](bugs). This entry keeps the rest.
+
+## What held
+
+| Part | Program | What was run |
+|---|---|---|
+| The core, by a record | 0.7.0 | 296,588 requests and 1,148 faults on 9 banks, mostly at `at_risk = 0`, with lost ranges, frozen images and floods. No double spend, changed retry or forgotten spend. |
+| The operator's tools | 0.7.0 | 100 random operations with 52 commands killed, and 20 regions lost around an `apply`. No spend was lost. |
+| Clients | 0.7.0 | 137 power cuts, 1,021 orders under kills and restores, and 30,412 mutated inputs |
+| The archive's fixes | cdb3c122 | 20 moves under load and faults, 9 restores, and a loaded bank of 0.7.0 that was upgraded and restored |
+| Recovery's fixes | b844f19e | The checklist in several orders, 14 restores of which 11 were interrupted, and records of 157,816 requests. No rule on money was broken. |
+| The fixes of shops and storage | e276fda2 | Wallets and a shop of 0.7.0, 19 kills and 2,452 flipped bits in Node, and about 350 failed writes in commands |
+
+The checker flagged all three records of b844f19e for their service. Its probes spend the treasury's notes, which now wait for the archive, and it does not know the pause after a loss.
+A harness written for 0.7.0 must probe with coins, run `resume payments` after an accepted loss, and give `resume-mints --redemptions-repeated`. Without that, a script can pass because nothing clears.
+
+## Fixes that no second tester has tried
+
+ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward-3, steward-9 and sim-9100002; the checkout page; and every fix of a find by digger, notary, porter, tinker or usher.
+
+## Seen, and not traced
+
+- One of the operator's 100 operations stalled payments: `apply` within a second of the copy in "Giving it up", just after the bucket had died. A script did not show it again.
+- 19 of 136 runs of `verify-archive` beside pruning exited with 1, and their output was not kept. Two of 9 restores took 37 s, not 8, on a busy machine.
+- Four nodes of two banks died of SIGHUP at once, probably from the tester's shell.
+- Chaos's `recover-killed` (seed 12345, at 9e56b477) ran out of time in its closing sweep, at a load average of 250.
+- `recover --archive-is-current` with bundles that were not copied fences in a loop, and never says to copy them.
+- While the time is in doubt after a restore, `wallet balance` takes 60 s and exits with 4.
+- A `rotate treasury` that times out while the bucket is down takes effect when it returns.
+- After a real partial loss, `outstanding` was too high, within `unrecorded`. The manual mentions only too low.
+
+## Leads
+
+**The bank**
+
+- After an interrupted `recover --drill`, a plain `recover` advises a command without `--drill`. In a drill, `resume payments` reports success.
+- An operator whose removal was lost can run `resume payments`. After any accepted loss, `again` passes the cap on redemptions for ever.
+- `recover`'s report lists what to send again, and omits issues and rejections.
+- An `apply` that is refused leaves `archive-former.json` in the vault.
+- `recover --without archive` at `at_risk = 0` with an unreadable last object. At `"unlimited"` it gives up the unread chain for good.
+- In a bank with `unrecorded` above 0, a forged tag may turn an ordinary spend into a repair, which is not counted.
+- A refund with an owner's password has one spend id with or without a `pubkey`, so a 12002 for the keyed form may not be final.
+- The simulator has no moves of the archive, drills, redemptions with `again`, or marks in stores' folders.
+
+**Clients**
+
+- The library measures freshness by a clock that stops while a phone sleeps.
+- Any 2xx page, such as a captive portal's, counts as a payee's acceptance.
+- A JavaScript call whose storage never answers keeps the lock of every tab.
+- Four background requests that are never answered would hold all of a server's places.
+- `merchant expired` on a backup's folder goes online beside the live server.
+- Copying a busy Node wallet's folder can fail with ENOENT. Two users on one Node wallet were not tried.
+- A tab of 0.7.0 that is still open gets `storage_damaged` once this release has opened its wallet.
+- One open order whose `PUT` gets a lasting 409 stops `examples/shop.py` from reading its feed.
