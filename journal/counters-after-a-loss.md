@@ -12,7 +12,8 @@ Each generation of the bank already has a *floor*, a far higher counter that eve
 | The wallet that has lost outputs swaps their coins at once. | That would leave a signed counter behind the hole. But the books hold such a swap while the accepted loss is too small, and each of the wallet's commands would wait for it. |
 | **A known copy goes to the floor, and no payment leaves a hole at the end.** | Chosen. |
 
-**Known copies.** A wallet that learns of a generation during a scan goes to its floor, in the active keyset, before it next takes a counter. That covers the words, a backup that is noticed, and a snapshot that runs `rescan` first.
+**Known copies.** A wallet that scans goes to the latest floor before it next takes a counter, in the keyset that was active when it heard of that generation. That covers the words, a backup or snapshot that is noticed, and `rescan`.
+At first it did so only if the scan had begun before it heard ([tinker-2](bugs/tinker-2-a-copy-was-noticed-too-late.md)).
 A server goes there at every recovery, since no other wallet can restore one anyway. This needs nothing of the lost copy, which may have run an earlier release.
 
 **Snapshots.** A browser's profile that was put back does not know that it is a copy. So every wallet walks its next 300 counters when the generation rises, and the lost copy makes sure that there is something to find.
@@ -30,4 +31,4 @@ Any change is a signed counter behind the hole. Before a payment that would have
 - Each wallet asks about 300 more outputs once after a recovery, and a new wallet does so once too.
 - With a fee, that one refresh can leave a withdrawal of the whole balance short, so that it must be asked for again.
 
-**What is left.** A snapshot that is never noticed can still use a lost counter, if its lost copy spent those coins without change while it ran 0.7.0, or before it had heard of the recovery. `rescan` as its first command avoids that.
+**What is left.** A snapshot that is never noticed can still use a lost counter, if its lost copy spent those coins without change while it ran 0.7.0, or by a swap that it had saved before it heard of the recovery. `rescan` avoids that, and so does the operator's `rotate seed` after a loss.

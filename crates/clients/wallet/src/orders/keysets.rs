@@ -37,6 +37,9 @@ pub struct Entry {
     /// The search for outputs that a recovery has lost, while that is under way.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub recount: Option<Recount>,
+    /// The floor of the latest recovery, if this was the active keyset when the shop heard of that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub floor_for_copies: Option<u64>,
     /// The floor to which it goes before it next takes a counter, since a lost copy may have used the lower ones.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub next_floor: Option<u64>,
@@ -83,6 +86,7 @@ impl Entry {
             is_searched: false,
             confirmed_end: 0,
             recount: None,
+            floor_for_copies: None,
             next_floor: None,
             left_at: None,
             hole_end: None,

@@ -76,9 +76,10 @@ impl Shop<'_> {
         let Some(generation) = listed.filter(|listed| *listed > stored.generation) else { return };
         let Ok(active) = stored.keysets.active().map(|active| active.info.id) else { return };
         let entry = stored.keysets.entry(active);
+        entry.floor_for_copies = floors(generation).next_back();
         // Other wallets find no coin from a floor on, so a wallet needs cause to go there. They cannot restore a server anyway.
         if stored.scan.is_some() || stored.reach > REACH {
-            entry.next_floor = floors(generation).next_back();
+            entry.next_floor = entry.floor_for_copies;
         }
         // An unconfirmed list may lack the keyset that is active now.
         if is_confirmed {

@@ -6,6 +6,7 @@
 //! tie its swaps together anyway. A wallet asks only about its smallest of each keyset, since a payment takes its smallest coins first.
 
 use super::counters::REACH;
+use super::keysets::Entry;
 use super::losses::floors;
 use super::purse::{Kept, key_of};
 use super::question::{Heard, Pause, Question, Step};
@@ -19,7 +20,7 @@ const FIRST_SECONDS: u64 = 10;
 #[derive(Default)]
 pub struct Probe {
     pub is_due: bool,
-    asked: Option<(KeysetId, u64)>,
+    asked: Option<Vec<(KeysetId, u64)>>,
     coins: Vec<Coin>,
     /// When a server was opened, and when it next probes.
     schedule: Option<(u64, u64)>,
@@ -65,8 +66,15 @@ impl Shop<'_> {
             return Ok(());
         }
         let active = self.keysets().active()?;
-        let unheld = active.counters.choose(1, u64::MAX).expect("it is within any reach")[0];
-        let (id, next) = (active.info.id, self.contested_counter(active.info.id).unwrap_or(unheld));
+        // No search looks in the keyset before it, for as long as that still signs.
+        let is_in_use = |it: &&Entry| {
+            it.info.id == active.info.id || it.info.issuing && it.has_keys && it.expiry() < active.expiry()
+        };
+        let next_of = |Entry { info, counters, .. }: &Entry| {
+            let unheld = counters.choose(1, u64::MAX).expect("it is within any reach")[0];
+            (info.id, self.contested_counter(info.id).unwrap_or(unheld))
+        };
+        let next = Vec::from_iter(self.keysets().0.values().filter(is_in_use).map(next_of));
         // The wallet's own unanswered swap may be what has signed that counter, even one that was saved after the question.
         // And a copy may have finished such a swap, and spent its outputs. So the probe begins again once the swap has ended.
         let is_swapping = self.working().any(|(key, order)| order.swap.is_some() && !self.is_blocked(key));
@@ -81,11 +89,14 @@ impl Shop<'_> {
             if self.memory.stored.reach == REACH {
                 coins.dedup_by_key(|coin| coin.id);
             }
-            (self.memory.probe.asked, self.memory.probe.coins) = (Some((id, next)), coins);
+            (self.memory.probe.asked, self.memory.probe.coins) = (Some(next.clone()), coins);
         }
         if self.scan_gap().is_none() {
-            // If the shop has used that counter since, its own swap meets the copy's.
-            let is_signed = self.memory.probe.asked == Some((id, next)) && self.has_copy_signed(id, next, heard)?;
+            let mut is_signed = false;
+            // If the shop has used such a counter since, its own swap meets the copy's.
+            for &(id, counter) in self.memory.probe.asked.iter().flatten().filter(|asked| next.contains(asked)) {
+                is_signed = is_signed || self.has_copy_signed(id, counter, heard)?;
+            }
             if is_signed
                 || heard
                     .look(&self.memory.probe.coins, false)?

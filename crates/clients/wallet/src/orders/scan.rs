@@ -138,6 +138,8 @@ impl Shop<'_> {
     fn begin_scan(&mut self, gap: u64) {
         self.memory.stored.scan = Some(Scan { gap, is_to_repeat: false, has_all_keysets: false });
         self.memory.stored.has_scanned = true;
+        // A copy may learn what it is only after it has heard of a recovery.
+        self.memory.stored.keysets.0.values_mut().for_each(|entry| entry.next_floor = entry.floor_for_copies);
         self.end_rest_of_search();
         self.memory.purse.doubt_all();
         self.relist();

@@ -165,3 +165,18 @@ fn a_lost_copys_swap_that_clears_after_its_keyset_was_replaced_is_found() {
     restored.catch_up(&mut bank);
     assert_eq!(restored.available(), 1100);
 }
+
+/// No search looks there until the keyset has stopped signing (tinker-3).
+#[test]
+fn a_snapshot_notices_what_its_lost_copy_received_in_a_keyset_that_still_signs() {
+    let (mut bank, mut lost, _) = world(0);
+    let disk = lost.copy_of_disk();
+    lost.fund(&mut bank, 100);
+    (bank.now, bank.overlapping) = (2, Some(0));
+    bank.rotate();
+    for (mut user, is_copy) in [(lost.copy(&mut bank), false), (User::open(&mut bank, disk), true)] {
+        user.wallet.read(|shop| shop.probe());
+        user.work(&mut bank).unwrap();
+        assert_eq!((user.available(), user.wallet.was_surprised()), (1100, is_copy));
+    }
+}

@@ -185,3 +185,19 @@ fn a_restored_wallet_on_the_floor_notices_each_time_that_its_original_has_earned
         assert_eq!((restored.available(), restored.wallet.was_surprised()), (earned, tokens > 0), "{tokens}");
     }
 }
+
+/// tinker-2
+#[test]
+fn a_snapshot_that_is_noticed_only_after_it_has_heard_of_the_loss_goes_to_the_floor() {
+    let (mut bank, _, mut lost) = world(0);
+    let disk = lost.copy_of_disk();
+    lost.fund(&mut bank, 2048);
+    let before = bank.signed.clone();
+    lost.fund(&mut bank, 255);
+    bank.signed = before;
+    lost.order(&mut bank, |shop| shop.withdraw(Some(&name("all")), 2303, "account")).unwrap();
+    bank.generation = 1;
+    let mut copy = User::open(&mut bank, disk);
+    assert!(copy.wallet.was_surprised());
+    assert_keeps_what_it_earns(&mut bank, &mut copy, "");
+}
