@@ -77,8 +77,10 @@ So its generator probably dials harder into a path that is already full. We did 
 
 ## What is open
 
+The gateway's fix above has been replaced by [a window whose base is measured again](../draining-a-backlog.md), and clients that time out and send again no longer pass for clients that leave. The storm has not been run on many machines since.
+
 - **The bulk alone took 23 s** on those 22 machines, which cleared 105,000 to 120,000 payments a second. To finish in 20 s takes 125,000 from the first second.
 - **A lossy path has stragglers of its own.** TCP doubles its wait at each loss, and a client tries again only after 10 s.
-- **Some requests time out in the middle of a storm,** and each costs a handshake. That was about 2% of them. A gateway takes many such time-outs for clients that leave, and then serves the overdue less.
+- **Some requests time out in the middle of a storm,** and each costs a handshake. That was about 2% of them.
 
 **No sure test** of the target, since it needs many machines.
