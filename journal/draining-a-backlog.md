@@ -63,6 +63,8 @@ with a larger batch, so the backlog raises the floor that limits it. **Pause** k
 | No window while the base is over 150 ms | A base that an earlier busy spell had raised was then never measured again: 478 ms. |
 | Letting the base rise between backlogs | The same cause, in 1 starved seed of 25: 81 ms against a bound of 50. Between backlogs it now only falls. |
 | Trusting each pause alone | A pause times few operations. Seed 4 of `rude-clients` had 87 and 111 ms, against a bound of 80. Only the first pause after an overload is now trusted alone. |
+| Serving an overdue batch a part at a time | Its client may leave midway. Seed 15 of `overload-in-batches` cleared 86%, and 96% once a batch that has begun goes whole. Seed 3 still clears 89%, against a bound of 90. |
+| Asking in each tick whether more clients leave than arrive | Batches are given up in lumps, so the window kept opening: p99 was 130 and 212 ms. It is 33 and 125 ms with a memory of 1 s. |
 | More leeway for a base over 70 ms | It gained about five points between distant zones. But stores that lagged after a minute's overload raised the base, and p99 was 452 ms. |
 | 1.15 or 1.0 times the base for a backlog whose clients are leaving | Any added load doubles a starved disk's sync. p99 was 107 to 215 ms against bounds near 130. Such a backlog now gets 10 ms, and only while more clients leave than arrive. |
 
@@ -70,6 +72,6 @@ with a larger batch, so the backlog raises the floor that limits it. **Pause** k
 
 - **After an overload of a quick bank, the backlog gets about half of what is left, and not 80%.** A bank that has just slowed waits up to 2.3 s for its first pause. Pauses take 8 to 27% of the time. And the window sends in bursts,
   which queue behind themselves: in the gateway's tests it gets 37% of a signer that is 100 ms away. Pacing the window is the next thing to try. Where a starved stage needs its long queue, the two aims cannot both be met.
-- **It is not smaller.** The dispatcher has as many constants as before, and about 120 more lines.
+- **It is not smaller.** The dispatcher has as many constants as before, and about 140 more lines.
 - **On real processes only the finders' scripts ran,** on five cores of a busy machine. [Their figures](bugs/brink-4-an-idle-bank-sits-on-its-backlog.md) are single runs or pairs. The storm of lost replies at 50,000 payments a second,
   `bench/starve.py` and the storm on many machines have not been run with this queue.
