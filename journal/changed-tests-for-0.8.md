@@ -77,3 +77,10 @@ Other edits only follow new fields, signatures, names and version numbers.
 | Embedding | Node's wallet is one file, and its lock. | Each write copies the whole file, which needs room and takes longer as it grows. | A cost of safe backups, and stated. |
 | Wallets | A request with an id is paid once. | Only if it says that it is for single use | A change of behaviour, and stated. |
 | README | It names each known bug. | It names only their kinds. | See the first table. |
+
+## Since that reading
+
+- The observer now refuses a needless pause, and `TreasuryWaits` edits only the treasury's arm. sim-64's judge is unchanged, and the case is a known issue.
+- The README has one row for each kind of issue on purpose. `docs/known-issues.md` must still name every marked bug, and the README must have each of its headings.
+- **Nobody else has read these later changes.** Chaos's `at-risk` and `no-leader` failed, since they paid with the treasury's notes, whose answers now wait for the leader and the archive. Those probes now pay with signed coins, with the same single attempt and bounds.
+  Two tests in `operating`, of `terms` and `archive_s3`, ran `issue` while the bucket was away, and changed for the same reason.

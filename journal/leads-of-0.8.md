@@ -12,13 +12,15 @@ Every tester was a model, on real processes. The finds have files in [bugs](bugs
 | The archive's fixes | cdb3c122 | 20 moves under load and faults, 9 restores, and a loaded bank of 0.7.0 that was upgraded and restored |
 | Recovery's fixes | b844f19e | The checklist in several orders, 14 restores of which 11 were interrupted, and records of 157,816 requests. No rule on money was broken. |
 | The fixes of shops and storage | e276fda2 | Wallets and a shop of 0.7.0, 19 kills and 2,452 flipped bits in Node, and about 350 failed writes in commands |
+| The wallet's fixes | ec1cbf13 | 80 payments that 0.7.0 began and this release repeated, and 40 wallets through two rollbacks. Nothing was paid twice. |
+| The gateway's queue | 2592a452, 57c10b16 | 36,027 checked spends through 21 faults, and 16 bursts, none of which stuck |
 
 The checker flagged all three records of b844f19e for their service. Its probes spend the treasury's notes, which now wait for the archive, and it does not know the pause after a loss.
 A harness written for 0.7.0 must probe with coins, run `resume payments` after an accepted loss, and give `resume-mints --redemptions-repeated`. Without that, a script can pass because nothing clears.
 
 ## Fixes that no second tester has tried
 
-ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward-3, steward-9 and sim-9100002; the checkout page; and every fix of a find by digger, notary, porter, tinker or usher.
+ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward-3, steward-9 and sim-9100002; pouch-1, 3, 4, 7, 9 and 10; helm-6 and famine-5; the checkout page; and every fix of a find by digger, notary, porter, tinker or usher.
 
 ## Seen, and not traced
 
@@ -26,6 +28,8 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - 19 of 136 runs of `verify-archive` beside pruning exited with 1, and their output was not kept. Two of 9 restores took 37 s, not 8, on a busy machine.
 - Four nodes of two banks died of SIGHUP at once, probably from the tester's shell.
 - Chaos's `recover-killed` (seed 12345, at 9e56b477) ran out of time in its closing sweep, at a load average of 250.
+- After one outage the load generator counted about 2,450 failures, perhaps from a change of keyset, and 18 swaps of one burst did not clear, perhaps from a full lane.
+- After syncs slow to 100 to 140 ms, an overload's backlog nearly stands still for 4 to 6 s. With bucket writes of 6 s, `/ready` flaps while payments clear.
 - `recover --archive-is-current` with bundles that were not copied fences in a loop, and never says to copy them.
 - While the time is in doubt after a restore, `wallet balance` takes 60 s and exits with 4.
 - A `rotate treasury` that times out while the bucket is down takes effect when it returns.
@@ -42,6 +46,7 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - `recover --without archive` at `at_risk = 0` with an unreadable last object. At `"unlimited"` it gives up the unread chain for good.
 - In a bank with `unrecorded` above 0, a forged tag may turn an ordinary spend into a repair, which is not counted.
 - A refund with an owner's password has one spend id with or without a `pubkey`, so a 12002 for the keyed form may not be final.
+- A batch over 64 MiB ends with 503s, also for spends in doubt. A paused gateway's spend is begun again as if it had made no claim.
 - The simulator has no moves of the archive, drills, redemptions with `again`, or marks in stores' folders.
 
 **Clients**

@@ -10,3 +10,5 @@ A wallet did the same, from its words or from a backup.
 **Fix.** [No copy uses a counter that a loss may have touched](../counters-after-a-loss.md). That entry has the options and the costs.
 
 **Tests.** `no_copy_of_a_wallet_uses_a_counter_whose_output_the_bank_has_lost`, and the three after it.
+
+**What is left.** A snapshot that is put back, and that the wallet does not notice, can still burn a receipt after a loss, if the operator skips `rotate seed`. **No test yet** shows that.
