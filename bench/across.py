@@ -11,6 +11,7 @@ Hosts are listed as for `plan.py`, and a generator's has the role `load`. A run 
   new,15,one-coin,500000,60,lose-zone  the leader's zone is killed after a quarter of the time, and is back at half
   new,15,peak,50000,60,zone-down       the last zone is killed before the clock starts, and is back for the audit
   new,6,one-coin,900000,60,--batch=64  further flags for `tallow load`
+  new,6,wallet,50000,60,at_risk=0      that setting of the archive, which needs `--archive` [default: no limit]
   ledger,6,ledger,3400000,20           the program is `ledger-bench`, with a stand-in for each signer and store
 
 To inject faults from outside, such as a loss of power, prepare one run, start its machines with `tallow start`, and
@@ -59,6 +60,8 @@ def prepare(args: argparse.Namespace) -> None:
     hosts, programs = parse_hosts(args.hosts.read_text()), dict(it.split("=", 1) for it in args.program)
     if unknown := {args.generator, *(run.program for run in args.runs)} - set(programs):
         sys.exit(f"no --program is named {', '.join(unknown)}")
+    if not args.archive and any(run.at_risk for run in args.runs):
+        sys.exit("at_risk needs --archive")
     folder = args.folder.resolve()
     folder.mkdir()
     names = ",".join(f"{'IP' if host.name[0].isdigit() else 'DNS'}:{host.name}" for host in hosts)
@@ -74,7 +77,7 @@ def prepare(args: argparse.Namespace) -> None:
         lines = "".join(f"{host.zone} {host.name} {' '.join(host.nodes)}\n" for host in used)
         (bank / "bank.toml").write_text(subprocess.check_output(plan, input=lines, text=True))
         if args.archive:
-            plan_archive(bank, args.archive, ARCHIVE_PORT)
+            plan_archive(bank, args.archive, ARCHIVE_PORT, run.at_risk)
         subprocess.run([program, "init", f"--dir={bank}"], check=True, stdout=DEVNULL)
     settings = {"programs": programs, "generator": args.generator, "data": args.data, "load": args.load}
     (folder / "runs.json").write_text(json.dumps({"hosts": hosts, "runs": args.runs, **settings}))

@@ -32,6 +32,7 @@ class Run(NamedTuple):
     seconds: int
     fault: str
     flags: list[str]
+    at_risk: str = ""
 
     @property
     def loses_zone(self) -> bool:
@@ -50,10 +51,11 @@ def parse_hosts(text: str) -> list[Host]:
 def parse_run(text: str) -> Run:
     program, machines, shape, rate, seconds, *rest = text.split(",")
     flags = [word for word in rest if word.startswith("--")]
-    fault = ",".join(word for word in rest if word not in flags)
+    limits = [word for word in rest if word.startswith("at_risk=")]
+    fault = ",".join(word for word in rest if word not in flags + limits)
     if shape not in SHAPES or fault not in ("", "lose-zone", "zone-down"):
         raise ValueError(text)
-    return Run(program, int(machines), shape, int(rate), int(seconds), fault, flags)
+    return Run(program, int(machines), shape, int(rate), int(seconds), fault, flags, "".join(limits[-1:]))
 
 
 def choose(hosts: list[Host], machines: int) -> list[Host]:

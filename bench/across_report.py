@@ -70,6 +70,7 @@ def row(line: dict[str, Any]) -> str:
     stolen = sum(it["stolen"] for it in bank) / max(1, sum(it["cores"] for it in bank))
     worst = max((it["stolen"] / it["cores"] for it in bank), default=0)
     notes = sorted(failures) + run.flags + (["a zone down"] if run.fault == "zone-down" else [])
+    notes += [run.at_risk] if run.at_risk else []
     if line["load"] and not run.loses_zone:
         notes.append(f"p99 {settled_p99_ms(line):.0f} after {START_S} s")
     elif line["load"]:

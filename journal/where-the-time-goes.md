@@ -230,3 +230,8 @@ This is the worst of the three runs of 0.7.0.
 - Processor time: six times the least of 102 µs.
 
 **The storm** is in [load-10](bugs/load-10-the-storm-has-stragglers.md). These runs and the first pair of storms took 34 core-hours.
+
+## Towards 0.8.0
+
+**The questions.** The gateway's queue is new, and `at_risk = 0` is now what examples write. What do those do to the peak, and which hop and which thread should the work on speed begin with?
+The peak takes more than 32 cores, so it ran on the 22 hosts of the last layout.
