@@ -235,3 +235,44 @@ This is the worst of the three runs of 0.7.0.
 
 **The questions.** The gateway's queue is new, and `at_risk = 0` is now what examples write. What do those do to the peak, and which hop and which thread should the work on speed begin with?
 The peak takes more than 32 cores, so it ran on the 22 hosts of the last layout.
+
+### Before the work on speed
+
+**A typical payment takes 2.3 to 2.7 times the bare pipeline, and most of the excess is spent waiting beside idle cores.** The programs are release builds of 7c5b8034 and e622cbd6, under the generator of the first.
+All hosts had IFMA, the third zone was down, and each run was the peak for 15 s. `at_risk` was 10¹² unless the row says otherwise. No answer was wrong, and every audit passed. The runs took 15 core-hours.
+
+| Runs, in order | Cleared, thousands a second | Median, ms | p99, ms | The bare pipeline's | Stolen: all, and the worst host, % | Our µs a payment |
+|---|--:|--:|--:|---|---|--:|
+| 7c5b8034 | 47.1 | 67 | 541 | 26, 281 | 13, 52 | 602 |
+| e622cbd6 | 49.5 | 60 | 522 | 26, 278 | 11, 54 | 556 |
+| 7c5b8034, `at_risk = 0` | 49.7 | 108 | 193 | 21, 58 | 5, 29 | 551 |
+| 7c5b8034 | 43.9 | 58 | 1,425 | 22, 648 | 14, 64 | 621 |
+| 7c5b8034, a tenth of the peak | 5.0 | 20 | 207 | 14, 187 | 17, 65 | |
+
+This is the worst of those runs, the fourth.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|--:|--:|
+| **750,000 payments, offered over 15 s:** seconds until a generator's last answer | | | 16.6 | 17.0 | 17.0 | 15.0 |
+| **One payment, in ms,** from when it was due | 58 | 1,425 | | | | 22 and 648 |
+| Of that, inside the bank | 51 | 840 | 48 | 225 | 283 | |
+| Queued at the gateway, or failed over | 0 | 558 | 0 | 62 | 92 | 0 |
+| To the signer and back | 6 | 126 | 6 | 88 | 94 | 0 |
+| Decoding, and verifying coins and locks | 9 | 14 | 9 | 12 | 13 | Under 0.1 |
+| To the stores and back, and in them | 12 | 63 | 12 | 26 | 34 | One round trip |
+| To the leader and back | 8 | 51 | 8 | 20 | 30 | One round trip |
+| Committing | 10 | 10 | 9 | 10 | 10 | One round trip and a sync |
+| Signing | 6 | 17 | 6 | 10 | 12 | Under 0.1 |
+
+| Percent of the cores | Computing | System calls | Packets, outside our processes | Stolen by the host | Idle | Threads awaiting a core | Disk busy, % of the time | Our µs a payment |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 signing machines | 34 | 7 | 17 | 13 | 30 | 20 | 2 | 502 |
+| 4 stores | 19 | 6 | 14 | 12 | 50 | 11 | 6 | 89 |
+| The leader | 11 | 8 | 23 | 1 | 58 | 3 | 14 | 17 |
+| Its follower | 6 | 8 | 23 | 26 | 38 | 5 | 38 | 13 |
+| 6 generators | 19 | 6 | 13 | 10 | 52 | 3 | 0 | 274 |
+
+**What they waited for.** A signer's main thread was 72% to 78% busy, while its five computing threads used 1.4 cores between them. Decoding, signing and the hop from the gateway, which is mostly on one machine, took 21 ms for 0.2 ms of work.
+Of a signing machine's busy time, the computing threads had 31%, the gateways 30%, the signer's main thread 18% and the tunnels 19%.
+
+**Why the last were last.** One signing machine lost 64% of its time to its host, and its two gateways held payments for 225 and 283 ms where the others took about 50. Clients spread their requests evenly, so that machine's share was the slowest 1% and more.
