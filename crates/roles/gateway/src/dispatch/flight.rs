@@ -45,7 +45,8 @@ pub(super) enum Stage {
     /// At the last signer tried. Once it is late it is repeated to that signer, in case a message was lost.
     Sent { at: Duration, repeated_at: Option<Duration>, tally: Tally },
     /// Signers have turned it down or cannot commit, and it joins the overdue at this time, or when an outage ends.
-    Resting { until: Duration },
+    /// It has no `spot` if it is in doubt, and so cannot be displaced.
+    Resting { until: Duration, spot: Option<Spot> },
     /// To be sent again ahead of its lane's queue.
     Again,
 }
@@ -66,6 +67,19 @@ impl Flight {
     /// Whether this signer is working on it.
     pub(super) fn is_with(&self, signer: NodeId) -> bool {
         matches!(self.stage, Stage::Sent { .. }) && self.tried.last() == Some(&signer)
+    }
+
+    /// Takes it from its signer, and has it wait until a time.
+    pub(super) fn rest(
+        &mut self,
+        id: RequestId,
+        until: Duration,
+        signers: &mut Signers,
+        queue: &mut Queue,
+        now: Duration,
+    ) {
+        let spot = (!self.is_in_doubt).then(|| queue.push_resting(self.origin.waiting(id, self.size, now)));
+        self.enter(Stage::Resting { until, spot }, false, signers, queue, now);
     }
 
     /// Moves it to another stage, and out of its windows if it was at a signer. It `is_done` if that has finished it.

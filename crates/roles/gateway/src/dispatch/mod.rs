@@ -349,7 +349,7 @@ impl Dispatcher {
         let queue = &mut self.queues[flight.lane as usize];
         queue.bytes -= flight.size.bytes;
         match flight.stage {
-            Stage::Queued(spot) => queue.remove(id, spot),
+            Stage::Queued(spot) | Stage::Resting { spot: Some(spot), .. } => queue.remove(id, spot),
             Stage::Again => _ = self.again[flight.lane as usize].remove(&id),
             _ => {
                 let is_done = answered_by.is_some_and(|signer| flight.is_with(signer));
@@ -378,16 +378,17 @@ impl Dispatcher {
         let Some(flight) = self.flights.get_mut(id).filter(|flight| flight.is_with(from)) else { return };
         flight.is_in_doubt |= doubt == Doubt::Undecided;
         flight.rebuffs += 1;
-        let stage = if must_wait {
-            Stage::Resting { until: now + PAUSE_MAX * flight.rebuffs }
+        let queue = &mut self.queues[flight.lane as usize];
+        if must_wait {
+            flight.rest(id, now + PAUSE_MAX * flight.rebuffs, &mut self.signers, queue, now);
         } else if flight.rebuffs <= QUICK_TRIES {
             self.again[flight.lane as usize].insert(id);
             self.failovers += 1;
-            Stage::Again
+            flight.enter(Stage::Again, false, &mut self.signers, queue, now);
         } else {
-            Stage::Resting { until: now + (REST_STEP * (flight.rebuffs - QUICK_TRIES)).min(PAUSE_MAX) }
-        };
-        flight.enter(stage, false, &mut self.signers, &mut self.queues[flight.lane as usize], now);
+            let rest = (REST_STEP * (flight.rebuffs - QUICK_TRIES)).min(PAUSE_MAX);
+            flight.rest(id, now + rest, &mut self.signers, queue, now);
+        }
     }
 
     /// Has all that a signer is working on sent to another.
@@ -437,8 +438,7 @@ impl Dispatcher {
                     signer.outbox.cancel.push(id);
                     flight.rebuffs += 1;
                     flight.is_in_doubt = is_spend(&flight.operation);
-                    let until = now + PAUSE_MAX * flight.rebuffs;
-                    flight.enter(Stage::Resting { until }, false, &mut self.signers, queue, now);
+                    flight.rest(id, now + PAUSE_MAX * flight.rebuffs, &mut self.signers, queue, now);
                 }
                 Stage::Sent { at, repeated_at, .. } if now - *at > limit => {
                     let is_due = repeated_at.is_none_or(|last| now - last >= (last - *at).min(PAUSE_MAX));
@@ -448,7 +448,8 @@ impl Dispatcher {
                         self.hedges += 1;
                     }
                 }
-                Stage::Resting { until } if now >= *until || has_outage_ended => {
+                Stage::Resting { until, spot } if now >= *until || has_outage_ended => {
+                    spot.iter().for_each(|&spot| queue.remove(id, spot));
                     let waiting = flight.origin.waiting(id, flight.size, now);
                     flight.stage = Stage::Queued(queue.push_overdue(waiting, flight.is_in_doubt));
                 }

@@ -85,3 +85,15 @@ fn the_backlog_of_a_range_without_a_store_waits_at_the_gateway() {
         assert!(held <= 500, "the signers hold {held}");
     }
 }
+
+/// Signers hand every spend back in an outage. Those spends fill the lane while they rest, so newcomers must be able to displace them (usher-2).
+#[test]
+fn in_an_outage_a_client_that_fills_the_lane_keeps_no_retry_out() {
+    let mut rig = in_outage(false);
+    for n in 0..35_000 {
+        _ = rig.post_from(0, "/v1/swap", payment(n));
+        rig.run(u64::from(n % 50 == 0));
+    }
+    rig.run(300);
+    assert!(retry(&mut rig, 1).0 == 200, "one client kept the whole lane");
+}
