@@ -103,7 +103,7 @@ impl Status {
         (!points.is_empty()).then_some(Need::Decode(points))
     }
 
-    /// Reads the coins' records, and then any witnesses that those only refer to.
+    /// Reads the coins' records, and then any witnesses that those only refer to and that none of them holds.
     fn read(&mut self, progress: Progress, count: usize) -> Option<Need> {
         let Some((keys, holders)) = &mut self.holders else {
             if let Some(need) = self.survey.advance(progress) {
@@ -114,6 +114,7 @@ impl Status {
                     self.survey.answers[index] = redeemed;
                 }
             }
+            witnesses::resolve_among(&mut self.survey.answers);
             let found = self.survey.answers.iter().filter_map(|answer| match answer {
                 Answer::Found(record) => Some((record.epoch, witnesses::holder(record)?)),
                 _ => None,
