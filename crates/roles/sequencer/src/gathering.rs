@@ -5,7 +5,8 @@
 //! a busy one makes an entry at most every few milliseconds.
 //!
 //! Messages wait here before anything is checked, so to the rest of the sequencer they have only come late. A signer takes a
-//! claim for lost once a later read index is answered, so read indexes wait behind claims. See `journal/back-end.md`.
+//! claim for lost once a later read index is answered, so read indexes wait behind claims. They also wait out a pause
+//! in which no claim has come yet, since the next entry confirms the lead for them at no cost. See `journal/back-end.md`.
 
 use std::time::Duration;
 use tallow_protocol::message::claim::Claims;
@@ -20,10 +21,11 @@ const BYTES_MAX: usize = 64 << 10;
 
 #[derive(Debug, Default)]
 pub(crate) struct Gathering {
-    /// In the order of their arrival. The first holds claims.
+    /// In the order of their arrival.
     held: Vec<(Peer, Message)>,
-    bytes: usize,
-    /// The least patience among them.
+    /// The size of the claims among them, if there are any.
+    bytes: Option<usize>,
+    /// The least patience among those claims, or else among the last that were let through.
     pause: Duration,
     /// When claims were last let through. The pause counts from then, so claims that come after a lull do not wait.
     released_at: Option<Duration>,
@@ -34,11 +36,11 @@ impl Gathering {
     pub fn offer(&mut self, from: Peer, message: Message) -> Option<Message> {
         match &message {
             Message::Claims(Claims { claims, patience, .. }) => {
-                let pause = if self.held.is_empty() { PAUSE_MAX } else { self.pause };
+                let pause = if self.bytes.is_none() { PAUSE_MAX } else { self.pause };
                 self.pause = pause.min((*patience).into());
-                self.bytes += claims.bytes().len();
+                *self.bytes.get_or_insert(0) += claims.bytes().len();
             }
-            Message::ReadIndex(_) if !self.held.is_empty() => {}
+            Message::ReadIndex(_) => {}
             _ => return Some(message),
         }
         self.held.push((from, message));
@@ -49,7 +51,7 @@ impl Gathering {
     pub fn due_at(&self) -> Duration {
         match self.released_at {
             _ if self.held.is_empty() => Duration::MAX,
-            Some(at) if self.pause >= PAUSE_MIN && self.bytes < BYTES_MAX => at + self.pause,
+            Some(at) if self.pause >= PAUSE_MIN && self.bytes < Some(BYTES_MAX) => at + self.pause,
             _ => Duration::ZERO,
         }
     }
@@ -59,7 +61,9 @@ impl Gathering {
         if self.held.is_empty() || leads && now < self.due_at() {
             return Vec::new();
         }
-        (self.bytes, self.released_at) = (0, Some(now));
+        if self.bytes.take().is_some() {
+            self.released_at = Some(now);
+        }
         std::mem::take(&mut self.held)
     }
 }

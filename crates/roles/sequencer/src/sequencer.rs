@@ -323,7 +323,7 @@ impl Sequencer {
             self.config.first_at_risk = None;
         }
         let (claims, read_indexes) = (self.claims.drain(..), self.read_indexes.drain(..));
-        let unpooled = std::mem::take(&mut self.unpooled);
+        let (unpooled, end) = (std::mem::take(&mut self.unpooled), self.group.last().position);
         match self.leader.as_mut().filter(|_| self.group.may_append()) {
             Some(leader) => {
                 leader.tick(&mut self.archive_clock, &mut self.group, cx);
@@ -347,7 +347,7 @@ impl Sequencer {
                 }
                 leader.claim(claims, &mut self.group, &mut self.outbox, cx.now);
                 // A signer takes a claim for lost once a later read index is answered, so none may overtake one.
-                leader.start_read_indexes(read_indexes, &mut self.group);
+                leader.start_read_indexes(read_indexes, end, &mut self.group);
                 voters::settle(&self.config, leader.view(), &mut self.group, cx);
             }
             None => {

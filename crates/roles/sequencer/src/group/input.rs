@@ -24,6 +24,9 @@ impl Group {
         if !is_current || !takes_part || !self.admits(from, message.term, &message.step, cx) {
             return;
         }
+        if matches!(message.step, Step::Append { .. } | Step::Snapshot(_)) {
+            self.output.feeder = Some(peer);
+        }
         match message.step {
             Step::Ping { sent_micros, complains, floor } => {
                 self.pings.note_floor(from, floor.into());
@@ -73,8 +76,9 @@ impl Group {
             self.term_nonce = cx.random.u64(..);
             voters_last = Some(last).filter(|_| !self.is_elected());
         }
+        let needs_no_answer = self.only_tells_of_commit(term, &step);
         if let Some(message) = wire::step_to_raft(from, self.id, term, step) {
-            self.node.step(message);
+            if needs_no_answer { self.node.step_unanswered(message) } else { self.node.step(message) }
         }
         if let Some(voters_last) = voters_last.filter(|_| self.is_elected()) {
             self.node.probe_after(from, voters_last);
@@ -90,6 +94,14 @@ impl Group {
             // That candidate should yield to us, and may wait for our vote in vain.
             self.election.stand(self.clock.awake());
         }
+    }
+
+    /// Whether an append only brings the news that all which we have acknowledged is committed. An answer would wake the
+    /// leader for nothing. One that has missed the acknowledgement asks again, and that append is no news.
+    fn only_tells_of_commit(&self, term: u64, step: &Step) -> bool {
+        let Step::Append { after, committed, entries } = step else { return false };
+        let is_news = self.node.committed() < after.position && after.position <= *committed;
+        entries.is_empty() && is_news && self.output.acknowledged == (term, after.position)
     }
 
     pub fn handle_unreachable(&mut self, node: NodeId, cx: &mut Context) {

@@ -205,6 +205,9 @@ impl Group {
         }
         for message in ready.take_persisted_messages() {
             let message = self.outgoing(message);
+            if let Step::Appended(position) = message.step {
+                self.output.acknowledged = (message.term, position);
+            }
             match message.step {
                 // These promise nothing, so a slow disk need not make us look dead or hold up read indexes.
                 Step::HeartbeatReply(_) | Step::RequestVote { trial: true, .. } | Step::Vote { trial: true, .. } => {
@@ -266,7 +269,7 @@ impl Group {
     fn send(&mut self, cx: &mut Context) {
         drop_superseded(&mut self.output.free);
         for Outgoing { to, term, step, hash } in std::mem::take(&mut self.output.free) {
-            cx.send(to, self.envelope(term, step, hash));
+            cx.reply(self.output.way(to, &step), self.envelope(term, step, hash));
         }
     }
 

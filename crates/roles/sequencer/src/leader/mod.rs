@@ -303,13 +303,14 @@ impl Leader {
         }
     }
 
-    pub fn start_read_indexes(&mut self, arrived: Drain<(Peer, ReadIndex)>, group: &mut Group) {
+    /// They had all arrived while the log ended at `end`.
+    pub fn start_read_indexes(&mut self, arrived: Drain<(Peer, ReadIndex)>, end: Position, group: &mut Group) {
         // A restore ends a term, so whoever shows a mark of this one has read nothing since from another history.
         let mut shown = arrived.as_slice().iter().flat_map(|(_, read_index)| &read_index.shown);
         if shown.any(|mark| mark.term == group.state().mark().term) {
             self.settled = group.state().ledger.payouts.acknowledged();
         }
-        self.read_indexes.start(arrived, group);
+        self.read_indexes.start(arrived, end, group);
     }
 
     /// Answers all that has committed, and returns the number of read indexes among it.

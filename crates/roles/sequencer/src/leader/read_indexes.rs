@@ -1,4 +1,7 @@
-//! Read indexes. All that arrive in one turn share one round of heartbeats.
+//! Read indexes. Each needs a quorum to confirm the lead after it has arrived.
+//!
+//! The commit of an entry that was appended after its arrival shows that, since each follower acknowledged the entry in
+//! this term. If the turn has appended none, all that arrived in it share one round of heartbeats.
 
 use crate::Context;
 use crate::group::Group;
@@ -18,17 +21,24 @@ pub(super) struct ReadIndexes {
 struct Waiting {
     from: Peer,
     id: u64,
-    /// A round that began after it arrived.
+    /// A round that began after it arrived, or zero if the entry at `last` did.
     round: u64,
-    /// The end of the log when it arrived.
+    /// The end of the log when it was taken in.
     last: Position,
 }
 
 impl ReadIndexes {
-    pub fn start(&mut self, arrived: impl ExactSizeIterator<Item = (Peer, ReadIndex)>, group: &mut Group) {
+    /// They had all arrived while the log ended at `end`.
+    pub fn start(
+        &mut self,
+        arrived: impl ExactSizeIterator<Item = (Peer, ReadIndex)>,
+        end: Position,
+        group: &mut Group,
+    ) {
         let room = WAITING_MAX - self.waiting.len();
         if arrived.len() > 0 && room > 0 {
-            let (round, last) = (group.start_round(), group.last().position);
+            let last = group.last().position;
+            let round = if last > end { 0 } else { group.start_round() };
             self.waiting.extend(arrived.take(room).map(|(from, ReadIndex { id, .. })| Waiting {
                 from,
                 id,

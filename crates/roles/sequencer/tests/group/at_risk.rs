@@ -194,6 +194,8 @@ fn a_new_leader_clears_up_to_the_limit_while_the_bucket_is_down() {
     bucket.set_condition(Condition::Down);
     assert_eq!(count_commits(&mut rig, leader, 2..4), 2);
     rig.kill(leader);
+    // An earlier verdict must not pass for this deposit's.
+    rig.inbox.clear();
     assert!(clears(&mut rig, 4, 5000), "payments stopped below the limit");
     let heir = rig.leader();
     assert_eq!(count_commits(&mut rig, heir, 5..10), 2, "the heir has only what its leader left of the limit");

@@ -4,6 +4,7 @@ use crate::rig::{CLIENT, Rig, deposit, ms};
 use std::time::Duration;
 use tallow_protocol::Message;
 use tallow_protocol::message::claim::{ClaimList, Claims, ReadIndex, Verdict};
+use tallow_protocol::message::peer::Step;
 
 /// Sends a claim that may wait so long, and returns its tag.
 fn send(rig: &mut Rig, leader: u32, number: u64, patience: Duration) -> u64 {
@@ -64,4 +65,49 @@ fn no_read_index_overtakes_a_claim_that_waits() {
         _ => None,
     };
     assert_eq!([(); 2].map(|()| rig.receive(ms(100), is_verdict)), [Some(true), Some(false)]);
+}
+
+/// What the leader and one follower say to each other of the log while `act` runs, without the regular heartbeats.
+fn exchange(rig: &mut Rig, leader: u32, act: impl FnOnce(&mut Rig)) -> Vec<&'static str> {
+    rig.run(ms(50));
+    let rounds = |rig: &mut Rig| {
+        let tape = rig.tape.replace(Vec::new()).unwrap_or_default();
+        let ours = tape.into_iter().filter(|(from, to, _)| [*from, *to].contains(&(leader % 3 + 1)));
+        Vec::from_iter(ours.filter_map(|(.., it)| if let Message::Raft(raft) = it { Some(raft.step) } else { None }))
+    };
+    rounds(rig);
+    rig.run(ms(20));
+    let round_of = |step: &Step| if let Step::Heartbeat { round, .. } = step { Some(*round) } else { None };
+    let mut round = rounds(rig).iter().filter_map(round_of).max();
+    act(rig);
+    rig.run(ms(20));
+    let name = |step: &Step| match step {
+        Step::Append { entries, .. } => Some(if entries.is_empty() { "commit" } else { "entry" }),
+        Step::Appended(_) => Some("acknowledgement"),
+        _ => (round_of(step) > round).then(|| round = round_of(step)).map(|()| "round"),
+    };
+    rounds(rig).iter().filter_map(name).collect()
+}
+
+#[test]
+fn an_entry_takes_three_messages_and_confirms_the_read_indexes_that_came_with_it() {
+    let (mut rig, leader) = busy(4);
+    let is_answer = |message: &Message| matches!(message, Message::ReadIndexReply(_)).then_some(());
+    let together = exchange(&mut rig, leader, |rig| {
+        send(rig, leader, 1, ms(0));
+        rig.post(CLIENT, leader, ReadIndex::default());
+    });
+    assert_eq!((together, rig.receive(ms(1), is_answer)), (vec!["entry", "acknowledgement", "commit"], Some(())));
+    let alone = exchange(&mut rig, leader, |rig| rig.post(CLIENT, leader, ReadIndex::default()));
+    assert_eq!((alone, rig.receive(ms(1), is_answer)), (vec!["round"], Some(())));
+}
+
+#[test]
+fn a_leader_that_is_cut_off_answers_no_read_index_that_came_with_a_claim() {
+    let (mut rig, leader) = busy(5);
+    rig.run(ms(50));
+    rig.cuts.extend((1..=3).map(|follower| (follower, leader)));
+    send(&mut rig, leader, 1, ms(0));
+    rig.post(CLIENT, leader, ReadIndex::default());
+    assert_eq!(rig.receive(ms(1000), |it| matches!(it, Message::ReadIndexReply(_)).then_some(())), None);
 }

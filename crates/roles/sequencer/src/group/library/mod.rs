@@ -123,6 +123,13 @@ impl<S: raft::Storage> RaftNode<S> {
         self.enforce_limit();
     }
 
+    /// The same, and drops what the library sends in answer.
+    pub fn step_unanswered(&mut self, message: Message) {
+        let count = self.0.raft.msgs.len();
+        self.step(message);
+        self.0.raft.msgs.truncate(count);
+    }
+
     pub fn has_ready(&self) -> bool {
         self.0.has_ready()
     }

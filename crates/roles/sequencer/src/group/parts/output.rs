@@ -7,7 +7,7 @@ use raft::eraftpb::Message;
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::message::peer::{LogId, Step};
-use tallow_protocol::{ChainHash, NodeId, Position};
+use tallow_protocol::{ChainHash, NodeId, Peer, Position};
 
 #[derive(Debug, Default)]
 pub(in crate::group) struct Output {
@@ -17,6 +17,10 @@ pub(in crate::group) struct Output {
     pub held: VecDeque<(u64, Outgoing)>,
     /// Messages that can leave at the end of this turn.
     pub free: Vec<Outgoing>,
+    /// The connection of the last append. Its answers go back that way, where they carry TCP's acknowledgements with them.
+    pub feeder: Option<Peer>,
+    /// The term and the position of the last acknowledgement, which may still be waiting for the disk.
+    pub acknowledged: (u64, Position),
     pub writing: Option<Writing>,
     /// The committed position that the disk records.
     pub committed_synced: Position,
@@ -57,8 +61,15 @@ impl Output {
         Self { committed_synced, synced, ..Self::default() }
     }
 
+    /// The connection that a message takes.
+    pub fn way(&self, to: NodeId, step: &Step) -> Peer {
+        let answers_append = matches!(step, Step::Appended(_) | Step::Mismatch { .. });
+        self.feeder.filter(|feeder| answers_append && feeder.node == to).unwrap_or(Peer::dialled(to))
+    }
+
     /// Drops all that is waiting for the chosen peers.
     pub fn forget(&mut self, is_chosen: impl Fn(NodeId) -> bool) {
+        self.acknowledged = Default::default();
         self.held.retain(|(_, message)| !is_chosen(message.to));
         self.free.retain(|message| !is_chosen(message.to));
     }

@@ -45,7 +45,8 @@ pub(in crate::task) fn resolve_among(answers: &mut [Answer]) {
     for index in 0..answers.len() {
         let Some(wanted) = found(&answers[index]).and_then(|it| Some(name(it, holder(it)?.key))) else { continue };
         let Ok(place) = holders.binary_search_by_key(&wanted, |(name, _)| *name) else { continue };
-        if let Ok([Answer::Found(record), Answer::Found(holder)]) = answers.get_disjoint_mut([index, holders[place].1]) {
+        if let Ok([Answer::Found(record), Answer::Found(holder)]) = answers.get_disjoint_mut([index, holders[place].1])
+        {
             record.witness.clone_from(&holder.witness);
         }
     }
