@@ -21,6 +21,8 @@ const GAP_MIN: Duration = Duration::from_millis(4);
 const UNSPENT_SPAN: Duration = Duration::from_millis(100);
 /// They wait no longer than this, since their coins may be spent, and the leader gone.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(20);
+/// Or longer, by as much as claims have lately queued, up to this. Second reads would add to a busy bank's work just when it has most.
+const EARLY_QUEUE_MAX: Duration = Duration::from_millis(60);
 /// After a read index that has served this many requests, the next goes no sooner than [`GAP_MIN`]. Each wakes every sequencer.
 const SERVED_MANY: usize = 8;
 
@@ -33,6 +35,8 @@ pub(crate) struct ReadIndexes {
     unspent_until: Duration,
     /// The longest that a task waited for the last read index.
     last_wait: Duration,
+    /// How long a query may wait for one before it reads.
+    patience: Duration,
     last_sent_at: Duration,
     /// No read index goes out before this.
     rests_until: Duration,
@@ -61,6 +65,7 @@ impl ReadIndexes {
             early: VecDeque::new(),
             unspent_until: Duration::ZERO,
             last_wait: Duration::ZERO,
+            patience: EARLY_WAIT_MAX,
             last_sent_at: Duration::ZERO,
             rests_until: Duration::ZERO,
             sent: None,
@@ -88,7 +93,7 @@ impl ReadIndexes {
 
     /// Whether a status query does well to wait for a read index before it reads.
     pub fn is_worth_awaiting(&self, now: Duration) -> bool {
-        now < self.unspent_until && self.last_wait < EARLY_WAIT_MAX
+        now < self.unspent_until && self.last_wait < self.patience
     }
 
     fn oldest(&self) -> Option<&Waiting> {
@@ -127,7 +132,8 @@ impl ReadIndexes {
 
     /// Lets go the tasks whose read index has been answered, and the queries that have waited long enough for one.
     pub fn release(&mut self, follower: &mut Follower, now: Duration, ready: &mut Vec<(TaskId, Progress)>) {
-        if self.early.front().is_some_and(|waiting| now >= waiting.since + EARLY_WAIT_MAX) {
+        self.patience = EARLY_WAIT_MAX + follower.commit_wait(now).saturating_sub(follower.floor).min(EARLY_QUEUE_MAX);
+        if self.early.front().is_some_and(|waiting| now >= waiting.since + self.patience) {
             self.last_wait = Duration::MAX;
             ready.extend(self.early.drain(..).map(|waiting| (waiting.task, Progress::Unrefreshed)));
         }
@@ -158,7 +164,7 @@ impl ReadIndexes {
         cx: &mut Context,
     ) -> Duration {
         let due = self.send(follower, local_follower, is_verdict_late, cx);
-        self.early.front().map_or(due, |waiting| due.min(waiting.since + EARLY_WAIT_MAX))
+        self.early.front().map_or(due, |waiting| due.min(waiting.since + self.patience))
     }
 
     fn send(

@@ -312,3 +312,21 @@ fn a_copy_of_a_signer_takes_no_verdict_on_its_twins_claim() {
     });
     assert_eq!(signed, [0, 2]);
 }
+
+/// A query that does not wait must read twice if its coins are unspent, so waiting must not end just when the bank is busy.
+#[test]
+fn a_query_waits_for_a_read_index_through_a_queue_but_not_over_a_distance() {
+    let wait = |commit, floor| {
+        let (mut cx, mut ready) = (Context::new(1), Vec::new());
+        let (mut follower, mut read_indexes) =
+            (Follower::new(fixture::view(1), &mut cx.random), ReadIndexes::new(&mut cx.random));
+        follower.floor = Duration::from_millis(floor);
+        read_indexes.push_early(1, 1, cx.now);
+        (0..1000).find(|millis| {
+            follower.note_commit(Duration::from_millis(commit), Duration::from_millis(*millis));
+            read_indexes.release(&mut follower, Duration::from_millis(*millis), &mut ready);
+            !ready.is_empty()
+        })
+    };
+    assert_eq!([wait(5, 5), wait(60, 60), wait(35, 5), wait(900, 5)], [20, 20, 50, 80].map(Some));
+}
