@@ -18,7 +18,7 @@ pub fn ending(ending: &Ending, found: Option<Finding>, unit: &str) -> String {
         Ending::NotStarted(why) => format!("not paid: {}", obstacle(why, unit)),
         Ending::MadeByCopy => "untraced: this wallet or a copy has made the token, and cannot get it again. Ask the payee".into(),
         Ending::Unproven => "untraced: the bank can no longer say who got the token, so ask the other party. If this wallet did, \
-            its balance has the money, unless the swap's reply was lost and its new coins are archived too: then the money is lost"
+            its balance has the money, unless the bank has no record of an unanswered swap whose new coins are archived too: then the money is lost"
             .into(),
         Ending::Back { amount } => format!("back: {} is in the wallet, and the token is void", show(*amount, unit)),
         Ending::Taken { back: 0, .. } => format!("taken: {who}"),

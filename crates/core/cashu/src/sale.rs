@@ -1,12 +1,15 @@
 //! Names that the bank lets only one swap have, so that an order is paid once and collected once.
 
-use crate::Hex;
+use crate::limits::SALE_NAMES_MAX;
+use crate::{Hex, SwapRequest};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
 
 /// Only a swap of the treasury's notes may have a name that begins so. Such a name need not be secret.
 const TREASURY_PREFIX: &[u8; 12] = b"Tallow_Issue";
+/// A name that begins so [stands for its swap's spend id](Sale::is_of_spend).
+const SPEND_PREFIX: &[u8; 12] = b"Tallow_Spend";
 
 /// Whoever knows it can use it up, so a payee derives it from a secret and tells only the bank.
 pub type SaleId = Hex<32>;
@@ -40,6 +43,12 @@ impl Sale {
         self.name.0.starts_with(TREASURY_PREFIX)
     }
 
+    /// Whether the name asks the bank to keep its swap's spend id for ever, whatever its expiry and its other bytes. The bank then
+    /// answers that swap's retry even after the inputs' keyset is archived. Such a name keeps out no other swap.
+    pub fn is_of_spend(&self) -> bool {
+        self.name.0.starts_with(SPEND_PREFIX)
+    }
+
     /// Whether it is too late at this time for a new swap.
     pub fn has_expired(&self, time: u64) -> bool {
         self.expiry.is_some_and(|last| time > last)
@@ -61,6 +70,25 @@ impl SaleNames {
     /// Each name, with the expiry.
     pub fn iter(&self) -> impl Iterator<Item = Sale> + Clone {
         std::iter::once(self.first).chain(self.more.iter().map(|&name| Sale { name, ..self.first }))
+    }
+}
+
+impl SwapRequest {
+    /// Adds a name that [has the bank keep the spend id](Sale::is_of_spend), if the swap has room for another.
+    ///
+    /// Banks up to release 0.7.0 take that for a plain name, which only one swap may have. So each swap gets its own.
+    pub fn with_lasting_record(mut self) -> Self {
+        let mut hash = Sha256::new();
+        self.inputs.iter().for_each(|input| hash.update(&input.secret));
+        self.outputs.iter().for_each(|output| hash.update(output.b.0));
+        let name = [&SPEND_PREFIX[..], &hash.finalize()].concat();
+        let name = Hex(*name.first_chunk().expect("a hash fills the rest"));
+        match &mut self.sale {
+            Some(names) if names.iter().count() >= SALE_NAMES_MAX => {}
+            Some(names) => names.more.push(name),
+            None => self.sale = Some(name.into()),
+        }
+        self
     }
 }
 

@@ -146,6 +146,12 @@ impl Secrets {
         Key(truncate(blake3::keyed_hash(&self.sale_hasher, &sale.0).as_bytes()))
     }
 
+    /// The key under which a spend is recorded for ever. No name leads to it, so only that spend can write it.
+    pub(crate) fn spend_key(&self, spend: &SpendId) -> Key {
+        let label = [&spend.0.0[..], b"spend"].concat();
+        Key(truncate(blake3::keyed_hash(&self.sale_hasher, &label).as_bytes()))
+    }
+
     /// The key under which a deposit request, given by its digest, is listed.
     pub(crate) fn request_key(&self, subject: &Digest) -> Key {
         Key(truncate(blake3::keyed_hash(&self.book_hasher, &subject.0).as_bytes()))

@@ -83,9 +83,13 @@ fn archive(app: &App) {
 
 #[test]
 fn a_withdrawal_whose_reply_was_lost_ends_at_its_first_repeat_after_its_keyset_is_archived() {
-    for (lost, standing, payouts) in [("/v1/swap", Standing::Ended(Ending::MadeByCopy), 0), (MELT, Standing::Melted, 1)]
-    {
-        let (bank, payer, _) = world(0);
+    for (lost, keeps_spends, standing, payouts, expired) in [
+        ("/v1/swap", true, Standing::Ended(Ending::CalledOff), 0, 1000),
+        ("/v1/swap", false, Standing::Ended(Ending::MadeByCopy), 0, 960),
+        (MELT, true, Standing::Melted, 1, 970),
+    ] {
+        let (mut bank, payer, _) = world(0);
+        bank.keeps_spends = keeps_spends;
         let (mut app, withdraw) =
             (app(bank, payer), |shop: &mut Shop| shop.withdraw(Some(&name("rent")), 30, "account"));
         app.link().lost.set(lost);
@@ -93,6 +97,7 @@ fn a_withdrawal_whose_reply_was_lost_ends_at_its_first_repeat_after_its_keyset_i
         archive(&app);
         assert_eq!(make_call(&mut app, withdraw), standing, "{lost}: {}", app.doubt());
         assert_eq!(app.link().bank.borrow().payouts.len(), payouts);
+        assert_eq!(app.shop(|shop| Ok(shop.balance().expired)).unwrap(), expired, "{lost}, {keeps_spends}");
     }
 }
 
@@ -152,11 +157,12 @@ fn redeemed_coins_leave_the_balance_once_they_have_been_handed_out() {
     assert_eq!(app.shop(|shop| Ok(shop.balance().expired)).unwrap(), 488);
 }
 
-/// Nobody can tell whether such a swap is what spent the coins (pupil-2).
+/// At a bank of release 0.7.0, nobody can tell whether such a swap is what spent the coins (pupil-2).
 #[test]
 fn a_swap_that_cleared_unheard_is_untraced_once_the_keyset_of_its_outputs_is_archived() {
     for is_payer in [true, false] {
-        let (bank, payer, payee, id, token) = paid(None);
+        let (mut bank, payer, payee, id, token) = paid(None);
+        bank.keeps_spends = false;
         let mut app = app(bank, if is_payer { payer } else { payee });
         let call = |shop: &mut Shop| {
             if is_payer {
@@ -172,15 +178,34 @@ fn a_swap_that_cleared_unheard_is_untraced_once_the_keyset_of_its_outputs_is_arc
     }
 }
 
+/// ebb-12
 #[test]
-#[ignore = "known bug: ebb-12"]
-#[should_panic(expected = "the money of a swap that cleared is nowhere")]
 fn a_swap_that_cleared_unheard_keeps_its_money_once_the_keyset_of_its_outputs_is_archived() {
     let (bank, _, payee, _, token) = paid(None);
     let (mut app, receive) = (app(bank, payee), |shop: &mut Shop| shop.receive(&token, For::Anything));
     app.link().lost.set("/v1/swap");
     assert_eq!(make_call(&mut app, receive), Standing::Working);
     archive(&app);
-    make_call(&mut app, receive);
+    let standing = make_call(&mut app, receive);
     assert!(app.shop(|shop| Ok(shop.balance().expired)).unwrap() == 21, "the money of a swap that cleared is nowhere");
+    assert_eq!(standing, Standing::Ended(cleared(21)));
+}
+
+/// A payer and its payee each save a swap of one token, and neither hears a reply (ebb-12).
+#[test]
+fn of_two_unheard_swaps_of_archived_coins_only_the_one_that_cleared_has_the_money() {
+    for payee_wins in [true, false] {
+        let (mut bank, mut payer, mut payee, id, token) = paid(None);
+        payer.wallet.settle(id).unwrap();
+        payee.wallet.receive(&token).unwrap();
+        let swaps = [&mut payer, &mut payee].map(|user| user.next_swap(&mut bank));
+        assert!(matches!(bank.answer(&swaps[usize::from(payee_wins)].call), Outcome::Cleared(_)));
+        (bank.now, bank.archived) = (LIFE + 2, 1);
+        bank.rotate();
+        let expired = [payer, payee].map(|mut user| {
+            user.restart(&mut bank);
+            user.wallet.balance().expired
+        });
+        assert_eq!(expired, if payee_wins { [979, 21] } else { [1000, 0] });
+    }
 }

@@ -51,6 +51,9 @@ pub struct Bank {
     spent: BTreeMap<(KeysetId, Point), Receipt>,
     pub signed: BTreeMap<Point, BlindedMessage>,
     pub sales: BTreeSet<Hex<32>>,
+    /// Whether it keeps the id of a spend that asks for that, which banks up to 0.7.0 did not.
+    pub keeps_spends: bool,
+    spends: BTreeSet<Hex<32>>,
     /// Each mint quote that has been asked about, and so has been in a URL.
     pub quotes_in_urls: Vec<MintQuote>,
 }
@@ -82,6 +85,8 @@ impl Bank {
             spent,
             signed,
             sales,
+            keeps_spends: true,
+            spends: BTreeSet::new(),
             quotes_in_urls: Vec::new(),
         };
         bank.rotate();
@@ -322,14 +327,16 @@ impl Bank {
         request @ SwapRequest { inputs, outputs, sale }: &SwapRequest,
         melt: Option<&MeltQuote>,
     ) -> Outcome<SwapResponse> {
-        if inputs.iter().any(|input| self.index(input.id) < self.archived) {
-            return Outcome::Unknown("too old to tell".into());
-        }
         let ys: Vec<_> = inputs.iter().map(|input| serial(&input.secret)).collect();
         let spend = SpendId::new(
             &side_digest(inputs.iter().zip(&ys).map(|(input, y)| (input.id, input.amount, *y))),
             &melt.map_or_else(|| side_digest(outputs.iter().map(|it| (it.id, it.amount, it.b))), MeltQuote::digest),
         );
+        let is_lasting = self.keeps_spends && sale.iter().flat_map(SaleNames::iter).any(|sale| sale.is_of_spend());
+        let is_archived = inputs.iter().any(|input| self.index(input.id) < self.archived);
+        if is_archived && !(is_lasting && self.spends.contains(&spend.0)) {
+            return Outcome::Unknown("too old to tell, since the bank has archived the keyset".into());
+        }
         if self.spent.get(&(inputs[0].id, ys[0])).is_none_or(|receipt| receipt.spent_by != spend.spent_by(&ys[0])) {
             if let Some(code) = self.objection(request, &ys, melt.map_or(0, |quote| quote.amount)) {
                 return Outcome::Refused(Refusal::new(code, "no").into());
@@ -360,7 +367,9 @@ impl Bank {
                 receipt.signature = Hex(self.receipts.sign(&receipt.digest().0));
                 self.spent.insert((input.id, y), receipt);
             }
-            self.sales.extend(sale.iter().flat_map(SaleNames::iter).map(|sale| sale.name));
+            let names = sale.iter().flat_map(SaleNames::iter).filter(|sale| !(is_lasting && sale.is_of_spend()));
+            self.sales.extend(names.map(|sale| sale.name));
+            self.spends.extend(is_lasting.then_some(spend.0));
             self.payouts.extend(melt.cloned());
             self.fees += fee(inputs.iter().map(|it| self.keysets[self.index(it.id)].0.info.input_fee_ppk));
             self.signed.extend(outputs.iter().map(|output| (output.b, *output)));

@@ -4,10 +4,10 @@ use crate::task::queries::survey::Survey;
 use crate::task::spend::deal::Deal;
 use crate::task::{Known, Need, Progress, Setting, Stop, within_limit};
 use tallow_cashu::limits::SALE_NAMES_MAX;
-use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse};
+use tallow_cashu::{Backing, Code, Denomination, Refusal, Sale, SaleState, SalesRequest, SalesResponse, SpendId};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
-use tallow_protocol::{EpochNumber, EpochTable, Kind, Table, Timestamp, Write};
+use tallow_protocol::{EpochNumber, EpochTable, Key, Kind, SALES, Table, Timestamp, Write};
 
 pub(in crate::task) fn check_names(deal: Deal) -> Result<(), Refusal> {
     let Some(names) = deal.sale() else { return Ok(()) };
@@ -25,7 +25,15 @@ pub(in crate::task) fn check_names(deal: Deal) -> Result<(), Refusal> {
 
 /// The record that says that the name is used.
 pub(in crate::task) fn write(sale: &Sale, known: &Known) -> Write {
-    let (epoch, key) = (known.view.sale_epoch(sale.expiry), known.secrets.sale_key(&sale.name));
+    write_in(known.view.sale_epoch(sale.expiry), known.secrets.sale_key(&sale.name))
+}
+
+/// The record that says that this spend has committed. Archiving drops the spend id from the inputs' records, and leaves this.
+pub(in crate::task) fn lasting_record(spend: &SpendId, known: &Known) -> Write {
+    write_in(SALES, known.secrets.spend_key(spend))
+}
+
+fn write_in(epoch: EpochNumber, key: Key) -> Write {
     let denomination = Denomination::of(1).expect("1 is a power of two");
     Write { epoch, key, kind: Kind::Output, denomination, witness: None }
 }

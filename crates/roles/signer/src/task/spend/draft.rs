@@ -49,6 +49,8 @@ pub(in crate::task) struct Draft {
     pub coins_hash: CoinsHash,
     /// The record that the mint of a refund [may need](refund::needs_stub).
     stub: Option<Box<Lookup>>,
+    /// The index of its [lasting record](sales::lasting_record) among the claim's writes, if it asks for one.
+    pub lasting_record: Option<usize>,
     /// Where else its sale may be filed.
     other_expiries: Vec<Lookup>,
     /// How many of `other_expiries`, at the end, are in periods that may be deleted.
@@ -124,6 +126,7 @@ impl Offer {
             recoup,
             coins_hash: CoinsHash::default(),
             stub,
+            lasting_record: None,
             other_expiries: Vec::new(),
             past_count: 0,
             is_blind: false,
@@ -159,20 +162,26 @@ impl Draft {
             self.claim.writes.extend(filing::index_entries(&melt.quote, known));
         }
         // It comes last, so that a wallet hears of signed outputs first.
-        for sale in deal.sale().into_iter().flat_map(SaleNames::iter) {
+        let names = || deal.sale().into_iter().flat_map(SaleNames::iter);
+        let sales = || names().filter(|sale| !sale.is_of_spend());
+        for sale in sales() {
             let write = sales::write(&sale, known);
             self.other_expiries.extend(sales::lookups(&sale, known).filter(|it| *it != deal::lookup(&write)));
             self.claim.writes.push(write);
         }
-        if let Some(names) = deal.sale() {
+        if sales().next().is_some() {
             let present_count = self.other_expiries.len();
-            self.other_expiries.extend(names.iter().flat_map(|sale| sales::past_lookups(&sale, known)));
+            self.other_expiries.extend(sales().flat_map(|sale| sales::past_lookups(&sale, known)));
             self.past_count = self.other_expiries.len() - present_count;
             self.is_blind = !known.is_synced;
         }
         let has_change = self.change_record.as_ref().is_some_and(|it| it.change > 0);
         let input_side = deal.input_side(self.points.iter().map(|y| Hex(y.point.to_bytes())));
         self.claim.spend = deal.id(input_side, has_change);
+        if names().any(|sale| sale.is_of_spend()) {
+            self.lasting_record = Some(self.claim.writes.len());
+            self.claim.writes.push(sales::lasting_record(&self.claim.spend, known));
+        }
         if let Deal::Melt(melt) = deal {
             self.coins_hash = refund::coins_hash(&input_side);
             self.claim.writes.extend(refund::stub(&melt.quote, self.coins_hash, known));

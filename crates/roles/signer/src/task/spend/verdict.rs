@@ -87,7 +87,7 @@ pub(in crate::task) fn decide(
         return Verdict::Displaced(RivalSearch::new(held, draft.claim.spend, reading.found_by, is_ambiguous).into());
     }
     if inputs.iter().any(|answer| *answer != Answer::Absent) {
-        return Verdict::Refuse(Doubt::TooOld.into());
+        return decide_archived(draft, reading, setting);
     }
     if draft.is_blind {
         return Verdict::Refuse(Stop::Unsure(Outcome::Unknown(Doubt::Unavailable)));
@@ -110,6 +110,17 @@ pub(in crate::task) fn decide(
             Ok(permit) => Verdict::Claim(Permit { remnants, ..permit }),
             Err(stop) => Verdict::Refuse(stop),
         },
+    }
+}
+
+/// Decides a spend with an input whose keyset is archived, so that only its lasting record can show it to be a retry.
+fn decide_archived(draft: &Draft, reading: &Reading, setting: &Setting) -> Verdict {
+    let Some(index) = draft.lasting_record else { return Verdict::Refuse(Doubt::TooOld.into()) };
+    // A wallet gives its outputs up at "too old", so that answer must not rest on a store that lags.
+    match (&reading.answers[index], setting.refreshed) {
+        (Answer::Found(_), _) => Verdict::Retry,
+        (_, Some(position)) if reading.absent_at < position => Verdict::Wait(position, None),
+        _ => Verdict::Refuse(Stop::Unsure(Outcome::Unknown(Doubt::TooOld))),
     }
 }
 
