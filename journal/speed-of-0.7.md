@@ -51,7 +51,14 @@ Each try is its rate in thousands a second, bold if it passed, with its p99 in m
 With wallet-shaped payments, gateways and signers' main threads cost 9 to 29% more than in 0.6.0 in every pair. A quiet bank's median was 2.6, 3.0 and 3.0 ms, against 3.2, 3.0 and 3.2.
 
 **The merchant's server cleared 3,006, 2,893 and 2,993 sales a second** of 5,000 offered to 1,000 shops, at 1,202 to 1,244 µs each. That is 22% below [the figure of `361843d4`](#sales).
-The slower host may explain it, but the wallet's storage has also changed since, and the two commits were not timed in turns.
+**The host explains it.** We later timed `361843d4` and `7c5b8034` by turns on one quiet 32-core machine without IFMA, with `cargo bench --profile fast -p tallow --bench sales -- 1000:5000:8`.
+
+| Commit | Sales a second, in each run | CPU, µs a sale |
+|---|---|---|
+| `361843d4` | 2,897, 3,080, 3,336 | 1,290, 1,223, 1,123 |
+| `7c5b8034` | 2,985, 3,053, 3,109 | 1,260, 1,210, 1,202 |
+
+The medians differ by 1%, and the older commit's own runs by 15%. These builds lack link-time optimisation, so compare them only with each other. Neither has [a swap's lasting record](bugs/ebb-12-a-lost-reply-outlives-its-keyset.md).
 
 ### One signer, and the bare engine
 
