@@ -94,6 +94,30 @@ paths:
         "400": { $ref: "#/components/responses/Refused" }
         "503": { $ref: "#/components/responses/Unknown" }
 
+  /v1/keys/archived/{id}:
+    get:
+      operationId: archivedKeys
+      summary: Get the keys of a keyset even if it is archived, to unblind the answer to a late retry.
+      parameters:
+        - { name: id, in: path, required: true, schema: { $ref: "#/components/schemas/KeysetId" } }
+      responses:
+        "200":
+          description: The key of each amount.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [keys]
+                additionalProperties: false
+                properties:
+                  keys:
+                    type: object
+                    minProperties: 64
+                    propertyNames: { pattern: "^[0-9]+$" }
+                    additionalProperties: { $ref: "#/components/schemas/Point" }
+        "400": { $ref: "#/components/responses/Refused" }
+        "503": { $ref: "#/components/responses/Unknown" }
+
   /v1/swap:
     post:
       operationId: swap

@@ -8,13 +8,11 @@
 
 **Fix.** It searches every listed keyset, and shows the token with `expired`. The page tells the customer to have it redeemed.
 
-Once the keyset is archived, the teller can still derive the coins' secrets, so it asks whether they are spent. It says `token_spent` only if they are, and otherwise `untraced`.
+Once the keyset is archived, the bank restores none of its outputs. We first took that to mean that nobody had the signatures, and that only a teller which stored each token could help.
 
-It cannot give the token then. The bank has dropped the records of those outputs, and signs only what a record shows to be paid for. The teller stores nothing, so nobody has the signatures but a customer who copied the token.
-A teller that kept each token would mend this, and would hold its customers' money on disk. That was not tried.
+That was wrong. A mint's inputs are its deposit's records, which hold its spend id and are never archived, so the bank answers its retry at any age. The teller now repeats the mint in each archived keyset until one is answered.
+All that it lacked was the public keys to unblind the answer, so the bank has a new call, `GET /v1/keys/archived/{id}`. We left `/v1/keys/{id}` alone, since wallets take its refusal as the sign that a keyset is gone.
 
-**Cost.** One more restore request for each expired keyset that comes before the token's. A refund from before tickets that was collected through another link now gets `untraced`, since the teller cannot tell that from an archived one.
+**Cost.** One more request for each expired keyset that comes after the token's. A refund from before tickets that was collected through another link gets `untraced`.
 
-**Test.** `a_link_gives_its_expired_token_until_that_is_redeemed` and `a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent`. The second used to assert the false `token_spent`.
-
-**No test yet** shows what is left.
+**Tests.** `a_link_gives_its_expired_token_until_that_is_redeemed` and `a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent`. The second used to assert a false `token_spent`, and then `untraced`.

@@ -109,6 +109,7 @@ fn the_bank_does_what_its_description_says() {
     assert_eq!(api.post("/v1/sales", json!({ "sales": sales }))["states"], json!(["USED", "UNUSED", "TOO_OLD"]));
 
     assert_eq!(api.get("/v1/keysets/expired", "")["keysets"], json!([]));
+    assert_eq!(api.get("/v1/keys/archived/{id}", &id.to_string())["keys"], json!(keyset.keys));
     let early = json!(Swap::exchange(&coins, id, 8, random).request());
     assert_eq!(api.call("/v1/treasury/redeem", "", Some(early), 503)["reason"], "early");
 

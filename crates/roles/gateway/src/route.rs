@@ -49,6 +49,7 @@ pub(crate) fn route(method: &str, path: &str) -> Result<Route, Response> {
         "/v1/treasury/acknowledge" => ("POST", Route::Call(|body| treasury::plain(body, Call::Acknowledge))),
         _ => match path.rsplit_once('/') {
             Some(("/v1/keys", id)) => ("GET", Route::Page(Page::Keys(parse::keyset(id)?))),
+            Some(("/v1/keys/archived", id)) => ("GET", Route::Query(Call::ArchivedKeys(parse::keyset(id)?).into())),
             Some(("/v1/mint/quote/treasury", id)) => ("GET", Route::Query(treasury::quote(id, Call::MintQuote)?)),
             Some(("/v1/melt/quote/treasury", id)) => ("GET", Route::Query(treasury::quote(id, Call::MeltQuote)?)),
             _ => return Err(Response::error(404, "there is no such path")),

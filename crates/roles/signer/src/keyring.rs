@@ -100,6 +100,11 @@ impl Keyring {
         &self.epochs[&name.epoch].secret[usize::from(name.denomination.exponent())]
     }
 
+    /// Each amount with its public key. The epoch must have come from [`Keyring::epoch_of`].
+    pub fn public_keys(&self, epoch: EpochNumber) -> impl Iterator<Item = (u64, Point)> {
+        Denomination::split(u64::MAX).map(Denomination::amount).zip(self.epochs[&epoch].public.keys.iter().copied())
+    }
+
     /// What gateways publish for `view`.
     pub fn catalogue(&self, view: &View, lineage: &Lineage, is_v1_bank: bool) -> Option<Catalogue> {
         let listed = view.epochs.iter().filter(|epoch| epoch.state != EpochState::Archived);

@@ -221,8 +221,10 @@ fn a_very_late_repeat_is_not_refused_and_calls_no_unspent_token_spent() {
     };
 
     until("the coins' keyset to be archived", || keyset().is_none());
-    till.refused("POST", "/teller/cafe/top-up", top_up.clone(), "untraced");
-    market.run(&["treasury", "--dir=bank", "redeem", &minted.to_string(), "--order=case-1"]);
+    // The link alone must bring the money back (bursar-3).
+    let shown = till.ok("POST", "/teller/cafe/top-up", top_up.clone());
+    assert_eq!((text(&shown["token"]), &shown["expired"]), (&*minted.to_string(), &json!(true)));
+    market.run(&["treasury", "--dir=bank", "redeem", text(&shown["token"]), "--order=case-1"]);
     till.refused("POST", "/teller/cafe/top-up", top_up, "token_spent");
     till.refused("POST", "/teller/cafe/payout", payout, "untraced");
     market.restore("backup");

@@ -24,10 +24,12 @@ use std::time::Duration;
 use tallow_cashu::amount::{decimals, show};
 use tallow_cashu::lock::Condition;
 use tallow_cashu::token::{Coin, Token};
-use tallow_cashu::treasury::{DESTINATION_BYTES_MAX, MeltQuote, MeltRequest, MintQuote, QuoteState};
+use tallow_cashu::treasury::{
+    ArchivedKeys, DESTINATION_BYTES_MAX, ExpiredKeysets, MeltQuote, MeltRequest, MintQuote, QuoteState,
+};
 use tallow_cashu::{KeysetId, RestoreRequest, StatusRequest, fee};
 use tallow_protocol::Service;
-use tallow_wallet::{Answer, Call, Client, Error, Failure, KeysetInfo, check_sizes, find_token, unix_now};
+use tallow_wallet::{Answer, Call, Client, Error, Failure, Keyset, KeysetInfo, check_sizes, find_token, unix_now};
 
 /// How long to wait for the bank's terms, which only make a message more exact.
 const INFO_PATIENCE: Duration = Duration::from_secs(2);
@@ -36,8 +38,7 @@ const START_AGAIN: &str = "The bank has not taken this token, and this link cann
 const SPENT: &str = "This token is already spent. If you have cashed it out before, open that payout's link. If the bank \
                      rejected that payout, your money waits there.";
 const LOCKED: &str = "This token is locked to somebody's key, so the bank will not take it for now.";
-const TOO_OLD: &str = "This link can no longer show its token, or another link has made it. If you have a copy of the token, \
-                       ask the bank to redeem it.";
+const OTHER_LINK: &str = "Another link has made this money's token. Open that link.";
 
 /// A shop's teller, if its operator has opened one.
 pub struct Teller {
@@ -258,16 +259,47 @@ impl Teller {
                 }
             }
         }
-        // The bank keeps no signatures of an archived keyset, but still tells whether its coins are spent. A locked quote has the
-        // same secrets in every keyset.
+        // A locked quote has the same secrets in every keyset, so one query can spare a search of all the archived ones.
         let outputs = ticket.mint(quote, keysets.first().ok_or_else(not_known_yet)?.id).outputs;
-        Err(if self.are_spent(outputs.iter().map(|output| &output.secret), None)?.contains(&false) {
-            Code::Untraced
-                .because("this money's token is in an archived keyset, or another ticket made it")
-                .saying(TOO_OLD)
-        } else {
-            Code::TokenSpent.because("this money's token is spent").saying("This money has been collected.")
-        })
+        if !self.are_spent(outputs.iter().map(|output| &output.secret), None)?.contains(&false) {
+            let spent = Code::TokenSpent.because("this money's token is spent");
+            return Err(spent.saying("This money has been collected."));
+        }
+        let ExpiredKeysets { keysets: expired } = heard(self.client.call("/v1/keysets/expired", None))?;
+        for id in expired.iter().rev().map(|it| it.id).filter(|id| keysets.iter().all(|listed| listed.id != *id)) {
+            for ticket in tickets.clone() {
+                if let Some(coins) = self.repeat_mint(ticket, quote, id)? {
+                    return Ok((coins, true));
+                }
+            }
+        }
+        Err(Code::Untraced.because("another ticket has made this money's token").saying(OTHER_LINK))
+    }
+
+    /// The coins of a quote that is minted, if this ticket minted it in this archived keyset. The bank restores no output of
+    /// such a keyset, but its books keep every mint for ever, so it still answers the retry.
+    fn repeat_mint(&self, ticket: Ticket, quote: MintQuote, id: KeysetId) -> Reply<Option<Vec<Coin>>> {
+        let mint = ticket.mint(quote, id);
+        let signatures = match self.client.perform(&Call::Mint(ticket.request(quote, &mint))).into_result() {
+            Ok(Answer::Swap(reply)) => reply.signatures,
+            Err(Failure::Refused(_)) => return Ok(None),
+            _ => return Err(not_known_yet()),
+        };
+        let ArchivedKeys { keys } = heard(self.client.call(&format!("/v1/keys/archived/{id}"), None))?;
+        // Unblinding reads only the id and the keys.
+        let info = KeysetInfo {
+            id,
+            unit: self.unit.clone(),
+            active: false,
+            input_fee_ppk: 0,
+            final_expiry: None,
+            frozen: false,
+            expired: true,
+            revoked: false,
+            issuing: false,
+            generation: 0,
+        };
+        mint.finish(&Keyset { info, keys }, &signatures).map(Some).map_err(|_| not_known_yet())
     }
 
     /// The pause or the limit that this amount would meet now. The bank's own text has bare numbers, so the sentence for the

@@ -28,7 +28,7 @@ pub use deposits::{
 pub use mark::{FreshMark, MarkQuery, SignedMark};
 pub use payouts::{Acknowledgement, Payout, PayoutList, PayoutPage, PayoutQuery};
 pub use quote::{DESTINATION_BYTES_MAX, MeltQuote, MintQuote, QuoteVersion};
-pub use redemption::{ExpiredKeyset, ExpiredKeysets, Redemption};
+pub use redemption::{ArchivedKeys, ExpiredKeyset, ExpiredKeysets, Redemption};
 pub use refund::PasswordSource;
 pub use rejection::{RefundQuery, Rejected, Rejection};
 pub use request::DepositRequest;
@@ -93,6 +93,8 @@ pub enum Call {
     Redeem(Redemption),
     /// `GET /v1/keysets/expired`
     ExpiredKeysets,
+    /// `GET /v1/keys/archived/{id}`
+    ArchivedKeys(crate::KeysetId),
 }
 
 /// The answer to a [`Call`] other than a mint or a redemption, which are answered like a swap. As JSON it is the body of the reply.
@@ -142,6 +144,8 @@ pub enum Answer {
     },
     /// The keysets whose coins can only be redeemed.
     ExpiredKeysets(ExpiredKeysets),
+    /// The keys of a keyset that may be archived.
+    ArchivedKeys(ArchivedKeys),
 }
 
 /// The bank's word for an answer on which the core system acts, and which a gateway could otherwise make up.

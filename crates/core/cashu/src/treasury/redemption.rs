@@ -4,6 +4,7 @@ use super::{digest, no_signature, read_signature};
 use crate::{BlindedMessage, Digest, KeysetId, Point, Proof, Signature, SpendId};
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 /// A swap of expired coins, which the treasury has signed. It pays no fee, and is answered like a swap.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -40,6 +41,14 @@ impl Redemption {
 pub struct ExpiredKeysets {
     /// The oldest comes first.
     pub keysets: Vec<ExpiredKeyset>,
+}
+
+/// The public keys of a keyset, which `/v1/keys/{id}` gives only until that is archived. The retry of a mint is answered for ever,
+/// and its signatures cannot be unblinded without them.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ArchivedKeys {
+    /// The key of each amount.
+    pub keys: BTreeMap<u64, Point>,
 }
 
 /// One of the [`ExpiredKeysets`].

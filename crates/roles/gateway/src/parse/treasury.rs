@@ -114,7 +114,7 @@ pub(crate) fn check_lengths(call: &Call, may_be_v1_bank: bool) -> Result<(), Ref
         Call::Deposit(_) if may_be_v1_bank => Ok(()),
         Call::Deposit(report) => at_most(&report.payment, PAYMENT_BYTES_MAX, "payment id"),
         Call::Mark(query) => query.seen.iter().try_for_each(|seen| at_most(&seen.mark, MARK_BYTES_MAX, "mark")),
-        Call::Redeem(_) | Call::ExpiredKeysets => Ok(()),
+        Call::Redeem(_) | Call::ExpiredKeysets | Call::ArchivedKeys(_) => Ok(()),
         Call::MintQuote(_) | Call::Mint(_) | Call::Cancel(_) | Call::Acknowledge(_) => Ok(()),
         Call::Deposits(_) | Call::Payouts(_) | Call::Doubtful(_) | Call::SumDeposits { .. } | Call::Statements(_) => {
             Ok(())

@@ -83,5 +83,9 @@ fn moves_outside_money(operation: &Operation, outcome: &Outcome) -> bool {
     };
     let is_quote =
         matches!(**call, Call::NewMintQuote(_) | Call::NewMeltQuote(_) | Call::MintQuote(_) | Call::MeltQuote(_));
-    !is_quote && !matches!(**call, Call::Mint(_) | Call::Melt(_) | Call::Mark(_) | Call::ExpiredKeysets)
+    !is_quote
+        && !matches!(
+            **call,
+            Call::Mint(_) | Call::Melt(_) | Call::Mark(_) | Call::ExpiredKeysets | Call::ArchivedKeys(_)
+        )
 }

@@ -331,6 +331,7 @@ impl Task {
                 }
                 Call::ExpiredKeysets if self.refreshed.is_none() => (State::Refreshing, Need::Refresh),
                 Call::ExpiredKeysets => return Ok(redemption::list_keysets(known)),
+                Call::ArchivedKeys(id) => return redemption::list_keys(id, known),
                 Call::Deposit(report) => {
                     deposit::Deposit::start(report, &setting).map(|(task, need)| (State::Deposit(task), need))?
                 }

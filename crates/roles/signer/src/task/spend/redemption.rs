@@ -9,10 +9,10 @@
 
 use crate::keyring::KeyName;
 use crate::task::spend::deal::Deal;
-use crate::task::{Known, Need, treasury};
+use crate::task::{Known, Need, Stop, treasury};
 use crate::work::Check;
-use tallow_cashu::treasury::{self as api, ExpiredKeyset, ExpiredKeysets};
-use tallow_cashu::{Backing, Code, Refusal};
+use tallow_cashu::treasury::{self as api, ArchivedKeys, ExpiredKeyset, ExpiredKeysets};
+use tallow_cashu::{Backing, Code, KeysetId, Refusal};
 use tallow_protocol::message::operation::{Doubt, Outcome};
 use tallow_protocol::message::read::{Answer, Lookup, Scope};
 use tallow_protocol::{
@@ -86,4 +86,10 @@ pub(in crate::task) fn list_keysets(known: &Known) -> Need {
     let keysets =
         expired.filter_map(|it| Some(ExpiredKeyset { id: known.keyring.id_of(it.number)?, revoked: it.revoked }));
     treasury::reply(api::Answer::ExpiredKeysets(ExpiredKeysets { keysets: keysets.collect() }))
+}
+
+/// The reply that gives a keyset's public keys, whatever its state.
+pub(in crate::task) fn list_keys(id: &KeysetId, known: &Known) -> Result<Need, Stop> {
+    let keys = known.keyring.public_keys(known.epoch_of(id)?).collect();
+    Ok(treasury::reply(api::Answer::ArchivedKeys(ArchivedKeys { keys })))
 }
