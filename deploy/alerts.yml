@@ -70,7 +70,7 @@ groups:
         annotations: {summary: "{{ $labels.node }} does not answer."}
 
       - alert: TallowNodeNotReady
-        expr: tallow_ready == 0 unless on (node) tallow_payments_stopped{cause=~"frozen|paused|archive|no_commits"} == 1
+        expr: tallow_ready == 0 unless on (node) tallow_payments_stopped{cause=~"frozen|paused|archive|no_commits|full_disks"} == 1
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.node }} runs but cannot do its job."}

@@ -7,7 +7,7 @@ use crate::leader::time;
 use crate::{Context, Sequencer};
 use std::time::Duration;
 use tallow_protocol::message::sequencer_admin::{self, Replica, Status};
-use tallow_protocol::{HoldId, LastSeen, Ledger, Metrics, NodeId, Objection, Payouts};
+use tallow_protocol::{HoldId, LastSeen, Ledger, Metrics, NodeId, Objection, Payouts, Stoppage as Cause};
 
 const WATCH_PERIOD: Duration = Duration::from_secs(1);
 
@@ -134,6 +134,12 @@ impl Sequencer {
         if self.vitals.is_disk_stuck {
             return Some("its disk hangs, so it takes no part in the log until its write ends".into());
         }
+        if self.group.is_short_of_room(self.group.id()) {
+            return Some(
+                "its disk is nearly full, with log that stores in two zones have yet to save or with other files"
+                    .into(),
+            );
+        }
         self.group.tidying_failure().map(|error| format!("it cannot prepare or delete a log file: {error}"))
     }
 
@@ -215,7 +221,7 @@ impl Sequencer {
         metrics.gauge("sequencer_unconfirmed_outage_seconds", help, unconfirmed as f64);
         let help = "How long a leader may be silent before this sequencer stands.";
         metrics.gauge("sequencer_election_timeout_seconds", help, group.election_timeout().as_secs_f64());
-        for cause in [tallow_protocol::Stoppage::Archive, tallow_protocol::Stoppage::NoCommits] {
+        for cause in [Cause::Archive, Cause::NoCommits, Cause::FullDisks] {
             let (help, holds) =
                 ("Whether it is elected, and this cause stops its commits.", self.stall.cause() == Some(cause));
             metrics.gauge("sequencer_stalled", help, holds.into()).label("cause", cause.label());

@@ -263,6 +263,7 @@ impl Sequencer {
             if self.stop_at.is_some() || self.group.outrun_for(cx.now) > WRITE_WAIT {
                 self.group.hand_over();
             }
+            self.group.yield_if_short_of_room();
         }
         for (from, Order { id, action }) in std::mem::take(&mut self.orders) {
             if let Some(outcome) = self.obey(from, id, action, cx) {

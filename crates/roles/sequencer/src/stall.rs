@@ -21,7 +21,9 @@ impl Stall {
         let since = self.waiting.filter(|(then, _)| *then == committed).map_or(now, |(_, since)| since);
         self.waiting = (group.is_elected() && group.last().position > committed.1).then_some((committed, since));
         let is_overdue = self.waiting.is_some() && now >= since + Stoppage::STALL;
-        self.cause = if group.awaits_archive() {
+        self.cause = if group.is_elected() && !group.may_grow() {
+            Some(Stoppage::FullDisks)
+        } else if group.awaits_archive() {
             (is_overdue || is_archive_stuck).then_some(Stoppage::Archive)
         } else {
             is_overdue.then_some(Stoppage::NoCommits)

@@ -4,6 +4,7 @@
 //! budget ever trims it.
 
 use crate::group::Group;
+use crate::log::Room;
 use crate::{Config, Context};
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -74,9 +75,10 @@ impl Trimmer {
         // Recycling starts at half of the slack, so that a busy log never deletes one file only to fill another.
         let slack = if spares.wants_spare() { config.slack_bytes / 2 } else { config.slack_bytes };
         let unneeded = self.horizon.unneeded.min(durable).min(shipped);
+        let is_over_budget = log.bytes() > config.budget_bytes || spares.room() >= Room::Tight;
         let is_due = log.bytes_through(unneeded) > slack
             || log.has_damage_through(unneeded)
-            || (log.bytes() > config.budget_bytes && log.bytes_through(self.horizon.saved.min(durable)) > 0);
+            || (is_over_budget && log.bytes_through(self.horizon.saved.min(durable)) > 0);
         if may_delete && is_due {
             spares.dispose(log.drop_oldest(), cx);
         } else {

@@ -152,6 +152,9 @@ impl Disk for OsDisk {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let space = rustix::fs::fstatvfs(&self.folder.locked)?;
+        if space.f_blocks == 0 {
+            return Err(io::Error::new(io::ErrorKind::Unsupported, "the file system does not tell its size"));
+        }
         Ok(space.f_bavail.saturating_mul(space.f_frsize))
     }
 

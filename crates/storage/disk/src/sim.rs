@@ -30,6 +30,7 @@ struct Device {
     rests: u64,
     writes_max: u64,
     capacity: Option<u64>,
+    hides_free_bytes: bool,
     cached_percent: u8,
 }
 
@@ -80,6 +81,7 @@ impl SimDisk {
             rests: 0,
             writes_max: u64::MAX,
             capacity: None,
+            hides_free_bytes: false,
             cached_percent: 50,
         })))
     }
@@ -152,6 +154,11 @@ impl SimDisk {
     /// Limits the total size of the files. Growth past it fails with [`ErrorKind::StorageFull`].
     pub fn set_capacity(&self, bytes: Option<u64>) {
         lock(&self.0).capacity = bytes;
+    }
+
+    /// Has it report plenty of room whatever its capacity, as a disk under a quota may.
+    pub fn hide_free_bytes(&self) {
+        lock(&self.0).hides_free_bytes = true;
     }
 
     /// The total size of the files.
@@ -377,7 +384,10 @@ impl Disk for Mount {
 
     fn free_bytes(&self) -> io::Result<u64> {
         let device = self.for_reading()?;
-        Ok(device.capacity.map_or(u64::MAX, |capacity| capacity.saturating_sub(device.used())))
+        Ok(device
+            .capacity
+            .filter(|_| !device.hides_free_bytes)
+            .map_or(u64::MAX, |capacity| capacity.saturating_sub(device.used())))
     }
 }
 

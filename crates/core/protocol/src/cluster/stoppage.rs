@@ -22,6 +22,9 @@ pub enum Stoppage {
     /// The leader has entries that no majority has synced.
     #[error("the leader commits nothing")]
     NoCommits,
+    /// The leader takes no claims until the log has been trimmed.
+    #[error("the sequencers' disks are full")]
+    FullDisks,
     /// [`Service::Payments`] or [`Service::Drill`].
     #[error("payments are paused")]
     Paused,
@@ -39,7 +42,15 @@ impl Stoppage {
 
     /// Adds a gauge for each cause, which is one for the cause that holds.
     pub fn report(current: Option<Self>, metrics: &mut Metrics) {
-        for cause in [Self::Frozen, Self::NoStore, Self::StuckDisk, Self::Archive, Self::NoCommits, Self::Paused] {
+        for cause in [
+            Self::Frozen,
+            Self::NoStore,
+            Self::StuckDisk,
+            Self::Archive,
+            Self::NoCommits,
+            Self::FullDisks,
+            Self::Paused,
+        ] {
             let help = "Whether this cause stops payments through the node.";
             metrics.gauge("payments_stopped", help, (current == Some(cause)).into()).label("cause", cause.label());
         }
@@ -52,6 +63,7 @@ impl Stoppage {
             Self::NoStore => "no_store",
             Self::StuckDisk => "stuck_disk",
             Self::Archive => "archive",
+            Self::FullDisks => "full_disks",
             Self::NoCommits => "no_commits",
             Self::Paused => "paused",
         }

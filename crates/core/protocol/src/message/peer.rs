@@ -47,6 +47,8 @@ pub struct Hello {
     pub silences: Vec<(NodeId, u64)>,
     /// How the sender fares with the archive.
     pub archiving: Archiving,
+    /// Whether its disk has too little room for more claims.
+    pub is_short_of_room: bool,
     /// What the sender holds.
     pub report: Report,
     /// Of the newest view that it knows of.

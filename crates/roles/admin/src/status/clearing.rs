@@ -13,6 +13,9 @@ impl Look<'_> {
                 "{} leads, but has committed nothing more, since `at_risk` has it wait for the archive (mend the bucket)",
                 self.bank.name(leader)
             )],
+            Some((_, status)) if status.stall == Some(Stoppage::FullDisks) => {
+                vec![format!("{} (bring back the stores that are down, or make room)", Stoppage::FullDisks)]
+            }
             Some((leader, _)) if self.pace == Some(Pace::Stalled) => vec![format!(
                 "{} leads, but has committed nothing for {} s (check the archive, and the sequencers' disks and links)",
                 self.bank.name(leader),

@@ -38,7 +38,7 @@ impl Group {
                 self.pings.note_answer(from, message.term, sent_at, write_time, cx.now);
             }
             Step::Deputing(step) => self.handle_deputing(from, step, message.hash, cx.now),
-            Step::Append { .. } if self.is_disk_behind() => {}
+            Step::Append { .. } if self.is_disk_behind() || self.has_no_room() => {}
             Step::HeartbeatReply(round) if message.term == self.term() && self.is_elected() => {
                 self.handle_heartbeat_reply(from, round, cx.now);
             }

@@ -19,6 +19,7 @@ mod pings;
 mod relief;
 mod replication;
 mod rivals;
+mod room;
 mod standing;
 mod wire;
 

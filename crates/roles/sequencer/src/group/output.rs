@@ -54,6 +54,7 @@ impl Group {
         self.sessions.follow_view(self.state.view());
         let is_waiting = matches!(self.rejoining.phase, Phase::Waiting(_));
         let is_synced = self.output.synced.incarnations == self.sessions.known;
+        self.sessions.note_own_room(self.is_short_of_room(self.id));
         let due = self.sessions.take_due(is_waiting, is_synced, cx);
         due.into_iter().for_each(|to| {
             self.sessions.greet(to, is_synced, self.report(), self.silences(cx.now), self.archiving(), cx)

@@ -155,8 +155,9 @@ impl Leader {
         let lost_time = self.ledger.may_lack_time().then_some(self.pace.reachable);
         // An older mark is compared only later or never, and its store may be on another version of this very term.
         self.read_min = self.read_min.max(group.log().first_hashed());
+        let may_grow = group.may_grow();
         for (from, Claims { first_tag, claims, local_follower, .. }) in arrived {
-            if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() {
+            if self.uncommitted_bytes > self.uncommitted_bytes_max || group.is_disk_behind() || !may_grow {
                 outbox.push(from, VerdictRun::new(first_tag, claims.count(), Verdict::Busy));
                 continue;
             }
@@ -298,6 +299,10 @@ impl Leader {
 
     /// Moves log time on if that is due.
     pub fn tick(&mut self, clock: &mut ArchiveClock, group: &mut Group, cx: &Context) {
+        // Each entry takes a block of the disk, so even an idle bank would fill what is left within hours.
+        if !group.may_grow() && !group.has_new_peer() {
+            return;
+        }
         for command in self.pace.tick(&self.ledger, clock, group, cx) {
             self.command(command, None, group);
         }

@@ -10,6 +10,7 @@ mod frame;
 mod history;
 mod marker;
 mod recover;
+mod room;
 mod spare;
 mod terms;
 mod v1;
@@ -25,6 +26,7 @@ pub(crate) use history::{Load, Loaded};
 pub(crate) use marker::Trust;
 pub use recover::create;
 pub(crate) use recover::{Recovered, begin_again, recover};
+pub(crate) use room::Room;
 pub(crate) use spare::{Spares, Tidied, Tidy};
 pub(crate) use writer::{Tail, Write, Writer};
 

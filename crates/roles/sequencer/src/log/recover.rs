@@ -1,15 +1,15 @@
 //! Creating a log, and reading one back at a start.
 //!
 //! Whatever is wrong with the files, the result is a consistent earlier state of this node, at worst the empty one.
-//! The rules for rejoining make that safe. Nothing is overwritten or deleted here: the log goes on in a new segment.
+//! The rules for rejoining make that safe. No frame is overwritten or deleted here: the log goes on in a new segment.
 
-use super::Log;
 use super::frame::{self, Checkpoint, Frame, FrameEnd, Promises, Segment};
 use super::history::History;
 use super::marker::{Marker, Note, Trust};
-use super::spare::{SPARE, SPARE_UNFINISHED, Spare, Spares, remove_if_present};
+use super::spare::{SPARE, SPARE_UNFINISHED, Spare, Spares, free_bytes, remove_if_present};
 use super::terms::Terms;
 use super::writer::{Tail, Writer};
+use super::{Log, Room};
 use crate::group::{check_zones, membership};
 use crate::state::State;
 use crate::{Config, Error, encode};
@@ -123,6 +123,11 @@ pub(crate) fn recover(
 
     remove_if_present(&*disk, SPARE_UNFINISHED)?;
     let has_spare = disk.open(SPARE).and_then(|file| file.size()).is_ok_and(|size| size >= config.segment_bytes);
+    let may_cut = lost.is_none() && !may_go_on && Room::of(free_bytes(&*disk), config.segment_bytes) >= Room::Short;
+    let is_newest = |it: &&mut Segment| Some(&it.sequence) == sequences.last() && it.salt == ends[1].salt;
+    if let Some(newest) = log.segments.back_mut().filter(|_| may_cut).filter(is_newest) {
+        cut_unused_end(&*disk, newest, ends[1])?;
+    }
     let is_stray = |sequence: &u64| log.all_segments().all(|segment| segment.sequence != *sequence);
     let strays = sequences.iter().copied().filter(is_stray).collect();
     let spare = if has_spare && !is_spare_unreadable { Spare::Ready } else { Spare::None };
@@ -137,6 +142,18 @@ pub(crate) fn recover(
     writer.handle_written(tail, &mut log);
     (log.written, log.unwritten_bytes) = (log.last().position, 0);
     Ok(Recovered { log, writer, state, settled, promises, trust })
+}
+
+/// Frees what a segment has beyond its last frame. Each start leaves the last segment unfinished, and takes the spare or begins
+/// a new file, so a few starts would otherwise use up whatever room was left.
+fn cut_unused_end(disk: &dyn Disk, segment: &mut Segment, end: FrameEnd) -> io::Result<()> {
+    if end.offset < segment.bytes {
+        let file = disk.open(&Segment::name(segment.sequence))?;
+        file.set_size(end.offset)?;
+        file.sync()?;
+        segment.bytes = end.offset;
+    }
+    Ok(())
 }
 
 /// The state as of the first entry of this generation, if that is in the log's tail.

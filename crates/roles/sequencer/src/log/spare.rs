@@ -3,6 +3,7 @@
 //! Syncing a write into blocks that a file already has needs no commit of the file system's journal, so it is
 //! faster and does not wait for other files. The spare is therefore a trimmed segment, or else is filled with zeros.
 
+use super::Room;
 use super::frame::Segment;
 use crate::Context;
 use crate::job::{Job, Work};
@@ -18,6 +19,8 @@ const FILL_BYTES: u64 = 1 << 20;
 const RETRY: Duration = Duration::from_secs(5);
 /// How often the folder is listed. Old segments are not open, so nothing else would show that one is gone.
 const LISTING_PERIOD: Duration = Duration::from_secs(5);
+/// The same while room is scarce. Each chore measures it, and payments may be waiting for more.
+const LISTING_PERIOD_TIGHT: Duration = Duration::from_millis(250);
 
 #[derive(Debug)]
 pub(crate) struct Spares {
@@ -26,6 +29,8 @@ pub(crate) struct Spares {
     pub(super) spare: Spare,
     /// The sequences of segments that are to be deleted.
     pub(super) strays: Vec<u64>,
+    /// As last measured, less what the log has grown since.
+    free_bytes: u64,
     is_busy: bool,
     /// The last failure, and when to try again.
     failure: Option<(String, Duration)>,
@@ -45,6 +50,7 @@ pub(super) enum Spare {
 impl Spares {
     pub(super) fn new(disk: Arc<dyn Disk>, segment_bytes: u64, spare: Spare, strays: Vec<u64>) -> Self {
         Self {
+            free_bytes: free_bytes(&*disk),
             disk,
             segment_bytes,
             spare,
@@ -65,6 +71,16 @@ impl Spares {
         self.spare == Spare::None
     }
 
+    /// The spare counts as room, so that making one changes nothing.
+    pub fn room(&self) -> Room {
+        let spare_bytes = if self.wants_spare() { 0 } else { self.segment_bytes };
+        Room::of(self.free_bytes.saturating_add(spare_bytes), self.segment_bytes)
+    }
+
+    pub(super) fn note_growth(&mut self, bytes: u64) {
+        self.free_bytes = self.free_bytes.saturating_sub(bytes);
+    }
+
     pub fn failure(&self) -> Option<&str> {
         self.failure.as_ref().map(|(error, _)| error.as_str())
     }
@@ -77,12 +93,14 @@ impl Spares {
 
     /// Deletes a stray if that is allowed, makes a spare if there is none, or lists the folder.
     pub fn tidy(&mut self, may_delete: bool, cx: &mut Context) {
+        let may_fill =
+            self.room() < Room::Short && self.failure.as_ref().is_none_or(|(_, retry_at)| cx.now >= *retry_at);
         if let Some(sequence) = self.strays.pop_if(|_| may_delete) {
             self.start(Chore::Delete(sequence), cx);
-        } else if self.wants_spare() && self.failure.as_ref().is_none_or(|(_, retry_at)| cx.now >= *retry_at) {
+        } else if self.wants_spare() && may_fill {
             self.start(Chore::Fill(self.segment_bytes), cx);
         } else if cx.now >= self.list_at {
-            self.list_at = cx.now + LISTING_PERIOD;
+            self.list_at = cx.now + if self.room() == Room::Ample { LISTING_PERIOD } else { LISTING_PERIOD_TIGHT };
             self.start(Chore::List, cx);
         }
     }
@@ -93,8 +111,8 @@ impl Spares {
     }
 
     /// A failure is only an alarm: the log can still grow into a new file, and stops the node if it cannot.
-    pub fn handle_tidied(&mut self, Tidied { chore, result }: Tidied, cx: &Context) {
-        self.is_busy = false;
+    pub fn handle_tidied(&mut self, Tidied { chore, result, free_bytes }: Tidied, cx: &Context) {
+        (self.is_busy, self.free_bytes) = (false, free_bytes);
         if matches!(chore, Chore::List) {
             if self.spare == Spare::Ready && result.as_ref().is_ok_and(|names| !names.iter().any(|it| it == SPARE)) {
                 self.spare = Spare::None;
@@ -130,6 +148,7 @@ pub(crate) struct Tidied {
     chore: Chore,
     /// With the names in the folder, if it was to list them.
     result: io::Result<Vec<String>>,
+    free_bytes: u64,
 }
 
 impl Tidy {
@@ -146,7 +165,7 @@ impl Tidy {
             }),
             Chore::List => self.disk.list(),
         };
-        Tidied { chore: self.chore, result }
+        Tidied { chore: self.chore, result, free_bytes: free_bytes(&*self.disk) }
     }
 
     /// The old name must be gone for good before the contents change.
@@ -166,6 +185,11 @@ impl Tidy {
         file.evict(0..bytes);
         Ok(())
     }
+}
+
+/// A disk that cannot tell is used until a write fails.
+pub(super) fn free_bytes(disk: &dyn Disk) -> u64 {
+    disk.free_bytes().unwrap_or(u64::MAX)
 }
 
 pub(super) fn remove_if_present(disk: &dyn Disk, name: &str) -> io::Result<()> {

@@ -4,10 +4,10 @@
 //! the next frame, so batches grow with the load and nothing ever waits for one to fill. A write is one
 //! sync, even when it begins a segment, so that a slow disk costs a commit two syncs at most.
 
-use super::Log;
 use super::frame::{Checkpoint, Frame, FrameEnd, Promises, Segment};
 use super::marker::{Marker, Note, Trust};
 use super::spare::{SPARE, Spare, Spares};
+use super::{Log, Room};
 use crate::state::State;
 use crate::{Error, encode};
 use std::sync::Arc;
@@ -76,6 +76,7 @@ impl Writer {
         } else {
             let size = tail.end.offset + log.unwritten_bytes as u64;
             if let Some(current) = log.segments.back_mut() {
+                self.spares.note_growth(size.saturating_sub(current.bytes));
                 current.bytes = current.bytes.max(size);
             }
             // A segment must hold every entry up to the next one's checkpoint, and this frame sees to that.
@@ -94,6 +95,8 @@ impl Writer {
         let full = self.segment_bytes.max(2 * tail.checkpoint_bytes);
         match self.spares.spare {
             Spare::Ready => size >= full || !tail.was_spare,
+            // No spare is coming, and the segment that is being written cannot be trimmed.
+            Spare::None if self.spares.room() >= Room::Short => size >= full,
             Spare::None | Spare::Taken => size >= OVERRUN_FACTOR_MAX * full,
         }
     }
@@ -139,6 +142,7 @@ impl Writer {
     pub fn handle_written(&mut self, tail: Tail, log: &mut Log) {
         log.sequence_durable = tail.sequence;
         if let Some(current) = log.segments.back_mut() {
+            self.spares.note_growth(tail.end.offset.saturating_sub(current.bytes));
             current.bytes = current.bytes.max(tail.end.offset);
         }
         if self.spares.spare == Spare::Taken {

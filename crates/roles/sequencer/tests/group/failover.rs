@@ -264,6 +264,8 @@ fn a_leader_whose_disk_hangs_commits_without_it_and_then_hands_over() {
 fn a_full_disk_stops_the_node_and_loses_nothing() {
     let mut rig = Rig::new(5);
     let [_, full, _] = rig.roles();
+    // A disk that tells its free space is never filled.
+    rig.node(full).disk.hide_free_bytes();
     rig.node(full).disk.set_capacity(Some(200 << 10));
     rig.commit(0..100);
     assert!(matches!(rig.node(full).halted, Some(Halt::Failed(_))));

@@ -26,6 +26,8 @@ pub(in crate::group) struct Sessions {
     answers: BTreeSet<Peer>,
     /// When we last greeted, and in which second of the wall clock.
     greeted_at: Option<(Duration, u64)>,
+    /// What its hellos say of its own disk.
+    is_short_of_room: bool,
     /// The newest view that we or a peer have.
     pub directory: View,
 }
@@ -43,6 +45,8 @@ struct Session {
     edition: Option<Edition>,
     /// What it said of the archive in that same recent hello.
     archiving: Archiving,
+    /// What it last said of its disk.
+    is_short_of_room: bool,
     /// The end of its log in the first such hello. Whatever it has appended since is younger than this process.
     first_head: Option<Mark>,
 }
@@ -50,7 +54,16 @@ struct Session {
 impl Sessions {
     pub fn new(id: NodeId, known: Incarnations, view: &View) -> Self {
         let (peers, answers) = Default::default();
-        Self { id, own: known.of(id), known, peers, answers, greeted_at: None, directory: view.clone() }
+        Self {
+            id,
+            own: known.of(id),
+            known,
+            peers,
+            answers,
+            greeted_at: None,
+            is_short_of_room: false,
+            directory: view.clone(),
+        }
     }
 
     pub fn is_superseded(&self) -> bool {
@@ -88,6 +101,17 @@ impl Sessions {
     /// What the peer has lately said of the archive.
     pub fn archiving(&self, node: NodeId, now: Duration) -> Archiving {
         self.clocks(node, now).map_or(Archiving::Quiet, |_| self.peers[&node].archiving)
+    }
+
+    pub fn is_short_of_room(&self, node: NodeId) -> bool {
+        self.peers.get(&node).is_some_and(|session| session.is_short_of_room)
+    }
+
+    /// Has a change told at once. Like disks fill together, and by old hellos each leader would hand over to the last.
+    pub fn note_own_room(&mut self, is_short: bool) {
+        if std::mem::replace(&mut self.is_short_of_room, is_short) != is_short {
+            self.greeted_at = None;
+        }
     }
 
     /// The end of the archive as the peer last told it, if the peer wrote that while this process was listening.
@@ -135,7 +159,7 @@ impl Sessions {
             let echo = hello.echo.filter(|_| hello.incarnations.of(self.id) == self.own);
             if echo.is_some_and(|echo| now.saturating_sub(Duration::from_millis(echo)) < CONTACT_LIFE) {
                 session.clocks = Some((hello.clocks, now));
-                session.archiving = hello.archiving;
+                (session.archiving, session.is_short_of_room) = (hello.archiving, hello.is_short_of_room);
                 session.first_head.get_or_insert(hello.report.history.head());
             }
             if hello.is_synced && hello.incarnations.of(self.id) == self.own {
@@ -182,6 +206,7 @@ impl Sessions {
             echo: self.peers.get(&to.node).and_then(|session| session.sent_at),
             silences,
             archiving,
+            is_short_of_room: self.is_short_of_room,
             report,
             edition,
             view: is_behind.then(|| Box::new(self.directory.clone())),
