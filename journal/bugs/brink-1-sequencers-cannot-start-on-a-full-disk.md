@@ -1,14 +1,12 @@
 # brink-1: sequencers whose log had filled the disk never started again
 
-**Open.** The fix below is [a patch](../../experiments/starved-voters/README.md), with which `tallow-sim 40 --load` fails. With it, on real processes, no sequencer stopped, and a payment cleared within a second of the stores' return.
-
 **Found by** a tester, a model, on real processes.
 
 **How it showed.** With the stores of two zones down, payments went on and the log filled each sequencer's disk. After the stores' return no payment cleared in 90 s, over 100 restarts.
 
 **Cause.** Each start writes a new segment, and only a running sequencer feeds stores or trims.
 
-**The patch.** The log no longer fills its disk. `sequencer/src/log/room.rs` has the levels, by the free space and the spare together.
+**Fix.** The log no longer fills its disk. `sequencer/src/log/room.rs` has the levels, by the free space and the spare together.
 
 | Room | A sequencer |
 |---|---|
@@ -17,6 +15,11 @@
 | Under half a segment | Takes no entries. |
 
 A start with little room also cuts the unused end off the last segment, unless that shows damage. So it can start again and again on a disk that other files have filled.
+
+On real processes no sequencer stopped, and a payment cleared within a second of the stores' return.
+
+**Why it waited.** With this fix, `tallow-sim 40 --load` cleared 88% of its best, against 98% without it and a bound of 90. No disk fills in that trial. We built the fix again with the hello's new byte left off the wire, and the run was
+then the old one to the last payment. So that byte alone moved the seed. In the failing run the starved leader commits in bursts of about 400 payments every 0.3 s, and stores change their source seven times. That is [load-2](load-2-a-pause-excuses-a-backlog.md).
 
 **What lost.**
 
@@ -29,4 +32,4 @@ A start with little room also cuts the unused end off the last segment, unless t
 
 **Not covered.** A disk that 0.7.0 filled to the last block has no spare and no unused end, so it needs a little room before its first start. A disk under a quota that it does not report still fills, and the node stops as before.
 
-**Test.** `a_sequencer_starts_again_and_again_on_a_disk_that_other_files_have_filled`, which is expected to fail. The patch has two more, and has `a_full_disk_stops_the_node_and_loses_nothing` hide its disk's free space, so that it still reaches a failed write.
+**Tests.** The three in `crates/roles/sequencer/tests/group/full_disks.rs`. `a_full_disk_stops_the_node_and_loses_nothing` now hides its disk's free space, so that it still reaches a failed write.

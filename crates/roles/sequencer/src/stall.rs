@@ -26,7 +26,8 @@ impl Stall {
         } else if group.awaits_archive() {
             (is_overdue || is_archive_stuck).then_some(Stoppage::Archive)
         } else {
-            is_overdue.then_some(Stoppage::NoCommits)
+            // A leader that sits out a long silence may be cut off, and its gateways must not wait to say so.
+            (is_overdue || group.is_elected() && group.lacks_quorum()).then_some(Stoppage::NoCommits)
         };
     }
 

@@ -14,7 +14,7 @@ const WRITE_TIME_MAX: Duration = Duration::from_secs(10);
 impl Group {
     pub(super) fn advance_clock(&mut self, now: Duration) {
         if let Some(stall) = self.clock.advance(now) {
-            self.election.silences.note_own_stall(stall, self.clock.awake());
+            self.election.note_own_stall(stall, self.clock.awake());
         }
     }
 
@@ -67,10 +67,13 @@ impl Group {
             return term == self.term();
         }
         let deafness = self.election.silences.note(from, step, term < self.node.term(), awake);
+        let deafness = self.election.silences.unexplained(deafness, awake);
         if matches!(step, Step::Ping { .. }) {
             return true;
         }
         self.contacts.hear(from, awake);
+        // A leader that asks for votes has stepped down. A starved follower would take many stalls to find it silent.
+        let has_resigned = self.leader() == Some(from) && term > self.term();
         match *step {
             // A deaf leader's messages would call off the election that replaces it. The answer may show that it hears.
             _ if term == self.term() && deafness >= self.election.silences.stickiness(awake) => {
@@ -80,11 +83,14 @@ impl Group {
                 false
             }
             Step::Append { .. } | Step::Heartbeat { .. } | Step::Snapshot(_) if term >= self.term() => {
+                self.tenure.forget_silences();
                 self.election.hear_leader(term > self.node.term(), deafness, awake, &mut cx.random);
                 true
             }
             Step::RequestVote { last, .. } if !self.may_vote_for(last) => false,
-            Step::RequestVote { invited: false, .. } if self.is_elected() || self.trusts_leader() => false,
+            Step::RequestVote { invited: false, .. } if self.is_elected() || self.trusts_leader() && !has_resigned => {
+                false
+            }
             Step::RequestVote { trial: true, last, .. } if term == self.term() + 1 => self.yields_to(from, last, cx),
             Step::TimeoutNow => self.may_stand(),
             _ => true,

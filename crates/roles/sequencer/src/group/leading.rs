@@ -19,6 +19,11 @@ impl Group {
         awake - membership::quorum_value(&self.state.membership, heard_at).max(self.tenure.began_at(self.term(), awake))
     }
 
+    /// Whether this leader has not heard a quorum for longer than healthy followers take.
+    pub fn lacks_quorum(&self) -> bool {
+        self.unheard_for() >= CONTACT.max(2 * self.election_timeout())
+    }
+
     /// Whether this is us, or a peer that has taken part in Raft lately.
     pub fn is_in_contact(&self, node: NodeId) -> bool {
         node == self.id || self.contacts.heard_at(node).is_some_and(|at| self.clock.awake() < at + CONTACT)
@@ -69,7 +74,9 @@ impl Group {
         let awake = self.clock.awake();
         self.election.wait_for_leader(awake, &mut cx.random);
         self.tenure.note_term(self.node.term(), awake);
-        if !self.node.is_voter() || self.unheard_for() >= CONTACT.max(2 * self.election_timeout()) {
+        let silence = self.lacks_quorum().then(|| self.unheard_for());
+        self.tenure.note_silence(silence, awake);
+        if !self.node.is_voter() || silence.is_some_and(|silence| silence >= self.tenure.patience(awake)) {
             tracing::warn!(term = self.term(), "stepping down: no quorum follows this leader");
             return self.step_down();
         }

@@ -104,7 +104,7 @@ impl Group {
             clock: Clock::new(cx.now),
             contacts: Contacts::default(),
             election: Election::new(&mut cx.random),
-            tenure: Tenure::default(),
+            tenure: Tenure::new(),
             hold: None,
             witnessed_end: None,
             relief: Relief::default(),

@@ -31,8 +31,6 @@ fn with_syncs(seed: u64, millis: u64) -> (Rig, [u32; 3]) {
 }
 
 #[test]
-#[ignore = "known bug: famine-3"]
-#[should_panic(expected = "nothing committed for half a minute")]
 fn starved_followers_slow_the_commits_and_do_not_stop_them() {
     let gaps = (0..3).zip([(1500, false), (800, true), (1500, true)].into_iter().cycle()).map(
         |(seed, (period, is_one_dead))| {

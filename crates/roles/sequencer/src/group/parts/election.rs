@@ -3,7 +3,7 @@
 //! We never tick the Raft library: its timeouts come from a generator that no seed replays, and it cannot tell a
 //! silent leader from a stall of our own. None of these timers bears on safety.
 //!
-//! All times are on the scale of the [clock](super::clock). `needed` is always the measured time of one election.
+//! All times are on the scale of the [clock](super::clock). `needed` is always the measured time of one election, stalls and all.
 
 use super::silence::{Silences, TIMEOUT_MAX};
 use fastrand::Rng;
@@ -46,6 +46,16 @@ impl Election {
             patience: PATIENCE.start,
             contest: None,
         }
+    }
+
+    /// An election is timed with its stalls, so they count towards the wait for one. On the clock alone, a process that runs
+    /// a sixth of the time would wait six times as long as an election takes.
+    pub fn note_own_stall(&mut self, stall: Duration, now: Duration) {
+        self.silences.note_own_stall(stall, now);
+        if self.is_under_way {
+            self.stand_at = self.stand_at.saturating_sub(stall);
+        }
+        self.contest.iter_mut().for_each(|(_, since)| *since = since.saturating_sub(stall));
     }
 
     pub fn has_heard_leader_within(&self, limit: Duration, now: Duration) -> bool {
@@ -128,4 +138,26 @@ impl Election {
 
 fn draw(millis: Range<u64>, random: &mut Rng) -> Duration {
     Duration::from_millis(random.u64(millis))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// famine-8
+    #[test]
+    fn a_starved_process_gives_an_election_no_longer_than_a_healthy_one_does() {
+        let wait = |stall: Duration| {
+            let (mut random, needed, run) = (Rng::with_seed(1), Duration::from_secs(4), Duration::from_millis(100));
+            let (mut election, mut awake, mut waited) = (Election::new(&mut random), 100 * needed, Duration::ZERO);
+            election.wait_for_outcome(needed, awake, &mut random);
+            while !election.take_due(needed, awake, &mut random) {
+                (awake, waited) = (awake + run, waited + run + stall);
+                election.note_own_stall(stall, awake);
+            }
+            waited
+        };
+        let stall = Duration::from_millis(700);
+        assert!(wait(stall).abs_diff(wait(Duration::ZERO)) <= stall, "{:?}", wait(stall));
+    }
 }

@@ -35,6 +35,8 @@ pub(in crate::group) struct Silences {
     leaders: BTreeMap<NodeId, Heard>,
     /// Whatever stalled this process may have stalled the leader too, so until then it gets the longest time-out.
     excused_until: Duration,
+    /// The last stall of this process.
+    own_stall: Duration,
     /// When a leader last came back from a silence of over [`TIMEOUT_MAX`].
     long_silence_at: Option<Duration>,
 }
@@ -53,6 +55,7 @@ impl Silences {
             reports: BTreeMap::new(),
             leaders: BTreeMap::new(),
             excused_until: Duration::ZERO,
+            own_stall: Duration::ZERO,
             long_silence_at: None,
         }
     }
@@ -81,7 +84,14 @@ impl Silences {
     }
 
     pub fn note_own_stall(&mut self, stall: Duration, now: Duration) {
+        self.own_stall = stall;
         self.excused_until = self.excused_until.max(now + stall.min(TIMEOUT_MAX));
+    }
+
+    /// The part of a leader's deafness that our own stall does not explain. It could hear nothing from us meanwhile, and a
+    /// follower that held that against it would drop its appends after every stall.
+    pub fn unexplained(&self, deafness: Duration, now: Duration) -> Duration {
+        if now < self.excused_until { deafness.saturating_sub(self.own_stall) } else { deafness }
     }
 
     /// Takes in any message from a peer. For a leader's, returns how long that leader has been deaf to a quorum.
