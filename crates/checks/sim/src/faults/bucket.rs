@@ -89,9 +89,6 @@ impl BucketFaults {
                 log.take(world.random.usize(1..6)).for_each(|name| bucket.remove(&name).expect("the bucket is sound"));
             }
         }
-        if matches!(fault, Fault::RollBack) {
-            world.note_lost_objects();
-        }
         let millis_max = if matches!(fault, Fault::CutOff) { 8000 } else { 3000 };
         (self.is_faulty, self.next_at) = (true, world.now() + world.random.millis(100, millis_max));
     }

@@ -14,6 +14,7 @@ use crate::group::Group;
 use crate::state::State;
 use std::time::Duration;
 use tallow_archive::{Archive, TipState};
+use tallow_protocol::message::peer::ArchiveEnd;
 use tallow_protocol::message::sequencer_admin::ArchiveStatus;
 use tallow_protocol::{Command, Fingerprint, Incarnations, Ledger, Metrics, Peer, Position, View};
 
@@ -120,7 +121,8 @@ impl Shippers {
             // During a move, a place that it has not read may have later commits.
             let next = group.named_archives().1;
             let end = end.filter(|_| next.is_none_or(|next| self.former(group).is_some() && self.own.is_own(next)));
-            group.note_archive_end(end.map(|(it, incarnations)| (it.mark, incarnations)));
+            let word = |TipState { mark, spent, at_risk, .. }| ArchiveEnd { mark, spent, at_risk };
+            group.note_archive_end(end.map(|(it, incarnations)| (word(it), incarnations)));
         }
     }
 

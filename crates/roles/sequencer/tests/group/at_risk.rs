@@ -2,7 +2,7 @@
 
 use crate::archive::{archived_keys, bank, clears, sorted};
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
-use tallow_archive::{Condition, SimBucket};
+use tallow_archive::{Bucket, Condition, SimBucket};
 use tallow_protocol::fixture::{claim, write};
 use tallow_protocol::message::claim::{ClaimList, ReadIndex, Verdict};
 use tallow_protocol::message::feed::Follow;
@@ -99,6 +99,35 @@ fn after_a_power_cut_it_goes_on_by_itself_only_while_the_archive_can_vouch() {
     cut_power_everywhere(&mut rig);
     assert!(!clears(&mut rig, 5, 8000));
     assert_eq!(rig.held(), VOTERS);
+}
+
+/// Every disk goes back to a backup that lacks an answered spend. The bucket goes back too, to an object that states a limit,
+/// but the backups show that it once went further (sim-64).
+#[test]
+fn an_archive_that_the_logs_show_to_have_gone_back_vouches_for_nothing() {
+    for is_lifted in [true, false] {
+        let (mut rig, bucket) = limited_bank(9, 0);
+        rig.run(ms(500));
+        let (leader, old) = (rig.leader(), bucket.names());
+        if is_lifted {
+            bucket.set_condition(Condition::Full);
+            let version = rig.status(leader).ledger.view.version;
+            rig.try_order(leader, Action::Propose { version, command: Command::SetAtRisk(None) }, ms(100));
+        } else {
+            rig.commit(1..4);
+            rig.run(ms(1500));
+        }
+        let backups = VOTERS.map(|id| rig.node(id).disk.copy());
+        bucket.set_condition(Condition::Sound);
+        assert!(clears(&mut rig, 0, 3000));
+        VOTERS.into_iter().for_each(|id| rig.cut_power(id));
+        bucket.names().iter().filter(|name| !old.contains(name)).for_each(|name| bucket.remove(name).unwrap());
+        VOTERS.into_iter().zip(backups).for_each(|(id, backup)| rig.node(id).disk = backup);
+        rig.inbox.clear();
+        VOTERS.into_iter().for_each(|id| rig.start(id));
+        assert!(!clears(&mut rig, 0, 8000), "a deposit cleared twice");
+        assert_eq!(rig.held(), VOTERS);
+    }
 }
 
 #[test]

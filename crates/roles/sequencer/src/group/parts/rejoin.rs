@@ -13,7 +13,7 @@
 //! that were all put back from backups look just like disks that lost power, so otherwise the bank is *held* until an
 //! operator says which it was. Nothing is written to a log meanwhile, so a node that knows more can still repair them.
 //! In a bank with an archive, a node without a marker takes a peer's word only once it has read the archive's end.
-//! With `at_risk` set, an archive that is not ahead of the logs vouches too.
+//! With `at_risk` set, an archive that is not ahead of the logs vouches too, unless they show that it has gone back.
 //!
 //! A spare rejoins by the same rules, since an old disk may have forgotten that it was given a vote.
 //!
