@@ -80,7 +80,16 @@ Other edits only follow new fields, signatures, names and version numbers.
 
 ## Since that reading
 
-- The observer now refuses a needless pause, and `TreasuryWaits` edits only the treasury's arm. sim-64's judge is unchanged, and the case is a known issue.
+- The observer now refuses a needless pause, and `TreasuryWaits` edits only the treasury's arm. sim-64's judge is as strict as before, and the bank is fixed.
 - The README has one row for each kind of issue on purpose. `docs/known-issues.md` must still name every marked bug, and the README must have each of its headings.
 - **Nobody else has read these later changes.** Chaos's `at-risk` and `no-leader` failed, since they paid with the treasury's notes, whose answers now wait for the leader and the archive. Those probes now pay with signed coins, with the same single attempt and bounds.
   Two tests in `operating`, of `terms` and `archive_s3`, ran `issue` while the bucket was away, and changed for the same reason.
+- A later reading found five more tests looser than the new behaviour needs. Each was tightened:
+
+| Test | It let pass | Now |
+|---|---|---|
+| Old data, `keeps_its_word` | A lasting 503 for the outputs of 0.7.0 | Only earlier releases' fixtures may get it. |
+| Chaos's operator, and the simulator's observer | A pause of payments after any accepted loss, or for ever after one unknown loss | Chaos resumes only if the books have an unknown loss. The observer allows a pause only if this loss is unknown, or a history that the recovery read has it. |
+| The observer of last copies | Any deletion by a store that had been told to pool | It reads that store's disk whenever the store names no slot, and judges what is missing there. |
+| Chaos's `no-leader` | Any answer to an issue's retry in a lone zone | It must come to be a 503, and before that may only clear. |
+| Chaos's `at-risk` | A stall of issuing after a restore | An issue must clear at its first attempt once `status` calls the archive complete. |

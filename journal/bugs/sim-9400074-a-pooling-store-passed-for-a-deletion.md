@@ -10,5 +10,6 @@ It had an exception for this very case, but only for a store at position zero.
 
 **Fix.** The exception is now the real condition: the store has been told to pool in this generation, and names no slot at all. That replaces the exception for position zero.
 The observer reads such a store's disk at its seal and when it enters the next generation, and there still demands that no record was given up. With only this change, the seed passed.
+That still excused a store whose recovery was abandoned. So the observer now reads the disk each time that such a store names no slot, and excuses only the slots that are whole there.
 
-**Tests.** `a_store_that_stops_serving_while_it_pools_has_deleted_nothing` for the observer. `a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it` already showed that the store keeps its records.
+**Tests.** `a_store_that_stops_serving_while_it_pools_must_keep_its_slots_on_disk` for the observer. `a_store_that_has_pooled_serves_nothing_until_a_recovery_names_it` already showed that the store keeps its records.

@@ -56,6 +56,21 @@ impl Recorder {
         })
     }
 
+    /// Retries each payment at one gateway until that gives a 503. Before that it may only clear, as while a leader lingers.
+    pub fn await_doubt(&self, payments: &Payments, gateway: usize) -> Result<()> {
+        let (mut client, deadline) = (self.wallet().client, Instant::now() + FULL_PATIENCE);
+        (client.pinned, client.patience) = (Some(gateway), FULL_PATIENCE);
+        for deal in &payments.0 {
+            let mut status = client.send_as(deal, deal.body()).status;
+            while status == Some(200) && Instant::now() < deadline {
+                thread::sleep(RESPEND_PAUSE);
+                status = client.send_as(deal, deal.body()).status;
+            }
+            ensure!(status == Some(503), "it got {status:?}, where a 503 is due");
+        }
+        Ok(())
+    }
+
     /// How many of these coins are spent. The call is not recorded, since their spends may be in an earlier record.
     pub fn count_spent(&self, coins: &[Coin]) -> Result<usize> {
         let request = json!({ "Ys": coins.iter().map(|coin| coin.item.point).collect::<Vec<_>>() }).to_string();

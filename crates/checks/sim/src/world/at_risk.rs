@@ -18,8 +18,6 @@ pub(crate) struct RiskWatch {
     witnessed_at: Duration,
     /// The last commit that was checked.
     checked: Mark,
-    /// Whether the bucket has gone back to an object that states a limit, and has yet to pass `end` again.
-    is_back_under_limit: bool,
 }
 
 impl World {
@@ -31,34 +29,28 @@ impl World {
         }
         let end = archived.snapshot().tip().expect("a copy has no faults").state;
         if end.mark < archived.risk.end.0 {
+            // A recovery's closing object withdraws the stated limit, also in a bucket that had gone back before it.
+            archived.risk.end.1.take_if(|_| end.fence > archived.risk.end.0.generation() && end.at_risk.is_none());
             return Ok(());
         }
         let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
         let sequencers = self.nodes.iter().filter(|(_, node)| node.member.role == Role::Sequencer);
-        let was_back_under_limit = end.mark > before && std::mem::take(&mut archived.risk.is_back_under_limit);
         if end.mark > before {
             let running = sequencers.clone().filter(|(_, node)| node.running.is_some());
             archived.risk.witnesses = running.map(|(id, _)| self.observer.voters.process(*id)).collect();
             archived.risk.witnessed_at = self.now;
         }
         for id in Vec::from_iter(sequencers.map(|(id, _)| *id)) {
-            self.observer.commit_if_acknowledged(id, end.mark, self.now, &mut self.coverage)?;
+            self.observer.commit_archived(id, end.mark, self.now, &mut self.coverage)?;
         }
         let log = self.log();
         if end.mark.term != before.term && log.holds(before) && log.holds(end.mark) {
-            let was_limited = was_back_under_limit || log.ledger_at(before.position).at_risk.is_some();
+            let was_limited = log.ledger_at(before.position).at_risk.is_some();
             if was_limited && self.observer.outage.take_word_of_archive() {
                 self.coverage.hit("at_risk: the archive vouches after a power cut");
             }
         }
         Ok(())
-    }
-
-    /// A bucket that goes back to before the limit was lifted vouches again, since a sequencer can go only by what it holds.
-    pub(crate) fn note_lost_objects(&mut self) {
-        let Some(archived) = self.archive.as_mut().filter(|_| self.setup.limits_risk) else { return };
-        let end = archived.snapshot().tip().expect("a copy has no faults").state;
-        archived.risk.is_back_under_limit |= end.at_risk.is_some();
     }
 
     /// Checks the latest commit that anyone has been told of.

@@ -5,7 +5,7 @@ use crate::observer::{Rows, Shelved};
 use std::sync::Arc;
 use tallow_disk::{Sidestep, SimDisk};
 use tallow_protocol::message::recover::{Holdings, InputCopy};
-use tallow_protocol::{Message, NUMBERED, NodeId, Role, Slots};
+use tallow_protocol::{Fingerprint, Message, NUMBERED, NodeId, Role, SlotSet, Slots};
 use tallow_runs::{Config, Cursor, Engine, Snapshot};
 
 /// All that can be read of a store's last checkpoint.
@@ -16,6 +16,14 @@ fn read_store(disk: &SimDisk, is_rotten: bool) -> Shelved {
     };
     let all = read_rows(&mut engine, |engine| engine.remains(&NUMBERED, true));
     Shelved { in_use: read_rows(&mut engine, |engine| engine.remains_in_use(&NUMBERED)), all, is_rotten }
+}
+
+/// The slots of which a store's last checkpoint has every record that it is meant to.
+fn whole_slots(disk: &SimDisk, bank: Fingerprint) -> SlotSet {
+    match tallow_store::Backup::open(disk.copy().mount(), bank).map(|folder| folder.holdings()) {
+        Ok(Holdings::Records(held)) => held.complete.union(&held.unrestored),
+        _ => SlotSet::default(),
+    }
 }
 
 fn read_rows(engine: &mut Engine, snapshot: impl Fn(&Engine) -> Snapshot) -> Rows {
@@ -30,6 +38,8 @@ fn read_rows(engine: &mut Engine, snapshot: impl Fn(&Engine) -> Snapshot) -> Row
 impl World {
     /// Shows the observer the disk of a store that is about to send this, if the observer wants to see it.
     pub(super) fn show_disk(&mut self, store: NodeId, message: &Message) {
+        let (disk, bank) = (&self.nodes[&store].disk, self.log().view().charter.bank);
+        self.observer.show_slots(store, message, || whole_slots(disk, bank));
         if self.observer.wants_disk(store, message) {
             let shelved = read_store(&self.nodes[&store].disk, self.observer.saved.is_rotten(store));
             if let Err(violation) = self.observer.read_disk(store, message, Arc::new(shelved)) {

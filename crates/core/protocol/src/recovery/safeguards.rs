@@ -55,6 +55,11 @@ impl Safeguards {
         &self.treasury.live
     }
 
+    /// What is paused.
+    pub fn paused(&self) -> &BTreeSet<Service> {
+        &self.paused
+    }
+
     /// Counts the treasury's other keys as replaced.
     pub fn keep_treasury_keys(&mut self, is_kept: impl Fn(&Point) -> bool) {
         self.treasury.replaced.extend(self.treasury.live.extract_if(.., |key| !is_kept(key)));

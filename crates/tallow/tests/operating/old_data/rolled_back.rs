@@ -66,7 +66,7 @@ fn logs_from_before_the_upgrade_that_are_put_back_after_it_honour_no_coin_twice(
     restore_sequencers(&mut bank, &before);
     honours_none(&bank, &[serde_json::to_string(&rival.request()).unwrap()]);
     assert!(bank.run(&["recover", "--accept-loss=0", "--last-payout=0"]).contains("so there may be none"));
-    bank.has_accepted_loss = true;
+    bank.may_doubt_outputs = release < "0.7.0";
     paid.still_stands(&bank.gateways);
     is_whole(&mut bank);
 }

@@ -49,7 +49,8 @@ pub struct Unpacked {
     nodes: BTreeMap<String, Child>,
     bundles: BTreeMap<String, PathBuf>,
     pub gateways: Vec<String>,
-    pub has_accepted_loss: bool,
+    /// Whether it has accepted a loss, and has outputs from before release 0.7.0, whose records do not name their spends.
+    pub may_doubt_outputs: bool,
     scratch: TempDir,
     _ports: TcpListener,
     _turn: Turn,
@@ -95,7 +96,7 @@ impl Unpacked {
             });
         }
         let bundles = nodes.iter().map(|node| (node.name.clone(), folder.bundle_path(node))).collect();
-        Self { nodes: BTreeMap::new(), bundles, gateways, has_accepted_loss: false, scratch, _ports, _turn }
+        Self { nodes: BTreeMap::new(), bundles, gateways, may_doubt_outputs: false, scratch, _ports, _turn }
     }
 
     pub fn dir(&self) -> &Path {
@@ -139,9 +140,9 @@ impl Unpacked {
         fs::remove_dir_all(self.dir().join(MEMORY)).unwrap();
     }
 
-    /// Whether this is the 503 for outputs that an old release signed, which only a bank that has accepted a loss may give.
+    /// Whether this is the 503 for outputs that an old release signed, and this bank may give it.
     pub fn cannot_tell(&self, response: &str) -> bool {
-        self.has_accepted_loss && response.contains("cannot tell whether it has signed these outputs")
+        self.may_doubt_outputs && response.contains("cannot tell whether it has signed these outputs")
     }
 
     /// Sends one request to one gateway until it gets a last word, or is told that it is too early.

@@ -1,10 +1,11 @@
 //! A bank that puts nothing at risk, whose record must show no loss even when every disk is destroyed.
 
-use super::operator::{accept_doubt, run_recover_with};
+use super::operator::{accept_doubt, run_recover_with, status};
 use super::steps::{power_cut, spend_at_risk, swap_disk};
 use crate::faults::Stage;
+use crate::faults::bank::wait_for;
 use crate::record::Service;
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use std::fs;
 
 pub fn nothing_at_risk(stage: &mut Stage) -> Result<()> {
@@ -38,5 +39,7 @@ pub fn nothing_at_risk(stage: &mut Stage) -> Result<()> {
     stage.bank.lift_faults()?;
     let flags = accept_doubt(stage);
     run_recover_with(stage, &flags.each_ref().map(String::as_str), || stage.recorder.can_pay_with(coin))?;
+    wait_for("the archive to be complete", || Ok((status(stage)?["archive"]["complete"] == true).then_some(())))?;
+    ensure!(stage.recorder.can_pay(), "the archive is complete again, but no money is issued");
     stage.heal(Service::Some)
 }

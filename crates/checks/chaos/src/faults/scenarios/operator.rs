@@ -5,6 +5,7 @@ use crate::faults::bank::{text, wait_for};
 use crate::faults::disk;
 use crate::record::{Loss, Service, Time};
 use anyhow::{Context, Result, bail, ensure};
+use serde_json::{Value, json};
 use std::process::Output;
 use std::time::Duration;
 
@@ -119,15 +120,32 @@ pub fn run_recover_with(stage: &Stage, flags: &[&str], can_pay: impl FnOnce() ->
     stage.bank.command(&[&["recover"], flags].concat())?;
     let accepts_loss = flags.iter().any(|flag| flag.starts_with("--accept-loss"));
     if accepts_loss {
-        stage.bank.command(&["resume", "payments"])?;
+        resume_payments(stage)?;
     }
     ensure!(can_pay(), "`tallow recover` has succeeded, but no payment clears");
     if accepts_loss { resume_mints(stage) } else { Ok(()) }
 }
 
+/// Ends the pause that an unknown loss puts on payments. No other loss may pause them.
+fn resume_payments(stage: &Stage) -> Result<()> {
+    let books = wait_for("`tallow status` to show the books", || {
+        Ok(Some(status(stage)?).filter(|it| it["leader"].is_string() && it["has_unknown_loss"].is_boolean()))
+    })?;
+    if books["has_unknown_loss"] == true {
+        return stage.bank.command(&["resume", "payments"]).map(drop);
+    }
+    ensure!(books["paused"] == json!([]), "the bank has paused {}, though no loss is unknown", books["paused"]);
+    Ok(())
+}
+
+/// What `tallow status --json` prints, or null.
+pub fn status(stage: &Stage) -> Result<Value> {
+    Ok(serde_json::from_slice(&stage.bank.output(&["status", "--json"])?.stdout).unwrap_or_default())
+}
+
 /// Ends the holds that an accepted loss puts on payments and on mints. The recorder's core system redeems nothing.
 pub fn resume_mints(stage: &Stage) -> Result<()> {
-    stage.bank.command(&["resume", "payments"])?;
+    resume_payments(stage)?;
     stage.bank.command(&["resume-mints", "--redemptions-repeated"]).map(drop)
 }
 
@@ -209,7 +227,7 @@ pub fn known_loss(stage: &Stage) -> Result<u64> {
 
 /// The value that the books show as honoured twice.
 pub fn deficit(stage: &Stage) -> Result<u64> {
-    let status: serde_json::Value = serde_json::from_slice(&stage.bank.output(&["status", "--json"])?.stdout)?;
+    let status = status(stage)?;
     status["deficit"].as_u64().with_context(|| format!("`tallow status` shows no deficit:\n{status}"))
 }
 

@@ -3,7 +3,7 @@
 use super::steps::{COINS_AT_RISK, cut_zone, reboot, spend_at_risk, stop_gently, swap_disk, zone_of};
 use crate::faults::Stage;
 use crate::record::Service;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 /// A spend is signed only once two zones have it, so the leader's zone can burn down at any moment.
 pub fn lose_zone(stage: &mut Stage) -> Result<()> {
@@ -33,10 +33,12 @@ pub fn lose_zone(stage: &mut Stage) -> Result<()> {
 }
 
 /// Without a leader no new spend takes effect, but each zone still answers retries and says what is spent.
+/// The retry of an issue gets a 503, since only a leader can say that it is archived.
 pub fn no_leader(stage: &mut Stage) -> Result<()> {
     for is_cut in [true, false] {
         stage.phase("spend", Service::Some);
         let payments = stage.recorder.spend(&stage.recorder.signed_coins(COINS_AT_RISK)?)?;
+        let issue = stage.recorder.spend(&stage.recorder.notes(1))?;
         // An audit passes only once every store has applied what came before it.
         stage.bank.command(&["audit"])?;
         let [leader, followers @ ..] = stage.bank.sequencers()?;
@@ -55,6 +57,10 @@ pub fn no_leader(stage: &mut Stage) -> Result<()> {
         let gateways = stage.bank.nodes.iter().filter(|node| node.role == "gateway").enumerate();
         for (gateway, node) in gateways.filter(|(_, node)| is_cut || node.zone == zone) {
             ensure!(stage.recorder.can_retry(&payments, gateway), "{} does not answer about past spends", node.name);
+            stage
+                .recorder
+                .await_doubt(&issue, gateway)
+                .with_context(|| format!("an issue's retry at {}", node.name))?;
         }
         ensure!(!stage.bank.output(&["status"])?.status.success(), "`tallow status` is green without a leader");
         stage.heal(Service::Some)?;
