@@ -33,4 +33,4 @@ The options below were weighed by reading. None was timed, since none is on a pa
 | A new kind of claim for a repeat | A retry's repair claim already passes the hold, writes to a retired keyset, and is booked rightly whether or not the books count the spend. |
 | **One hold, and repeats as retries** | Chosen. The leader refuses such a claim in a bank that has had no loss, since it meets no cap. |
 
-The first version ended the hold whenever `treasury/` was present. But `rotate treasury` makes an empty one in a restored folder, and a stale copy is no better. So the folder must have noted at least one redemption, and all that the books count. That count still passes a copy that was restored with the disks ([notary-4](bugs/notary-4-a-restored-treasury-folder-passes-for-the-live-one.md)).
+The first version ended the hold whenever `treasury/` was present. But `rotate treasury` makes an empty one in a restored folder, and a stale copy is no better. The second demanded that the folder had noted all the redemptions that the books count, which passes a copy that was restored with the disks. So now only the operator's word ends it ([notary-4](bugs/notary-4-a-restored-treasury-folder-passes-for-the-live-one.md)).

@@ -8,10 +8,8 @@ A second tester got there by the checklist itself, which ran `resume-mints` befo
 **Cause.** The hold barred a repeat like any new redemption. So the command had to end the hold first, and nothing that failed afterwards could bring it back.
 
 **Fix.** A repeat carries `again` under the treasury's signature. The signer verifies it as new, and claims it as a retry, which passes the hold and may write to any keyset that is not archived. `resume-mints` repeats each noted redemption, checks that its coins read spent, and ends the hold last.
-Once any keyset has expired, it also needs evidence that this is the folder which redeems, or else the operator's word. [The design](../holds-after-a-loss.md) has the options.
+Once any keyset has expired, it also needs the operator's word that no other folder has more ([notary-4](notary-4-a-restored-treasury-folder-passes-for-the-live-one.md)). [The design](../holds-after-a-loss.md) has the options.
 
-**Cost.** A bank with expired keysets that has never redeemed needs `--redemptions-repeated` after a loss. Mints wait with redemptions.
-
-**What is left.** A redemption whose new coins' keyset is archived cannot be recorded again. The hold then stays until the operator moves its file away. And if two copies of `treasury/` both redeem, and the loss took every redemption of one, nothing shows that to the other.
+**Cost.** A bank with expired keysets needs `--redemptions-repeated` after a loss. Mints wait with redemptions.
 
 **Tests.** `a_lost_redemption_is_recorded_again_though_its_new_coins_keyset_has_stopped_signing` and `a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice`. The simulator's treasury sends no `again` yet.

@@ -8,7 +8,7 @@ use crate::treasury_mark::Treasury;
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest as _, Sha256};
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -16,7 +16,7 @@ use tallow_cashu::limits::ARRAY_ITEMS_MAX;
 use tallow_cashu::token::Coin;
 use tallow_cashu::treasury::ExpiredKeyset;
 use tallow_cashu::{BlindedMessage, Digest, Hex, KeysetId, Proof, RestoreRequest, StatusRequest, SwapResponse, lock};
-use tallow_client::{Answer, Call, Failure, Keyset, Output, Swap, serial};
+use tallow_client::{Answer, Call, Failure, Keyset, Output, Swap, random, serial};
 use tallow_setup::{BankFolder, write_atomically};
 
 /// A redemption that may have been sent.
@@ -218,34 +218,48 @@ impl<'a> Attempts<'a> {
     fn repeat(&self, attempt: &mut Attempt, listed: &[KeysetId], expired: &[ExpiredKeyset]) -> Result<()> {
         let is_revoked = |input: &&Proof| expired.iter().any(|it| it.id == input.id && it.revoked);
         let names = BTreeSet::from_iter(attempt.inputs.iter().filter(|it| !is_revoked(it)).map(name));
-        let is_closed = || Ok::<_, Failure>(spent_among(self.treasury, &names)? == names);
+        let unspent = || Ok::<_, Failure>(&names - &spent_among(self.treasury, &names)?);
+        let mut unlisted = attempt.outputs.iter().filter(|output| !listed.contains(&output.id)).peekable();
         // The bank answers no retry whose outputs are archived, and needs none if it has the coins on record.
-        if attempt.outputs.iter().any(|output| !listed.contains(&output.id)) && is_closed()? {
+        if unlisted.peek().is_some() && unspent()?.is_empty() {
             return Ok(());
         }
-        self.send(attempt)?;
-        ensure!(is_closed()?, "the bank refuses it, and some of its coins are unspent");
+        if unlisted.any(|output| expired.iter().any(|it| it.id == output.id)) {
+            let unspent = unspent()?;
+            self.retire(attempt.inputs.iter().filter(|input| unspent.contains(&name(input))).cloned().collect())?;
+        } else {
+            self.send(attempt)?;
+        }
+        ensure!(unspent()?.is_empty(), "the bank refuses it, and some of its coins are unspent");
         Ok(())
+    }
+
+    /// Redeems coins that were paid for already, for new ones whose secrets nobody keeps. That is the only way to spend them
+    /// once the keyset of their true outputs is archived.
+    fn retire(&self, inputs: Vec<Proof>) -> Result<(), Failure> {
+        let id = self.treasury.ask(|core| core.client.active_keyset())?.info.id;
+        let output = |input: &Proof| Output::new(id, input.amount, Hex(random()).to_string(), random()).message;
+        let outputs = Vec::from_iter(inputs.iter().map(output));
+        self.treasury.ask(|core| core.redeem_again(&inputs, &outputs)).map(drop)
     }
 }
 
-/// Sends again each redemption that has cleared and is noted in `treasury/`, if that is here, and returns what their coins
-/// are worth. It fails unless all of those coins are then closed to another redemption.
-pub fn repeat_redemptions(folder: &BankFolder) -> Result<u128> {
+/// Sends again each redemption that has cleared and is noted in `treasury/`, if that is here. It fails unless all of their
+/// coins are then closed to another redemption.
+pub fn repeat_redemptions(folder: &BankFolder) -> Result<()> {
     if !path_in(folder).try_exists()? {
-        return Ok(0);
+        return Ok(());
     }
     let treasury = Treasury::open(folder)?;
     let attempts = Attempts::open(&treasury, folder)?;
-    let listed = Vec::from_iter(treasury.ask(|core| core.client.keysets())?.iter().map(|it| it.id));
+    // In this order, a keyset that had expired and then is not listed is archived.
     let expired = treasury.ask(|core| core.expired_keysets())?;
-    let mut amounts = BTreeMap::new();
+    let listed = Vec::from_iter(treasury.ask(|core| core.client.keysets())?.iter().map(|it| it.id));
     for path in attempts.paths()? {
         let mut attempt = read(&path)?;
         if attempt.reply.is_some() {
             attempts.repeat(&mut attempt, &listed, &expired).with_context(|| path.display().to_string())?;
-            amounts.extend(attempt.inputs.iter().map(|input| (name(input), u128::from(input.amount))));
         }
     }
-    Ok(amounts.values().sum())
+    Ok(())
 }

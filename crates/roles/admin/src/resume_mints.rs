@@ -15,8 +15,6 @@ pub struct Hold {
     pub id: HoldId,
     /// Whether any keyset has expired, by log time or by the operator's clock. Otherwise no history has redeemed a coin.
     pub may_have_redeemed: bool,
-    /// The value of the redemptions that the books have.
-    pub redeemed: u128,
 }
 
 impl Procedure for ReadHold {
@@ -27,7 +25,7 @@ impl Procedure for ReadHold {
         let latest = cx.wall_clock.as_secs().max(ledger.furthest_time);
         let has_expired = |epoch: &Epoch| epoch.state >= EpochState::Expired || epoch.expires_at <= latest;
         let may_have_redeemed = ledger.view.epochs.iter().any(has_expired);
-        Ok(Step::Done(ledger.mint_hold.map(|id| Hold { id, may_have_redeemed, redeemed: ledger.redeemed() })))
+        Ok(Step::Done(ledger.mint_hold.map(|id| Hold { id, may_have_redeemed })))
     }
 }
 

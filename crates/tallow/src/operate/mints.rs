@@ -21,8 +21,9 @@ pub struct Options {
 }
 
 const REDEMPTIONS_ELSEWHERE: &str = "mints and redemptions stay held, since coins have expired, and the loss may have taken \
-    redemptions that are not noted in treasury/redeemed/ here. Run this beside the treasury/ that redeems. Or add \
-    `--redemptions-repeated`, if your core system has sent each again or has made none";
+    redemptions that are not noted in treasury/redeemed/ here, whose coins would be paid twice. A copy of treasury/ from a \
+    backup lacks the latest. Run this beside every treasury/ that has redeemed, and have your core system send its own \
+    redemptions again. Then add `--redemptions-repeated`";
 
 /// Ending the hold comes after every repeat, so no failure leaves a cancelled deposit mintable or a paid coin redeemable.
 pub fn resume(Options { bank, hold, redemptions_repeated }: Options) -> Result<()> {
@@ -37,13 +38,13 @@ pub fn resume(Options { bank, hold, redemptions_repeated }: Options) -> Result<(
         crate::issue::order::repeat_lost(&operator.folder).context(
             "mints stay held, since the orders in treasury/orders/ could not be repeated; resume payments, and run this again",
         )?;
-        let noted = crate::treasury_attempts::repeat_redemptions(&operator.folder).context(
+        crate::treasury_attempts::repeat_redemptions(&operator.folder).context(
             "mints and redemptions stay held, since a redemption in treasury/redeemed/ is not on record. Confirm the time, \
              resume payments, and run this again. To give one up, so that its coins can be redeemed twice, move its file away",
         )?;
-        // A folder that lacks some of the books' redemptions, or has none, may not be the one that made the lost ones.
-        let has_all = |hold: Hold| !hold.may_have_redeemed || noted >= hold.redeemed.max(1);
-        ensure!(redemptions_repeated || operator.quietly(ReadHold)?.is_none_or(has_all), REDEMPTIONS_ELSEWHERE);
+        // No folder can show that it is the live one: a copy that was restored with the disks agrees with the books.
+        let is_in_doubt = operator.quietly(ReadHold)?.is_some_and(|hold| hold.may_have_redeemed);
+        ensure!(redemptions_repeated || !is_in_doubt, REDEMPTIONS_ELSEWHERE);
     }
     operator.change(ResumeMints::new(meant))?;
     print("Deposits can be minted.")?;

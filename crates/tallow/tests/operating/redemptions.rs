@@ -1,6 +1,6 @@
 //! Redemptions of expired coins, across a loss or a failed output.
 
-use crate::bank::{Bank, TALLOW, exchange, fail, read_token, tallow, until};
+use crate::bank::{Bank, TALLOW, copy_folder, exchange, fail, read_token, tallow, until};
 use crate::pooling::{await_alarms, recover};
 use crate::rig::Rig;
 use crate::treasury::money;
@@ -28,6 +28,12 @@ fn await_expiry(bank: &Bank, tokens: &[Token]) {
         let listed = bank.client().keysets().into_result().unwrap();
         tokens.iter().all(|token| listed.iter().any(|it| it.id == token.coins[0].id && it.expired))
     });
+}
+
+fn are_spent(bank: &Bank, tokens: &[Token]) -> bool {
+    let ys = tokens.iter().map(|token| serial(&token.coins[0].secret)).collect();
+    let states = bank.client().status(&StatusRequest { ys, keyset: None, receipts: false }).into_result().unwrap();
+    states.iter().all(Option::is_some)
 }
 
 /// A swap of these coins for new outputs, as a holder would send it.
@@ -116,13 +122,57 @@ fn a_redemption_that_a_loss_took_is_recorded_again_and_never_paid_twice() {
     assert_eq!(rig.led_status()["mints_held"], true);
     std::fs::remove_file(noted.join("0.json")).unwrap();
     rig.run(&["rotate", "seed"]);
-    rig.run(&["resume-mints"]);
-    let ys = tokens.iter().map(|token| serial(&token.coins[0].secret)).collect();
-    let states = rig.client().status(&StatusRequest { ys, keyset: None, receipts: false }).into_result().unwrap();
-    assert!(states.iter().all(Option::is_some), "a coin that was paid for is unspent");
+    rig.run(&["resume-mints", "--redemptions-repeated"]);
+    assert!(are_spent(&rig, &tokens), "a coin that was paid for is unspent");
     assert_eq!(redeem_all(&rig), first);
     let books = money(&rig);
     assert_eq!([&books["redeemed"], &books["outstanding"]], [15, 15]);
+}
+
+/// A copy of `treasury/` that is as old as the restored disks agrees with the books in everything (notary-4).
+#[test]
+fn no_copy_of_the_treasurys_folder_passes_for_the_one_that_made_every_redemption() {
+    let (mut rig, tokens) = with_short_coins("15s", [1, 2]);
+    await_expiry(&rig, &tokens);
+    rig.run(&["treasury", "redeem", "--order=1", &tokens[0].to_string()]);
+    let (backup, [noted, live]) = (rig.back_up("all"), ["treasury/redeemed", "live"].map(|it| rig.dir().join(it)));
+    copy_folder(&noted, &rig.dir().join("old"));
+    rig.run(&["treasury", "redeem", "--order=2", &tokens[1].to_string()]);
+    restore(&mut rig, &backup);
+    std::fs::rename(&noted, &live).unwrap();
+    std::fs::rename(rig.dir().join("old"), &noted).unwrap();
+    accept(&rig, &["--accept-loss=0", "--last-payout=0"]);
+
+    fail(rig.dir(), &["resume-mints"], "--redemptions-repeated");
+    assert_eq!(rig.led_status()["mints_held"], true);
+    copy_folder(&live, &noted);
+    rig.run(&["resume-mints", "--redemptions-repeated"]);
+    assert!(are_spent(&rig, &tokens));
+}
+
+/// ember-2
+#[test]
+fn a_lost_redemption_whose_new_coins_keyset_is_archived_still_spends_the_old_coins() {
+    let mut rig = Rig::new(&["--epoch=5s", "--spendable=15s", "--retry-window=1s"]);
+    let old = [read_token(&rig.client(), &rig.run(&["issue", "1"]))];
+    let is_archived = |rig: &Rig, token: &Token| {
+        rig.client().keysets().into_result().is_ok_and(|listed| listed.iter().all(|it| it.id != token.coins[0].id))
+    };
+    until("the old coin's keyset to be archived", || is_archived(&rig, &old[0]));
+    let backup = rig.back_up("all");
+    let new = read_token(&rig.client(), &rig.run(&["treasury", "redeem", "--order=1", &old[0].to_string()]));
+    until("the new coin's keyset to be archived", || is_archived(&rig, &new));
+    restore(&mut rig, &backup);
+    accept(&rig, &["--accept-loss=1", "--last-payout=0"]);
+    crate::bank::confirm_time(rig.dir());
+    until("the restored bank to archive it too", || is_archived(&rig, &new));
+
+    assert!(!are_spent(&rig, &old));
+    rig.run(&["resume-mints", "--redemptions-repeated"]);
+    assert!(are_spent(&rig, &old));
+    assert_eq!(money(&rig)["redeemed"], 1);
+    // Its holder has lost nothing by that.
+    rig.run(&["treasury", "redeem", "--order=2", &new.to_string()]);
 }
 
 /// ember-5
@@ -147,7 +197,7 @@ fn a_coin_that_one_history_spent_and_another_redeemed_is_a_deficit() {
     recover(&rig, &[]);
     rig.await_health();
     assert_eq!(money(&rig)["deficit"], 1, "the books do not show that a coin was honoured twice");
-    rig.run(&["resume-mints"]);
+    rig.run(&["resume-mints", "--redemptions-repeated"]);
     rig.run(&["treasury", "redeem", "--order=1", &tokens[1].to_string()]);
     let books = money(&rig);
     assert_eq!(["honoured_twice", "expired", "redeemed", "overdrawn"].map(|it| &books[it]), [1, 2, 2, 0]);
