@@ -5,13 +5,10 @@ A model read the journal of 0.7.0 for faults that it admits and that the known i
 | Id | What can happen | Where it is admitted |
 |---|---|---|
 | scrub-1 | Damage in the archive is found within `scrub_every`, 30 days by default. The log has one copy, so damage and a lost region together can lose records. | [Incremental bases](../incremental-bases.md), "What is left" |
-| ember-2 | After a loss, a redemption cannot be recorded again once its new coins' keyset is archived. Another copy of `treasury/` can then pay it twice. | Its own file |
-| notary-4 | `resume-mints` takes a `treasury/` that was restored with the disks for the live one, so a lost redemption can be paid twice. | Its own file |
 | kb-30 | Clocks that are ahead, in four ways, open locks and expire keysets early. | Its own file |
 | quote-1 | Whoever read the URL of a deposit quote of 0.6.0 can mint it. | Its own file |
 | ledger-1 | After a loss, a customer who spends a freed coin, and whose payout was lost, loses the melt's other coins. | Its own file, "Cost" |
 | ledger-3 | A locked output that a carrier moves to the next keyset loses its refund. | Its own file |
-| notary-2 | `recover --drill` does not know the real archive under a second name, and then stops the real bank. | Its own file |
 | relay-2 | With spares, payments stop if two voters fail within 2 s, or in three rarer orders of faults. | [Spare sequencers](../spare-sequencers.md), "What is left" |
 | gusset-2 | `recover` can wait for a removed store, or for a log that it cannot read. | Its own file, and kb-38's |
 | plumb-2 | `resume-mints` does not end while the core system keeps cancelling deposits. | Its own file |

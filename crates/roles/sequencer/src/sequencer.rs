@@ -284,6 +284,9 @@ impl Sequencer {
         self.stall.watch(&self.group, self.shipper.is_stuck(&self.group, cx.now), cx.now);
         self.answer_view_queries(cx);
         self.introductions.iter_mut().for_each(|introductions| introductions.flush(self.group.directory(), cx));
+        if self.group.state().view().is_drill() && self.shipper.archive().is_some() {
+            self.shipper.set_archive(None);
+        }
         let ship_at = self.shipper.flush(&mut self.group, cx);
         self.archive_clock.poll(self.leader.as_ref().map(Leader::ledger), self.shipper.archive(), cx);
         self.group.start_loads(cx);

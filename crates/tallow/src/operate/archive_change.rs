@@ -173,13 +173,18 @@ impl Change {
         if new.as_ref().zip(old.named).is_some_and(|(new, named)| new.is_named(named)) {
             old.named = target;
         }
+        let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
+        // A drill takes up no archive, so there is nothing to change, and nothing may be tried.
+        if old.is_drill {
+            (old.named, old.at_risk) = (target, new_at_risk);
+        }
+        let is_bundled = is_bundled || old.is_drill;
         let is_in_use = [old.named, old.next.flatten(), old.used.as_ref().map(|it| it.fingerprint)].contains(&target);
         let has_had_key = |access: &ArchiveAccess| {
             operator.folder.archive().is_ok_and(|last| last.is_some_and(|it| it.has_key_of(access)))
         };
         let lacks_secret =
             !vault.has_archive_secret() && !is_in_use && access.as_ref().is_some_and(|it| !has_had_key(it));
-        let new_at_risk = plan.archive.as_ref().and_then(|planned| planned.at_risk);
         let is_named = |it: &ArchiveAccess| old.named.is_some_and(|named| it.open().is_ok_and(|it| it.is_named(named)));
         let known = [operator.folder.archive().ok().flatten(), ArchiveAccess::former(vault)?];
         let former = known.into_iter().flatten().find(is_named);

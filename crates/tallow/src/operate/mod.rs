@@ -28,7 +28,7 @@ use std::process::ExitCode;
 use std::sync::Once;
 use std::time::{Duration, Instant};
 use tallow_admin::{Admin, Audit, AwaitArchive, Procedure, Progress, Verdict};
-use tallow_protocol::{Machine, Member, Role, Service, View};
+use tallow_protocol::{Machine, Member, Role, View};
 use tallow_runtime::{Driver, Rejection, Settings, block_on, new_context};
 use tallow_setup::{BankFolder, Plan};
 
@@ -125,7 +125,7 @@ impl Operator {
     /// A vault that has just been restored has no `admin/` beside it yet. A drill's mark would stop the real bank.
     fn keeps_marks_of(&self, view: &View) -> bool {
         let has_place = self.folder.holds(Role::Admin) || self.folder.holds(Role::Operator);
-        has_place && !self.is_dry_run && !view.paused.contains(&Service::Drill)
+        has_place && !self.is_dry_run && !view.is_drill()
     }
 
     fn drive<P: Procedure + 'static>(

@@ -13,7 +13,7 @@ use tallow_admin::{
 use tallow_cashu::amount::Typed;
 use tallow_disk::OsDisk;
 use tallow_protocol::message::recover::InputCopy;
-use tallow_protocol::{Fingerprint, Ledger, Role, Service};
+use tallow_protocol::{Fingerprint, Ledger, Role};
 use tallow_runtime::{block_on, identify};
 use tallow_setup::{Kept, PlannedNode};
 use tokio::task::JoinSet;
@@ -221,12 +221,12 @@ fn refuse_useless_sacrifice(Operator { folder, plan, .. }: &Operator) -> Result<
     )
 }
 
-/// A restore takes its archive over, so a drill on the bank's own would stop the bank. `ledger` is the archived one.
+/// A drill's machines must not be able to reach the bank's own archive, though they only read. `ledger` is the archived one.
 fn refuse_live_archive(operator: &Operator, ledger: &Ledger) -> Result<()> {
     let archive = operator.folder.archive()?.context("vault/ names no archive")?.open()?;
     let is_named = ledger.archive.into_iter().chain(ledger.next_archive.flatten()).any(|it| archive.is_named(it));
     ensure!(
-        !is_named || ledger.view.paused.contains(&Service::Drill),
+        !is_named,
         "{} is the real bank's own archive, so nothing was changed; copy it, name the copy in bank.toml, and run `tallow bundles`",
         archive.url()
     );

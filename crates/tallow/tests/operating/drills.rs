@@ -45,6 +45,45 @@ fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
     assert!(marks(&rig) == real_marks);
 }
 
+/// No guard can know every name of the real archive, so a drill must leave whichever it reads as it was (notary-2).
+#[test]
+fn a_drill_that_reads_the_real_archive_under_another_name_leaves_the_real_bank_running() {
+    let [live, alias] = [(); 2].map(|()| Place::new());
+    let mut rig = Rig::new(&[&live.flag()]);
+    rig.edit_plan(|plan| plan.replace("[archive]\n", "[archive]\nat_risk = 0\n"));
+    rig.run(&["apply"]);
+    assert_eq!(rig.led_status()["archive"]["at_risk"], 0);
+    let paid = Paid::new(&rig.client(), rig.issue(1));
+    await_archived(&rig);
+    rig.end("all", Signal::KILL);
+    let real = rig.dir().join("real");
+    std::fs::create_dir(&real).unwrap();
+    let parts = ["data", "admin", "machines", "vault"];
+    parts.iter().for_each(|part| copy_folder(&rig.dir().join(part), &real.join(part)));
+    let objects = || ["log", "bases", "pieces"].map(|kind| live.objects(kind));
+    let before = objects();
+
+    rig.erase("all");
+    std::os::unix::fs::symlink(live.folder(), alias.folder()).unwrap();
+    rig.edit_plan(|plan| plan.replace(&live.url(), &alias.url()));
+    rig.run(&["bundles"]);
+    rig.start("all");
+    assert!(rig.run(&["recover", "--accept-loss=0", "--drill"]).contains("restore drill"));
+    rig.run(&["apply"]);
+    paid.still_stands(&rig.gateways());
+    rig.run(&["audit", "--recount"]);
+    rig.erase("all");
+    assert_eq!(objects(), before, "the drill wrote to the real archive");
+
+    for part in parts {
+        std::fs::remove_dir_all(rig.dir().join(part)).unwrap();
+        std::fs::rename(real.join(part), rig.dir().join(part)).unwrap();
+    }
+    rig.edit_plan(|plan| plan.replace(&alias.url(), &live.url()));
+    rig.start("all");
+    Paid::new(&rig.client(), rig.issue(1)).still_stands(&rig.gateways());
+}
+
 /// A restore trusts no treasury key that only the archive knows (novice-1).
 #[test]
 fn a_restore_from_a_vault_that_has_rotated_the_treasury_key_keeps_that_key() {

@@ -118,6 +118,12 @@ impl View {
         Edition { generation: self.generation, version: self.version }
     }
 
+    /// Whether the bank is a restore drill. A drill signs nothing new, and has no archive: it writes nothing to the one that it
+    /// was restored from, which may be the real bank's under another name.
+    pub fn is_drill(&self) -> bool {
+        self.paused.contains(&Service::Drill)
+    }
+
     /// The epoch with this number, if it has been opened.
     #[inline]
     pub fn epoch(&self, number: EpochNumber) -> Option<&Epoch> {

@@ -144,7 +144,7 @@ pub(super) fn could_lead(left: &[NodeId], voters: usize, is_deaf: &impl Fn(NodeI
 
 /// Says how a pause or a freeze stops all payments, if it does: they have nowhere to go, or nothing to spend.
 fn freeze(ledger: &Ledger) -> Option<String> {
-    if ledger.view.paused.contains(&Service::Drill) {
+    if ledger.view.is_drill() {
         return Some("this bank is a restore drill".into());
     }
     if ledger.view.paused.contains(&Service::Payments) {

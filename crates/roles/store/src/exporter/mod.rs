@@ -199,7 +199,7 @@ impl Exporter {
         {
             *self = Self::new(archive);
         }
-        let Some(archive) = self.archive.clone() else { return };
+        let Some(archive) = self.archive.clone().filter(|_| !replica.view().is_drill()) else { return };
         if self.busy_since.is_none() && self.successor.is_none() {
             self.start(archive.clone(), config, replica, cx);
         }

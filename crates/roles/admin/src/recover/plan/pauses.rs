@@ -2,7 +2,7 @@
 
 use super::{Exposure, Plan};
 use crate::recover::RecoverOptions;
-use crate::recover::survey::{Holder, Inventory};
+use crate::recover::survey::Inventory;
 use tallow_protocol::{Amendment, Service};
 
 impl Plan {
@@ -16,17 +16,19 @@ impl Plan {
         if self.exposure() == Exposure::Unknown && !options.changes_are_current {
             paused.insert(Service::Payments);
         }
-        let is_disk_of_drill =
-            |it: Holder| !inventory.known.is_archive(it.node) && it.ledger.view.paused.contains(&Service::Drill);
-        if options.is_drill {
+        if inventory.is_drill(options) {
             paused.insert(Service::Drill);
-        } else if !inventory.input_copies().any(is_disk_of_drill) {
-            // The archive alone makes no drill. A drill's copy may be the last one left, or a drill may have taken the real one.
-            paused.remove(&Service::Drill);
         }
         if paused == view.paused {
             return self.amendment.clone();
         }
         Some(Amendment { paused, ..self.amendment.clone().unwrap_or_else(|| Amendment::of(view)) })
+    }
+}
+
+impl Inventory<'_> {
+    /// Whether the recovery begins a restore drill, or is of a bank that is one.
+    pub fn is_drill(&self, options: RecoverOptions) -> bool {
+        options.is_drill || self.input_copies().any(|it| it.ledger.view.is_drill())
     }
 }

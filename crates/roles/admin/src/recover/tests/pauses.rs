@@ -46,27 +46,12 @@ fn a_drill_stays_one_until_its_archive_is_restored_for_real() {
         pauses(bank, known, RecoverOptions { is_drill, ..Default::default() }).contains(&Service::Drill)
     };
     assert!(is_drill(&restore(|_| ()), true));
-    assert!(!is_drill(&restore(|ledger| _ = ledger.view.paused.insert(Service::Drill)), false));
+    assert!(!is_drill(&restore(|_| ()), false));
 
     let mut bank = Bank::new(20, 10);
     (1..=3).for_each(|id| _ = bank.log(id, 10, 10).ledger.view.paused.insert(Service::Drill));
     let known = bank.known(&[]);
     assert!(is_drill(&(bank, known), false));
-}
-
-/// A drill can reach the real archive by another name (notary-2).
-#[test]
-fn a_real_bank_does_not_become_a_drill_by_its_archive() {
-    let (mut bank, mut archived) = (Bank::new(10, 10), summary(1, 20, 10));
-    (1..=3).for_each(|id| _ = bank.log(id, 10, 10));
-    let mut known = bank.known(&fixture::view(2).members);
-    archived.ledger.view.paused.insert(Service::Drill);
-    archived.ledger.view.version = 15;
-    bank.store_holding(ARCHIVE.0, archived, Slots::ALL.into());
-    known.add_folder(ARCHIVE, Err("the archive".into()));
-    known.learn(ARCHIVE, &bank.answers[&ARCHIVE]);
-    assert!(bank.inventory(&known).plan().unwrap().view().paused.contains(&Service::Drill));
-    assert!(!pauses(&bank, &known, RecoverOptions::default()).contains(&Service::Drill));
 }
 
 /// An archive that payments did not wait for has most likely lost some (novice-3).

@@ -13,7 +13,7 @@ use crate::work::{Check, Checked};
 use smallvec::smallvec;
 use tallow_cashu::treasury::{Answer, FreshMark, MarkQuery, SignedMark};
 use tallow_cashu::{Code, Point, Refusal};
-use tallow_protocol::{LastSeen, Position, Service};
+use tallow_protocol::{LastSeen, Position};
 
 pub(in crate::task) enum MarkExchange {
     /// Under the keys that cannot be revoked, which needs no view.
@@ -65,7 +65,7 @@ impl MarkExchange {
             }
             (Self::Showing, Progress::Refreshed(_)) => (Self::Showing, Need::Mark),
             // The real bank has the same keys, and would take a mark of this generation for proof that it has gone back.
-            (Self::Showing, Progress::Mark(_)) if known.view.paused.contains(&Service::Drill) => {
+            (Self::Showing, Progress::Mark(_)) if known.view.is_drill() => {
                 return Err(Refusal::new(Code::Malformed, "this bank is a restore drill, which gives no marks").into());
             }
             (Self::Showing, Progress::Mark(new)) => {
