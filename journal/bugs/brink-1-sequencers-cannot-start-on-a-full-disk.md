@@ -19,7 +19,7 @@ A start with little room also cuts the unused end off the last segment, unless t
 On real processes no sequencer stopped, and a payment cleared within a second of the stores' return.
 
 **Why it waited.** With this fix, `tallow-sim 40 --load` cleared 88% of its best, against 98% without it and a bound of 90. No disk fills in that trial. We built the fix again with the hello's new byte left off the wire, and the run was
-then the old one to the last payment. So that byte alone moved the seed. In the failing run the starved leader commits in bursts of about 400 payments every 0.3 s, and stores change their source seven times. That is [load-2](load-2-a-pause-excuses-a-backlog.md).
+then the old one to the last payment. So that byte alone moved the seed. In the failing run the starved leader commits in bursts of about 400 payments every 0.3 s, and stores change their source about twice a second. That is [load-2](load-2-a-pause-excuses-a-backlog.md).
 
 **What lost.**
 
