@@ -59,7 +59,8 @@ impl Recorder {
     /// Retries each payment at one gateway until that gives a 503. Before that it may only clear, as while a leader lingers.
     pub fn await_doubt(&self, payments: &Payments, gateway: usize) -> Result<()> {
         let (mut client, deadline) = (self.wallet().client, Instant::now() + FULL_PATIENCE);
-        (client.pinned, client.patience) = (Some(gateway), FULL_PATIENCE);
+        // A gateway may hold a spend that is in doubt for most of a minute.
+        (client.pinned, client.patience) = (Some(gateway), 2 * FULL_PATIENCE);
         for deal in &payments.0 {
             let mut status = client.send_as(deal, deal.body()).status;
             while status == Some(200) && Instant::now() < deadline {
