@@ -16,7 +16,7 @@ const WORD_AGE_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Copies {
     stores: BTreeMap<NodeId, Holding>,
     /// Slots that a store has stopped naming for any other reason than a move, and when. A peer may have counted on them.
-    mishaps: Vec<(Duration, SlotSet)>,
+    mishaps: Vec<(NodeId, Duration, SlotSet)>,
 }
 
 #[derive(Default)]
@@ -49,7 +49,7 @@ impl Copies {
     pub fn harm(&mut self, store: NodeId, now: Duration) {
         if let Some(holding) = self.stores.get_mut(&store) {
             holding.unnamed = SlotSet::default();
-            self.mishaps.push((now, std::mem::take(&mut holding.complete)));
+            self.mishaps.push((store, now, std::mem::take(&mut holding.complete)));
         }
     }
 
@@ -97,9 +97,9 @@ impl Copies {
         } else {
             SlotSet::default()
         };
-        let recent = self.mishaps.iter().filter(|(at, _)| *at + WORD_AGE_MAX >= said_at);
-        let needed = recent.fold(deleted.clone(), |needed, (_, slots)| needed.without(slots));
-        self.mishaps.push((now, dropped.without(&deleted)));
+        let recent = self.mishaps.iter().filter(|(of, at, _)| *of != store && *at + WORD_AGE_MAX >= said_at);
+        let needed = recent.fold(deleted.clone(), |needed, (.., slots)| needed.without(slots));
+        self.mishaps.push((store, now, dropped.without(&deleted)));
         coverage.add("copies: a store deleted what had moved away", u64::from(!deleted.is_empty()));
 
         let lacking = |counts: &dyn Fn(NodeId) -> bool| {
