@@ -26,6 +26,7 @@ pub(crate) fn size(items: usize) -> usize {
 mod tests {
     use super::*;
     use crate::compute::Compute;
+    use crate::steps::Snapshot;
     use crate::work::{Raw, Tools};
     use crate::{Context, Secrets};
     use std::sync::Arc;
@@ -41,10 +42,10 @@ mod tests {
         compute.payment_items = under_way;
         let points = (0..items).map(|_| Raw::Point(Table::Serials, Hex([2; 33])));
         compute.lines(class).decode.push(1, points.collect(), cx.now);
-        let turn_at = compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
+        let turn_at = compute.flush(1, (&tools, &Snapshot::fixture()), |_| Some(Duration::ZERO), &mut cx);
         if cx.jobs.is_empty() {
             cx.now = turn_at;
-            compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
+            compute.flush(1, (&tools, &Snapshot::fixture()), |_| Some(Duration::ZERO), &mut cx);
         }
         assert_eq!(cx.jobs.len(), 1);
         cx.now

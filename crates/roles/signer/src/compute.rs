@@ -5,6 +5,7 @@
 
 use crate::keyring::KeyName;
 use crate::queue::{Batch, Item, Queue, SIGN_WEIGHT};
+use crate::steps::{self, Queued, Snapshot, StepQueue};
 use crate::task::Progress;
 use crate::work::{Check, Checked, Decoded, Raw, Tools};
 use crate::{Context, TaskId, batching};
@@ -23,6 +24,8 @@ const BULK_WEIGHT_MAX: usize = 64 * SIGN_WEIGHT;
 const BATCH_WEIGHT_SPLIT: usize = 16 * SIGN_WEIGHT;
 /// A wallet's usual payment stays within this at each step.
 const BRIEF_WEIGHT_MAX: usize = 16 * SIGN_WEIGHT;
+/// Status queries that weigh no more than this together cost the main thread less than sending them away and taking them back.
+const BRIEF_QUERIES_WEIGHT_MAX: usize = 32;
 /// New work goes ahead of signing a spend that began less than this long before it.
 ///
 /// That is about the time of a read and a commit on a busy bank, which then pass while the threads sign. If signing always went
@@ -43,6 +46,7 @@ enum Work {
     Check(Batch<Check>),
     Sign(Line, Batch<(KeyName, Point)>),
     Attest(Batch<Digest>),
+    Steps(Vec<Queued>, Snapshot),
 }
 
 impl Work {
@@ -55,6 +59,7 @@ impl Work {
             Self::Check(batch) => weight(batch),
             Self::Sign(_, batch) => weight(batch),
             Self::Attest(batch) => weight(batch),
+            Self::Steps(steps, _) => steps.iter().map(|step| step.weight).sum(),
         }
     }
 }
@@ -69,6 +74,7 @@ enum Results {
     Checked(Batch<Checked>),
     Signed(Line, Batch<Signed>),
     Attested(Batch<Signature>),
+    Stepped(steps::Results),
 }
 
 impl tallow_protocol::Job for Job {
@@ -95,6 +101,7 @@ impl tallow_protocol::Job for Job {
                 Work::Decode(batch) => Ok(Results::Decoded(each(batch, |items| tools.decode(items)))),
                 Work::Check(batch) => Ok(Results::Checked(each(batch, |items| tools.check(items)))),
                 Work::Attest(batch) => Ok(Results::Attested(each(batch, |items| tools.attest(items)))),
+                Work::Steps(steps, snapshot) => steps::run(steps, &snapshot, &tools).map(Results::Stepped),
                 Work::Sign(line, batch) => {
                     tools.sign(&batch.items).map(|signed| Results::Signed(line, batch.with(signed)))
                 }
@@ -105,11 +112,20 @@ impl tallow_protocol::Job for Job {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Line {
+    FirstSteps,
+    LastSteps,
+    Queries,
     Decode,
     Check,
     Sign,
     Restore,
     Attest,
+}
+
+impl Line {
+    fn waits_for_batch(self) -> bool {
+        matches!(self, Self::FirstSteps | Self::Decode)
+    }
 }
 
 /// All that waits for a computing thread.
@@ -123,6 +139,10 @@ pub(crate) struct Compute {
 /// The waiting lines of one class. They are served oldest first, and a spend to sign is as old as its request, less [`HEAD_START`].
 #[derive(Default)]
 pub(crate) struct Lines {
+    /// Small tasks, which go to a thread whole: new swaps, committed ones, and status queries.
+    pub first_steps: StepQueue,
+    pub last_steps: StepQueue,
+    pub queries: StepQueue,
     pub decode: Queue<Raw, Option<Decoded>>,
     pub check: Queue<Check, Checked>,
     pub sign: Queue<(KeyName, Point), Signed>,
@@ -143,13 +163,14 @@ impl Compute {
     pub fn flush(
         &mut self,
         threads: usize,
-        tools: &Tools,
+        tools: (&Tools, &Snapshot),
         began_at: impl Fn(TaskId) -> Option<Duration>,
         cx: &mut Context,
     ) -> Duration {
         for (class, weight_max) in Class::ALL.into_iter().zip([BATCH_WEIGHT_MAX, BULK_WEIGHT_MAX]) {
             while let Some((line, weight)) = self.next_line(class, cx.now, &began_at) {
-                let weight_max = if line == Line::Sign { weight_max.min(SIGNING_WEIGHT_MAX) } else { weight_max };
+                let is_signing = matches!(line, Line::Sign | Line::LastSteps);
+                let weight_max = if is_signing { weight_max.min(SIGNING_WEIGHT_MAX) } else { weight_max };
                 let running = self.lines(class).running;
                 let idle = threads.saturating_sub(running);
                 // A full batch may queue behind a running job, so that its thread need not wait for our next turn.
@@ -164,12 +185,27 @@ impl Compute {
                 cx.spawn(job.into());
             }
         }
-        let sets_off = self.lines(Class::Payment).decode.waiting_since().map(|since| since + batching::WAIT);
-        sets_off.filter(|&at| at > cx.now).unwrap_or(Duration::MAX)
+        let gathering = self.lines(Class::Payment).waiting().filter(|(line, ..)| line.waits_for_batch());
+        let sets_off = gathering.map(|(_, since, _)| since).map(|since| since + batching::WAIT);
+        sets_off.filter(|&at| at > cx.now).min().unwrap_or(Duration::MAX)
     }
 
-    /// The next job, if it is too short to be worth waking a thread for. The caller runs it.
-    pub fn take_brief(&mut self, tools: &Tools, now: Duration, is_alive: impl Fn(TaskId) -> bool) -> Option<Job> {
+    /// A job that is too short to be worth waking a thread for. The caller runs it.
+    ///
+    /// A request that `is_alone` has nobody to share a batch with or to hold up, and is spared every change of thread.
+    pub fn take_brief(
+        &mut self,
+        is_alone: bool,
+        tools: (&Tools, &Snapshot),
+        now: Duration,
+        is_alive: impl Fn(TaskId) -> bool,
+    ) -> Option<Job> {
+        if (1..=BRIEF_QUERIES_WEIGHT_MAX).contains(&self.lines(Class::Payment).queries.weight()) {
+            return Some(self.take((Class::Payment, Line::Queries), BRIEF_QUERIES_WEIGHT_MAX, tools, now, is_alive));
+        }
+        if !is_alone {
+            return None;
+        }
         let next = Class::ALL.into_iter().find_map(|class| Some((class, self.next_line(class, now, |_| None)?)));
         let (class, (line, weight)) = next.filter(|&(_, (_, weight))| weight <= BRIEF_WEIGHT_MAX)?;
         Some(self.take((class, line), weight.max(1), tools, now, is_alive))
@@ -179,12 +215,15 @@ impl Compute {
         &mut self,
         (class, line): (Class, Line),
         limit: usize,
-        tools: &Tools,
+        (tools, snapshot): (&Tools, &Snapshot),
         now: Duration,
         is_alive: impl Fn(TaskId) -> bool,
     ) -> Job {
         let lines = self.lines(class);
         let work = match line {
+            Line::FirstSteps => Work::Steps(lines.first_steps.take(limit, is_alive), snapshot.clone()),
+            Line::Queries => Work::Steps(lines.queries.take(limit, is_alive), snapshot.clone()),
+            Line::LastSteps => Work::Steps(lines.last_steps.take(limit, is_alive), snapshot.clone()),
             Line::Decode => Work::Decode(lines.decode.take(limit, now, is_alive)),
             Line::Check => Work::Check(lines.check.take(limit, now, is_alive)),
             Line::Sign => Work::Sign(line, lines.sign.take(limit, now, is_alive)),
@@ -195,16 +234,17 @@ impl Compute {
         Job { tools: tools.clone(), class, work }
     }
 
-    /// Takes in a job's results, and notes each task that now has all of its own.
+    /// Takes in a job's results, and notes each task that now has all of its own. Returns the results of steps.
     pub fn finish(
         &mut self,
         Done(class, results): Done,
         is_alive: impl Fn(TaskId) -> bool,
         ready: &mut Vec<(TaskId, Progress)>,
-    ) -> Result<(), Fault> {
+    ) -> Result<Option<steps::Results>, Fault> {
         let lines = self.lines(class);
         lines.running -= 1;
         match results? {
+            Results::Stepped(results) => return Ok(Some(results)),
             Results::Decoded(batch) => {
                 lines.decode.put(batch, is_alive, |id, all| ready.push((id, Progress::Decoded(all))))
             }
@@ -219,7 +259,7 @@ impl Compute {
                 queue.put(batch, is_alive, |id, all| ready.push((id, Progress::Signed(all))));
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// How long the oldest computation of a class has waited for a thread.
@@ -232,8 +272,12 @@ impl Compute {
         let lines = &self.classes[class as usize];
         let size = if class == Class::Payment { batching::size(self.payment_items) } else { 0 };
         lines.waiting().filter_map(move |(line, since, weight)| {
-            let sets_off = if size > 0 && line == Line::Decode { since + batching::WAIT } else { since };
-            (now >= sets_off || lines.decode.items() >= size).then_some((line, sets_off.min(now), weight))
+            let sets_off = if size > 0 && line.waits_for_batch() { since + batching::WAIT } else { since };
+            (now >= sets_off || lines.first_steps.items() + lines.decode.items() >= size).then_some((
+                line,
+                sets_off.min(now),
+                weight,
+            ))
         })
     }
 
@@ -243,8 +287,13 @@ impl Compute {
         now: Duration,
         began_at: impl Fn(TaskId) -> Option<Duration>,
     ) -> Option<(Line, usize)> {
-        let signing_due = self.classes[class as usize].sign.next_task().and_then(began_at).map(|at| at + HEAD_START);
-        let due = |line, since| if line == Line::Sign { signing_due } else { Some(since) };
+        let lines = &self.classes[class as usize];
+        let signing_due = |task: Option<TaskId>| task.and_then(&began_at).map(|at| at + HEAD_START);
+        let due = |line, since| match line {
+            Line::LastSteps => signing_due(lines.last_steps.next_task()),
+            Line::Sign => signing_due(lines.sign.next_task()),
+            _ => Some(since),
+        };
         let next = self.ready(class, now).min_by_key(|&(line, since, _)| due(line, since));
         next.map(|(line, _, weight)| (line, weight))
     }
@@ -256,9 +305,13 @@ impl Lines {
         fn state<I: Item, O>(line: Line, queue: &Queue<I, O>) -> Option<(Line, Duration, usize)> {
             Some((line, queue.waiting_since()?, queue.weight()))
         }
+        let steps = |line, queue: &StepQueue| Some((line, queue.waiting_since()?, queue.weight()));
         let lines = [
+            steps(Line::LastSteps, &self.last_steps),
             state(Line::Sign, &self.sign),
             state(Line::Check, &self.check),
+            steps(Line::FirstSteps, &self.first_steps),
+            steps(Line::Queries, &self.queries),
             state(Line::Decode, &self.decode),
             state(Line::Restore, &self.restore),
             state(Line::Attest, &self.attest),
@@ -284,7 +337,7 @@ mod tests {
             [(Class::Bulk, 1000, &[Pool::Background; 2][..]), (Class::Payment, 1, &[Pool::Compute])]
         {
             compute.lines(class).attest.push(1, vec![tallow_cashu::Hex([0; 32]); items].into(), cx.now);
-            compute.flush(1, &tools, |_| Some(Duration::ZERO), &mut cx);
+            compute.flush(1, (&tools, &Snapshot::fixture()), |_| Some(Duration::ZERO), &mut cx);
             assert_eq!(cx.jobs.drain(..).map(|job| job.pool()).collect::<Vec<_>>(), pools);
         }
     }

@@ -17,6 +17,7 @@ mod link;
 mod queue;
 mod secrets;
 mod signer;
+mod steps;
 mod task;
 mod tracer;
 mod watched;

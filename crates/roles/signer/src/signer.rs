@@ -1,44 +1,40 @@
 //! The machine: it passes each task's needs to whatever can meet them, and the results back.
 
 mod batches;
+mod tasks;
 
 use crate::compact::ById;
 use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
-use crate::link::{Claims, Coverage, Follower, Outside, Payouts, Query, ReadIndexes, Reads};
-use crate::task::{self, Claimed, Known, Need, Progress, Request, Task};
+use crate::link::{Claims, Coverage, Follower, Outside, Payouts, ReadIndexes, Reads};
+use crate::steps::{Snapshot, Stepped};
+use crate::task::{Claimed, Progress};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
-use crate::work::{Raw, Tools};
+use crate::work::Tools;
 use crate::{Context, Secrets, TaskId};
 use batches::Batches;
 use std::sync::Arc;
 use std::time::Duration;
-use tallow_cashu::lock::LOCKTIME_MARGIN;
 use tallow_curve::{Backend, Fault};
 use tallow_disk::Disk;
-use tallow_protocol::flow::{Charge, Intake, Lane};
-use tallow_protocol::message::operation::{
-    Catalogue, Doubt, Moment, OUTAGE_AFTER, Operation, Outcome, PAYMENT_ITEMS_MAX, Ping, Pong, RequestId, Requests,
-};
+use tallow_protocol::flow::{Intake, Lane};
+use tallow_protocol::message::operation::{Catalogue, Doubt, Moment, OUTAGE_AFTER, Outcome, Ping, Pong, Requests};
 use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::relay::Relayed;
 use tallow_protocol::message::view::ViewReply;
-use tallow_protocol::message::watch::Tag;
 use tallow_protocol::{
     Class, Edition, Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Role, Stoppage,
     Timestamp, View,
 };
 use tallow_seen::SeenFile;
+use tasks::Running;
 
 /// The most inputs, outputs and serials under way. Gateways admit far fewer; this bounds memory if they do not.
 const ITEMS_MAX: usize = 500_000;
 /// No client waits longer than this.
 const TASK_AGE_MAX: Duration = Duration::from_secs(60);
-/// The same for a claim, in seconds of log time, which runs on while a machine is suspended. A wallet may have given up
-/// the request, for a lock that was over twice as far from opening.
-const CLAIM_AGE_MAX: u64 = LOCKTIME_MARGIN / 2;
 const SWEEP_EVERY: Duration = Duration::from_secs(1);
 
 /// How a signer is set up.
@@ -86,6 +82,8 @@ pub struct Signer {
     batches: Batches,
     /// Results that have come in during this turn.
     ready: Vec<(TaskId, Progress)>,
+    /// Tasks that have come back from a computing thread during this turn.
+    stepped: Vec<Stepped>,
     gateways: Gateways,
     intake: Intake,
     watched: Watched,
@@ -105,24 +103,6 @@ pub struct Signer {
     sweep_at: Duration,
     outcomes: Map<&'static str, u64>,
     repeated_reads: u64,
-}
-
-struct Running {
-    task: Task,
-    gateway: Peer,
-    request: RequestId,
-    charge: Charge,
-    items: usize,
-    reads: u32,
-    awaits_leader: bool,
-    /// Whether a claim of this task has been sent to a leader.
-    has_claimed: bool,
-    /// Whether its claim has committed in a bank without an archive.
-    has_no_archive: bool,
-    began_at: Duration,
-    /// Since when it has been waiting for a thread, or had one.
-    computing_since: Option<Duration>,
-    sent_after: Moment,
 }
 
 impl Signer {
@@ -150,6 +130,7 @@ impl Signer {
             items: 0,
             batches: Batches::default(),
             ready: Vec::new(),
+            stepped: Vec::new(),
             gateways: Gateways::default(),
             intake: Intake::new(config.threads),
             watched: Watched::default(),
@@ -194,7 +175,7 @@ impl Signer {
                 self.start_all(from, start, sent_after, cx);
                 for request in cancel {
                     if let Some(id) = self.gateways.hear(from, cx.now).tasks.remove(&request)
-                        && self.tasks.get_mut(&id).is_some_and(|running| running.task.batch().is_none())
+                        && self.tasks.get(&id).is_some_and(|running| !running.is_batch())
                     {
                         self.remove(id, false);
                     }
@@ -236,7 +217,7 @@ impl Signer {
                 fence.iter().for_each(|fence| _ = self.follower.marks.kept.incarnations.merge(&fence.incarnations));
                 let marks = &self.follower.marks;
                 let is_synced = self.seen.is_synced(&marks.kept);
-                let view = self.follower.synced.then(|| Box::new(self.follower.view.clone()));
+                let view = self.follower.synced.then(|| Box::new(View::clone(&self.follower.view)));
                 let holdings = view.map_or(Holdings::Nothing, Holdings::View);
                 cx.reply(from, Inspected { id, seen: marks.seen(), is_synced, holdings });
             }
@@ -334,66 +315,12 @@ impl Signer {
         (!may_start || sent_after.boot != self.boot || is_too_old(sent_after, now)).then_some(Doubt::Unavailable)
     }
 
-    fn start(&mut self, gateway: Peer, (request, charge, operation): Request, sent_after: Moment, cx: &mut Context) {
-        let items = task::size(&operation).max(1);
-        let objection = self.objection(items, task::is_evidence(&operation), sent_after, cx.now);
-        let tasks = &mut self.gateways.hear(gateway, cx.now).tasks;
-        if tasks.contains_key(&request) {
-            return;
-        }
-        if let Some(doubt) = objection {
-            return self.reply(gateway, request, 0, Outcome::Unknown(doubt), cx);
-        }
-        let id = self.next_task;
-        tasks.insert(request, id);
-        let started = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now) {
-            Task::start_after_refresh(operation, [self.boot, id])
-        } else {
-            Task::start(operation, [self.boot, id], &known(&self.follower, &self.tools, cx))
-        };
-        self.run(started, gateway, (request, charge), items, sent_after, cx);
-    }
-
-    /// Takes on a task under the next id, and meets its first need.
-    fn run(
-        &mut self,
-        (task, need): (Task, Need),
-        gateway: Peer,
-        (request, charge): (RequestId, Charge),
-        items: usize,
-        sent_after: Moment,
-        cx: &mut Context,
-    ) {
-        let id = self.next_task;
-        self.next_task += 1;
-        self.items += items;
-        self.intake.admit(gateway, charge, cx.now);
-        self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
-        self.tasks.insert(
-            id,
-            Running {
-                task,
-                gateway,
-                request,
-                charge,
-                items,
-                reads: 0,
-                awaits_leader: false,
-                has_claimed: false,
-                has_no_archive: false,
-                began_at: cx.now,
-                computing_since: None,
-                sent_after,
-            },
-        );
-        self.meet(id, need, cx);
-    }
-
     fn handle_done(&mut self, Done(finished): Done, cx: &mut Context) {
         let result = match finished {
             Finished::Compute(done) => self
                 .compute
                 .finish(done, |id| self.tasks.contains_key(&id), &mut self.ready)
+                .map(|results| results.into_iter().for_each(|results| self.take_back(results)))
                 .map_err(|it| it.to_string()),
             Finished::SaveMarks(result) => result
                 .map(|()| self.seen.finish())
@@ -402,152 +329,6 @@ impl Signer {
         if let Err(reason) = result {
             self.halt(Halt::Failed(reason), cx);
         }
-    }
-
-    /// Hands each task the result that has come in for it.
-    ///
-    /// No task goes on, and nothing is sent for one, except after this. So it is here that tasks die with their
-    /// generation, whatever brought the news, and that may be another task.
-    fn advance(&mut self, cx: &mut Context) {
-        self.follow_generation(cx);
-        while !self.ready.is_empty() {
-            let mut ready = std::mem::take(&mut self.ready);
-            for (id, progress) in ready.drain(..) {
-                if matches!(progress, Progress::Unrestored) {
-                    self.finish(id, Outcome::Unknown(Doubt::Unrestored), cx);
-                } else if let Some(running) = self.tasks.get_mut(&id) {
-                    let need = running.task.advance(progress, &known(&self.follower, &self.tools, cx));
-                    self.meet(id, need, cx);
-                    self.follow_generation(cx);
-                }
-            }
-            // The list keeps its memory, or it would grow again in every turn.
-            ready.append(&mut self.ready);
-            self.ready = ready;
-        }
-    }
-
-    /// What the tasks have read so far may be from a history that was given up.
-    fn follow_generation(&mut self, cx: &mut Context) {
-        if self.tasks_generation != self.follower.marks.generation() {
-            self.tasks_generation = self.follower.marks.generation();
-            self.give_up(cx, |_| true);
-            self.follower.prompt();
-        }
-    }
-
-    fn meet(&mut self, id: TaskId, need: Need, cx: &mut Context) {
-        let running = self.tasks.get_mut(&id).expect("only a running task has needs");
-        // Decoding a small query costs less than a batch of its own would, so it shares the payments' batch.
-        let is_light = |items: &[Raw]| items.len() <= PAYMENT_ITEMS_MAX && !items.iter().any(Raw::is_secret);
-        let class = if matches!(&need, Need::Decode(items) if is_light(items)) {
-            Class::Payment
-        } else {
-            running.charge.lane.class()
-        };
-        running.awaits_leader =
-            matches!(need, Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Statements(..) | Need::Show(_));
-        if let Some(since) = running.computing_since.take() {
-            self.intake.leave_threads(running.charge, Some(cx.now - since), cx.now);
-        }
-        if matches!(need, Need::Decode(_) | Need::Check(_) | Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_)) {
-            running.computing_since = Some(cx.now);
-            self.intake.enter_threads(running.charge, cx.now);
-        }
-        self.tracer.enter(id, &need, cx.now);
-        let lines = self.compute.lines(class);
-        match need {
-            Need::Decode(items) => lines.decode.push(id, items, cx.now),
-            Need::Check(items) => lines.check.push(id, items, cx.now),
-            Need::Sign(items) => lines.sign.push(id, items, cx.now),
-            Need::SignAgain(items) => lines.restore.push(id, items, cx.now),
-            Need::Attest(items) => lines.attest.push(id, items, cx.now),
-            Need::Read(lookups, position_min) => {
-                let input_count = running.task.input_count();
-                running.reads += 1;
-                if running.task.batch().is_some() {
-                    self.batches.note_read(id, running.reads, cx.now);
-                }
-                // A query reads a second time as a matter of course, once the leader has confirmed a position.
-                self.repeated_reads += u64::from(running.reads > if input_count > 0 { 1 } else { 2 });
-                let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
-                self.reads.push(query, cx.now, &mut self.ready);
-            }
-            Need::Refresh => self.read_indexes.push(id, running.task.requests(), cx.now),
-            Need::TryRefresh => self.read_indexes.push_early(id, running.task.requests(), cx.now),
-            Need::Claim(..) if self.follower.view.time > running.sent_after.time.saturating_add(CLAIM_AGE_MAX) => {
-                self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
-            }
-            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
-            Need::Feeds(position_min) => self.payouts.push(id, position_min, None),
-            Need::Statements(position_min, days) => self.payouts.push(id, position_min, Some(days)),
-            Need::Show(seen) => {
-                let has_room = self.follower.marks.show(&seen, self.read_indexes.next_id());
-                // Only a read index makes room.
-                self.read_indexes.push(id, 1, cx.now);
-                if !has_room {
-                    self.finish(id, Outcome::Unknown(Doubt::Busy), cx);
-                }
-            }
-            Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
-            Need::Leave(leavers, need) => self.leave_batch(id, leavers, need.map(|need| *need), cx),
-            Need::Reply(outcome) if running.has_no_archive => self.finish(id, outcome, cx),
-            Need::Reply(outcome) => match self.outside.hold(id, running.task.operation(), outcome, cx.now) {
-                Some(outcome) => self.finish(id, outcome, cx),
-                None => running.awaits_leader = true,
-            },
-        }
-    }
-
-    fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
-        if matches!(outcome, Outcome::Unknown(doubt) if self.break_batch(id, Some(doubt), cx)) {
-            return;
-        }
-        let trace = self.tracer.take(id).filter(|_| matches!(outcome, Outcome::Swapped(_)));
-        if let Some(running) = self.remove(id, !matches!(outcome, Outcome::Unknown(_))) {
-            trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, running.request, trace));
-            if matches!(outcome, Outcome::Swapped(_) | Outcome::Treasury(_)) {
-                running.task.serials().for_each(|y| self.watched.note_spent(Tag::of(&y)));
-            }
-            let outcome = match outcome {
-                Outcome::Unknown(doubt) if running.has_claimed && doubt.is_handed_back() => {
-                    Outcome::Unknown(Doubt::Undecided)
-                }
-                outcome => outcome,
-            };
-            self.reply(running.gateway, running.request, running.items, outcome, cx);
-        }
-    }
-
-    fn reply(&mut self, gateway: Peer, request: RequestId, items: usize, outcome: Outcome, cx: &mut Context) {
-        if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
-            self.read_indexes.note_unspent(cx.now);
-        }
-        let name = match outcome {
-            Outcome::Swapped(_) => "swapped",
-            Outcome::Status(_) | Outcome::Sales(_) => "status",
-            Outcome::Restored(_) => "restored",
-            Outcome::CaughtUp(_) => "caught_up",
-            Outcome::Treasury(_) => "treasury",
-            Outcome::Refused(_) => "refused",
-            Outcome::Unauthorized(_) => "unauthorized",
-            Outcome::Unknown(_) => "unknown",
-        };
-        *self.outcomes.entry(name).or_default() += 1;
-        self.gateways.reply(gateway, request, items, outcome, cx);
-    }
-
-    /// Whatever is still queued for the task is dropped when it comes up, or at the next sweep.
-    fn remove(&mut self, id: TaskId, is_done: bool) -> Option<Running> {
-        self.tracer.take(id);
-        let running = self.tasks.remove(&id)?;
-        self.items -= running.items;
-        self.intake.release(running.gateway, running.charge, is_done.then(|| self.now - running.began_at), self.now);
-        if running.computing_since.is_some() {
-            self.intake.leave_threads(running.charge, None, self.now);
-        }
-        self.compute.payment_items -= if running.charge.lane.class() == Class::Payment { running.items } else { 0 };
-        Some(running)
     }
 
     /// Tells gateways to take the chosen tasks elsewhere.
@@ -582,19 +363,15 @@ fn is_too_old(sent_after: Moment, now: Duration) -> bool {
     now.saturating_sub(Duration::from_millis(sent_after.steady_millis)) >= TASK_AGE_MAX
 }
 
-fn known<'a>(follower: &'a Follower, tools: &'a Tools, cx: &Context) -> Known<'a> {
-    let (position, clock) = (follower.position, cx.wall_clock.as_secs());
-    Known {
+fn snapshot(follower: &Follower, cx: &Context) -> Snapshot {
+    Snapshot {
+        view: follower.view.clone(),
+        position: follower.position,
         is_synced: follower.synced,
-        view: &follower.view,
-        position,
-        clock,
+        clock: cx.wall_clock.as_secs(),
         now: cx.now,
         is_v1_bank: follower.is_v1_bank,
         has_lost_nothing: follower.whole_in == Some(follower.view.generation),
-        v2_feed: &follower.v2_feed,
-        keyring: &tools.keyring,
-        secrets: &tools.secrets,
     }
 }
 
@@ -630,9 +407,10 @@ impl Machine for Signer {
         self.read_indexes.release(&mut self.follower, cx.now, &mut self.ready);
         self.claims.expire(&self.follower, &self.read_indexes, cx.now, &mut self.ready);
         self.advance(cx);
-        // A request that is alone has nobody to share a batch with or to hold up, and is spared six changes of thread.
-        while self.tasks.len() == 1
-            && let Some(job) = self.compute.take_brief(&self.tools, cx.now, |id| self.tasks.contains_key(&id))
+        let snapshot = snapshot(&self.follower, cx);
+        while let Some(job) = self
+            .compute
+            .take_brief(self.tasks.len() == 1, (&self.tools, &snapshot), cx.now, |id| self.tasks.contains_key(&id))
         {
             self.handle_done(Job::from(job).run(), cx);
             self.advance(cx);
@@ -664,7 +442,7 @@ impl Machine for Signer {
             self.read_indexes.flush(&self.follower, local_follower, self.claims.is_late(&self.follower, cx.now), cx);
         self.payouts.flush(&self.follower, is_alive, cx);
         let began_at = |id| self.tasks.get(&id).map(|running| running.began_at);
-        let compute_due = self.compute.flush(self.threads, &self.tools, began_at, cx);
+        let compute_due = self.compute.flush(self.threads, (&self.tools, &snapshot), began_at, cx);
         let reads_due = self.reads.flush(&mut self.follower, is_alive, cx);
         let coverage_due = self.coverage.flush(&self.follower.view, self.follower.position, cx);
         let waiting_since =

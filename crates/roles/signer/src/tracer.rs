@@ -21,24 +21,11 @@ struct Open {
 }
 
 impl Tracer {
-    /// Ends the task's last hop, and begins the one in which this need is met.
-    pub fn enter(&mut self, id: TaskId, need: &Need, now: Duration) {
+    /// Ends the task's last hop, and begins this one.
+    pub fn enter(&mut self, id: TaskId, hop: Hop, now: Duration) {
         if !is_sampled(id) {
             return;
         }
-        let hop = match need {
-            Need::Decode(_) => Hop::Decode,
-            Need::Read(..) => Hop::ReadQueue,
-            Need::Check(_) => Hop::Verify,
-            Need::Claim(..)
-            | Need::Refresh
-            | Need::TryRefresh
-            | Need::Feeds(..)
-            | Need::Statements(..)
-            | Need::Show(_)
-            | Need::Mark => Hop::ToLeader,
-            Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) | Need::Leave(..) | Need::Reply(_) => Hop::Sign,
-        };
         let open = self.0.entry(id).or_insert(Open { trace: Trace::default(), hop, since: now });
         open.trace.add(open.hop, now - open.since);
         (open.hop, open.since) = (hop, now);
@@ -61,6 +48,23 @@ impl Tracer {
     }
 }
 
+/// The hop in which a need is met.
+pub(crate) fn hop_of(need: &Need) -> Hop {
+    match need {
+        Need::Decode(_) => Hop::Decode,
+        Need::Read(..) => Hop::ReadQueue,
+        Need::Check(_) => Hop::Verify,
+        Need::Claim(..)
+        | Need::Refresh
+        | Need::TryRefresh
+        | Need::Feeds(..)
+        | Need::Statements(..)
+        | Need::Show(_)
+        | Need::Mark => Hop::ToLeader,
+        Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) | Need::Disband | Need::Reply(_) => Hop::Sign,
+    }
+}
+
 fn is_sampled(id: TaskId) -> bool {
     id.wrapping_mul(GOLDEN_RATIO).leading_zeros() >= SAMPLE_BITS
 }
@@ -72,12 +76,12 @@ mod tests {
     #[test]
     fn the_hops_add_up_to_the_wait_whatever_a_peer_reports() {
         let (mut tracer, millis) = (Tracer::default(), Duration::from_millis);
-        tracer.enter(0, &Need::Decode(Default::default()), millis(100));
-        tracer.enter(0, &Need::Read(Default::default(), 0), millis(102));
+        tracer.enter(0, Hop::Decode, millis(100));
+        tracer.enter(0, Hop::ReadQueue, millis(102));
         tracer.book(0, Hop::Store, millis(3), millis(112));
-        tracer.enter(0, &Need::Refresh, millis(112));
+        tracer.enter(0, Hop::ToLeader, millis(112));
         tracer.book(0, Hop::Commit, millis(9000), millis(117));
-        tracer.enter(0, &Need::Sign(Default::default()), millis(117));
+        tracer.enter(0, Hop::Sign, millis(117));
         let trace = tracer.take(0).unwrap();
         let hops = [Hop::Decode, Hop::Store, Hop::ReadQueue, Hop::Commit];
         assert_eq!((hops.map(|hop| trace.get(hop)), trace.total()), ([2, 3, 7, 5].map(millis), millis(17)));

@@ -7,7 +7,7 @@ use crate::task::Deal;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tallow_cashu::{Digest, Hex, Proof, Signature, lock};
+use tallow_cashu::{Digest, Hex, Proof, Signature, SwapRequest, lock};
 use tallow_curve::{Backend, Blinded, Coin, Fault, Point, Signed, schnorr};
 use tallow_protocol::message::operation::{Operation, USUAL_PAIRS_MAX};
 use tallow_protocol::{Key, Table, Timestamp, View};
@@ -35,12 +35,6 @@ pub(crate) enum Raw {
     Point(Table, tallow_cashu::Point),
     /// A point that is only tested for being on the curve, which needs no square root. It gives [`Decoded::TESTED`].
     Test(tallow_cashu::Point),
-}
-
-impl Raw {
-    pub fn is_secret(&self) -> bool {
-        !matches!(self, Self::Point(..) | Self::Test(_))
-    }
 }
 
 /// A point on the curve, and the key under which it is recorded.
@@ -84,6 +78,13 @@ impl Item for Raw {
             Self::SecretAndLocks(_, input_count, _) => DECODE_WEIGHT + VERIFY_WEIGHT + input_count * LOCK_WEIGHT,
         }
     }
+}
+
+/// About what a swap weighs before its read, and after its commit.
+pub(crate) fn weights_of(swap: &SwapRequest) -> [usize; 2] {
+    let is_locked = swap.inputs.first().is_some_and(|input| input.witness.is_some());
+    let each_input = DECODE_WEIGHT + VERIFY_WEIGHT + if is_locked { LOCK_WEIGHT } else { 0 };
+    [swap.inputs.len() * each_input + swap.outputs.len() * DECODE_WEIGHT, swap.outputs.len() * SIGN_WEIGHT]
 }
 
 /// An output to sign.

@@ -7,6 +7,7 @@ use crate::Context;
 use crate::task::V2Feed;
 use std::cell::RefCell;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 use tallow_protocol::flow::MinuteClock;
 use tallow_protocol::message::claim::ReadIndexReply;
@@ -36,7 +37,8 @@ pub(crate) struct Leader {
 }
 
 pub(crate) struct Follower {
-    pub view: View,
+    /// Jobs share it, so a change copies it.
+    pub view: Arc<View>,
     /// The committed position as of which we have the view.
     pub position: Position,
     /// Whether a sequencer whose log holds our marks has answered since the start. Until then the view is that of a new
@@ -44,7 +46,7 @@ pub(crate) struct Follower {
     pub synced: bool,
     /// The bank's first view, while `view` is borrowed from a sequencer that lacks one of our marks. That one may only lag, and
     /// a retry needs just keys and the stores' places. But it may be of a lost history, so the first reliable word replaces it.
-    genesis: Option<View>,
+    genesis: Option<Arc<View>>,
     /// Whether a sequencer that lacks one of our marks has answered with a log of our generation.
     has_met_laggard: bool,
     /// Whether the bank was created in format version 1.
@@ -84,7 +86,7 @@ impl Follower {
         Self {
             whole_in: None,
             is_v1_bank: genesis.registry.last_id.is_none(),
-            view: genesis,
+            view: Arc::new(genesis),
             position: 0,
             synced: false,
             genesis: None,
@@ -223,7 +225,7 @@ impl Follower {
             !self.synced && is_ours && view.edition() > self.view.edition()
         };
         let Some(view) = view.filter(|view| is_of_use(view)) else { return false };
-        self.genesis.get_or_insert(std::mem::replace(&mut self.view, *view));
+        self.genesis.get_or_insert(std::mem::replace(&mut self.view, view.into()));
         true
     }
 
@@ -279,7 +281,7 @@ impl Follower {
             if view.generation != self.view.generation {
                 self.position = 0;
             }
-            self.view = *view;
+            self.view = view.into();
             self.marks.follow(&self.view, from);
         }
         self.prompted |= self.view.generation != self.marks.generation();
@@ -297,7 +299,9 @@ impl Follower {
     fn advance(&mut self, version: Position, position: Position, time: u64) {
         if version == self.view.version && self.is_in_generation() {
             self.position = self.position.max(position);
-            self.view.time = self.view.time.max(time);
+            if time > self.view.time {
+                Arc::make_mut(&mut self.view).time = time;
+            }
         }
     }
 

@@ -22,7 +22,7 @@ pub(crate) use claims::Claims;
 pub(crate) use coverage::Coverage;
 pub(crate) use follower::Follower;
 pub(crate) use marks::Marks;
-pub(crate) use outside::Outside;
+pub(crate) use outside::{Outside, moves_outside_money};
 pub(crate) use payouts::Payouts;
 pub(crate) use read_indexes::ReadIndexes;
 pub(crate) use reads::Reads;

@@ -71,7 +71,7 @@ impl Outside {
 }
 
 /// Every answer to the core system does, but for its exchange of marks. A new kind of call waits unless it is listed here.
-fn moves_outside_money(operation: &Operation, outcome: &Outcome) -> bool {
+pub(crate) fn moves_outside_money(operation: &Operation, outcome: &Outcome) -> bool {
     let call = match (operation, outcome) {
         (_, Outcome::Unknown(_) | Outcome::Unauthorized(_)) => return false,
         // Coins that were issued for the treasury's notes stay good after a restore, whose books would then lack them.

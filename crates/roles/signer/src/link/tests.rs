@@ -273,7 +273,7 @@ fn claims_never_wait_for_each_other_and_are_given_up_only_once_a_read_index_has_
 fn a_store_may_leave_the_view_and_return_while_it_has_reads() {
     let mut rig = Rig::new(|_| 1000);
     rig.run(1, 5);
-    let mut without = rig.follower.view.clone();
+    let mut without = tallow_protocol::View::clone(&rig.follower.view);
     without.members.retain(|member| member.id != NodeId(10));
     rig.reads.follow(&without, NodeId(4), rig.cx.now);
     rig.reads.follow(&rig.follower.view, NodeId(4), rig.cx.now);

@@ -2,8 +2,10 @@
 //!
 //! A gateway knows nothing of this. It admits, cancels and repeats single queries, so a batch changes nobody's share.
 
-use super::{Running, Signer};
-use crate::task::{BATCH_COINS_MAX, Leaver, Need, Request, Task, batched_coins};
+use super::Signer;
+use super::tasks::{Kind, Running};
+use crate::steps::{Step, Stepped};
+use crate::task::{BATCH_COINS_MAX, Need, Progress, Request, Task, batched_coins};
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -59,45 +61,56 @@ impl Signer {
         if batch.len() < 2 || self.objection(coins, false, sent_after, cx.now).is_some() {
             return batch.into_iter().for_each(|request| self.start(gateway, request, sent_after, cx));
         }
-        let (id, first) = (self.next_task, batch[0].0);
-        self.gateways.hear(gateway, cx.now).tasks.extend(batch.iter().map(|(request, ..)| (*request, id)));
+        let requests: Box<[_]> = batch.iter().map(|(request, ..)| *request).collect();
+        self.gateways.hear(gateway, cx.now).tasks.extend(requests.iter().map(|request| (*request, self.next_task)));
         let work = batch.iter().fold(0_u32, |work, (_, charge, _)| work.saturating_add(charge.work));
         self.batches.queries += batch.len() as u64;
-        let awaits_leader = self.read_indexes.is_worth_awaiting(cx.now);
-        let started = Task::start_batch(batch, awaits_leader, &super::known(&self.follower, &self.tools, cx));
-        self.run(started, gateway, (first, Charge { lane: Lane::Status, work }), coins, sent_after, cx);
+        let id = self.admit(Kind::Batch(requests), gateway, Charge { lane: Lane::Status, work }, coins, sent_after);
+        let task = Box::new(Task::of_batch(batch));
+        if self.read_indexes.is_worth_awaiting(cx.now) {
+            self.resume(Stepped { id, task: Some(task), need: Need::TryRefresh }, cx);
+        } else {
+            self.send_away(id, Step::Advance(task, Progress::Unrefreshed));
+        }
     }
 
-    /// Answers the queries that leave a batch, or starts them alone. The batch ends unless the others have a need.
-    pub(super) fn leave_batch(&mut self, id: TaskId, leavers: Vec<Leaver>, need: Option<Need>, cx: &mut Context) {
-        let running = &self.tasks[&id];
+    /// Answers the queries that have left a batch, or starts them alone. One that was withdrawn has only been carried along.
+    pub(super) fn release_leavers(&mut self, id: TaskId, cx: &mut Context) {
+        let running = self.tasks.get_mut(&id).expect("the batch is running");
         let (gateway, sent_after) = (running.gateway, running.sent_after);
-        for ((request, charge, operation), outcome) in leavers {
-            // A query that was withdrawn has only been carried along.
-            if !self.gateways.release(gateway, request, id) {
-                continue;
-            }
-            match outcome {
-                Some(outcome) => self.reply(gateway, request, crate::task::size(&operation), outcome, cx),
-                None => self.start(gateway, (request, charge, operation), sent_after, cx),
+        let leavers = running.task().batch().expect("the task is a batch").take_leavers();
+        for (request, coins, outcome) in leavers.answered {
+            if self.gateways.release(gateway, request, id) {
+                self.reply(gateway, request, coins, outcome, cx);
             }
         }
-        match need {
-            Some(need) => self.meet(id, need, cx),
-            None => _ = self.remove(id, true),
+        self.start_alone(leavers.doubtful, id, gateway, sent_after, cx);
+    }
+
+    fn start_alone(
+        &mut self,
+        requests: Vec<Request>,
+        batch: TaskId,
+        gateway: Peer,
+        sent_after: Moment,
+        cx: &mut Context,
+    ) {
+        for request in requests {
+            if self.gateways.release(gateway, request.0, batch) {
+                self.start(gateway, request, sent_after, cx);
+            }
         }
     }
 
-    /// Ends a batch early, and says whether the task was one. Its queries get the doubt, or without one start again alone.
-    pub(super) fn break_batch(&mut self, id: TaskId, doubt: Option<Doubt>, cx: &mut Context) -> bool {
-        let Some(batch) = self.tasks.get_mut(&id).and_then(|running| running.task.batch()) else { return false };
-        let requests = batch.take_requests();
+    /// Gives up a batch, wherever it is, and says whether the task was one.
+    pub(super) fn abandon_batch(&mut self, id: TaskId, doubt: Doubt, cx: &mut Context) -> bool {
+        if !self.tasks.get(&id).is_some_and(Running::is_batch) {
+            return false;
+        }
         let running = self.remove(id, false).expect("it was just seen");
-        for request in requests {
-            match doubt {
-                _ if !self.gateways.release(running.gateway, request.0, id) => {}
-                Some(doubt) => self.reply(running.gateway, request.0, 0, Outcome::Unknown(doubt), cx),
-                None => self.start(running.gateway, request, running.sent_after, cx),
+        for &request in running.requests() {
+            if self.gateways.release(running.gateway, request, id) {
+                self.reply(running.gateway, request, 0, Outcome::Unknown(doubt), cx);
             }
         }
         true
@@ -112,7 +125,9 @@ impl Signer {
                     return late_at;
                 }
                 self.batches.paused_until = cx.now + PAUSE;
-                self.break_batch(id, None, cx);
+                let mut running = self.remove(id, false).expect("it was just seen");
+                let requests = running.task().batch().expect("only a batch's reads are noted").take_requests();
+                self.start_alone(requests, id, running.gateway, running.sent_after, cx);
             }
             self.batches.reads.pop_front();
         }

@@ -10,7 +10,7 @@ mod spend;
 mod tests;
 mod treasury;
 
-pub(crate) use queries::batch::{BATCH_COINS_MAX, Batch, Leaver, Request, batched_coins};
+pub(crate) use queries::batch::{BATCH_COINS_MAX, Batch, Request, batched_coins};
 pub(crate) use spend::deal::Deal;
 pub(crate) use treasury::v2_feed::V2Feed;
 
@@ -35,6 +35,7 @@ use tallow_curve::{Point, Signed};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 use tallow_protocol::message::payouts::{DepositNumbers, PayoutNumbers};
 use tallow_protocol::message::read::{Answer, Lookup};
+use tallow_protocol::message::watch::Tag;
 use tallow_protocol::{Claim, Day, EpochNumber, Generation, LastSeen, Position, Timestamp, View};
 use treasury::cancel;
 use treasury::deposit;
@@ -73,8 +74,8 @@ pub(crate) enum Need {
     Show(LastSeen),
     /// Follows [`Progress::Refreshed`]. Answered at once by [`Progress::Mark`].
     Mark,
-    /// These queries leave their batch. The batch is over unless the others have a need.
-    Leave(Vec<Leaver>, Option<Box<Need>>),
+    /// Every query has [left](Batch::take_leavers) the batch.
+    Disband,
     /// The task is over.
     Reply(Outcome),
 }
@@ -155,6 +156,12 @@ pub(crate) struct Task {
     state: State,
 }
 
+impl std::fmt::Debug for Task {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.debug_struct("Task").finish_non_exhaustive()
+    }
+}
+
 #[allow(clippy::large_enum_variant, reason = "nearly every task is a spend, and a box would cost each an allocation")]
 enum State {
     /// It starts from the top once the signer has caught up with the leader.
@@ -220,17 +227,10 @@ impl Task {
         (Self { operation, unique, refreshed: None, has_doubted: false, state: State::Refreshing }, Need::TryRefresh)
     }
 
-    /// Starts status queries that [can share a batch](batched_coins). They may first wait briefly for the leader.
-    pub fn start_batch(requests: Vec<Request>, awaits_leader: bool, known: &Known) -> (Self, Need) {
+    /// A task for status queries that [can share a batch](batched_coins). It starts as if it had asked for [`Need::TryRefresh`].
+    pub fn of_batch(requests: Vec<Request>) -> Self {
         let (task, _) = Self::start_after_refresh(requests[0].2.clone(), [0; 2]);
-        let mut batch = Box::new(Batch::new(requests));
-        let need = if awaits_leader { Need::TryRefresh } else { batch.begin(known, None) };
-        (Self { state: State::Batch(batch), ..task }, need)
-    }
-
-    /// How many requests it began with.
-    pub fn requests(&self) -> usize {
-        if let State::Batch(batch) = &self.state { batch.size() } else { 1 }
+        Self { state: State::Batch(Box::new(Batch::new(requests))), ..task }
     }
 
     /// Its queries, if it is a batch.
@@ -306,13 +306,15 @@ impl Task {
         &self.operation
     }
 
-    /// The serials of the coins that it spends, once they are decoded.
-    pub fn serials(&self) -> impl Iterator<Item = tallow_cashu::Point> {
-        let inputs = match &self.state {
-            State::Spend(spend) => spend.inputs(Deal::expect(&self.operation)),
+    /// The coins that it has spent, if it ends with this outcome.
+    pub fn spent(&self, outcome: &Outcome) -> impl Iterator<Item = Tag> {
+        let inputs = match (&self.state, outcome) {
+            (State::Spend(spend), Outcome::Swapped(_) | Outcome::Treasury(_)) => {
+                spend.inputs(Deal::expect(&self.operation))
+            }
             _ => &[],
         };
-        inputs.iter().map(|y| Hex(y.point.to_bytes()))
+        inputs.iter().map(|y| Tag::of(&Hex(y.point.to_bytes())))
     }
 
     fn begin(&mut self, known: &Known) -> Result<Need, Stop> {

@@ -22,8 +22,14 @@ pub(crate) const BATCH_COINS_MAX: usize = PAYMENT_ITEMS_MAX;
 /// A request, as its gateway sent it.
 pub(crate) type Request = (RequestId, Charge, Arc<Operation>);
 
-/// A query that leaves its batch. Without an outcome it must start again alone.
-pub(crate) type Leaver = (Request, Option<Outcome>);
+/// The queries that have left a batch.
+#[derive(Default)]
+pub(crate) struct Leavers {
+    /// Each with the number of its serials.
+    pub answered: Vec<(RequestId, usize, Outcome)>,
+    /// These must start again alone.
+    pub doubtful: Vec<Request>,
+}
 
 /// How many serials a request asks about, if it can share a batch. Receipts take too long to sign.
 pub(crate) fn batched_coins(operation: &Operation) -> Option<usize> {
@@ -43,7 +49,7 @@ pub(crate) struct Batch {
     await_leader: Shares,
     /// Whose are the items of the need that is being met.
     asked: Shares,
-    leavers: Vec<Leaver>,
+    leavers: Leavers,
 }
 
 /// The index of each query that has items in a column, and how many it has.
@@ -79,9 +85,9 @@ impl Batch {
         Self { requests, queries, points, lookups, position_min, await_leader, asked, leavers }
     }
 
-    /// How many queries it began with.
-    pub fn size(&self) -> usize {
-        self.requests.len()
+    /// Takes out the queries that have left since the last call.
+    pub fn take_leavers(&mut self) -> Leavers {
+        take(&mut self.leavers)
     }
 
     /// Takes out the queries that have not left.
@@ -90,7 +96,7 @@ impl Batch {
     }
 
     /// Starts each query. `refreshed` must have been confirmed after the batch's message arrived.
-    pub(in crate::task) fn begin(&mut self, known: &Known, refreshed: Option<Position>) -> Need {
+    fn begin(&mut self, known: &Known, refreshed: Option<Position>) -> Need {
         self.queries.resize_with(self.requests.len(), || None);
         for index in 0..self.requests.len() {
             self.step(index, known, refreshed, |query, request, setting| {
@@ -158,10 +164,12 @@ impl Batch {
             Ok(_) | Err(Stop::Unsure(_)) => None,
         };
         self.queries[index] = None;
-        if self.leavers.is_empty() {
-            self.leavers.reserve(count - index);
+        let (coins, request) = (request.ys.len(), self.requests[index].take().expect("it was just seen"));
+        let Some(outcome) = outcome else { return self.leavers.doubtful.push(request) };
+        if self.leavers.answered.is_empty() {
+            self.leavers.answered.reserve(count - index);
         }
-        self.leavers.extend(self.requests[index].take().map(|request| (request, outcome)));
+        self.leavers.answered.push((request.0, coins, outcome));
     }
 
     /// The leader comes last, so a query whose coins are all spent never waits for it.
@@ -169,17 +177,14 @@ impl Batch {
         let need;
         (self.asked, need) = if !self.lookups.shares.is_empty() {
             let Column { items, shares } = take(&mut self.lookups);
-            (shares, Some(Need::Read(items, take(&mut self.position_min))))
+            (shares, Need::Read(items, take(&mut self.position_min)))
         } else if !self.points.shares.is_empty() {
             let Column { items, shares } = take(&mut self.points);
-            (shares, Some(Need::Decode(items)))
+            (shares, Need::Decode(items))
         } else {
-            let need = (!self.await_leader.is_empty()).then_some(Need::Refresh);
+            let need = if self.await_leader.is_empty() { Need::Disband } else { Need::Refresh };
             (take(&mut self.await_leader), need)
         };
-        match need {
-            Some(need) if self.leavers.is_empty() => need,
-            need => Need::Leave(take(&mut self.leavers), need.map(Box::new)),
-        }
+        need
     }
 }

@@ -163,7 +163,7 @@ fn subscribers_hear_of_the_coins_that_a_retry_spends() {
     lose(&mut rig, |record| *record == lost);
     let (mut task, need) = rig.start(Operation::Swap(request));
     assert!(matches!(rig.finish(&mut task, need), Outcome::Swapped(_)) && rig.records.contains(&lost));
-    assert_eq!(task.serials().count(), 2);
+    assert_eq!(task.spent(&Outcome::Swapped(tallow_cashu::SwapResponse { signatures: Vec::new() })).count(), 2);
 }
 
 /// Whoever searches for a spend with the tag of an output must still pay for that output, at the amount on record.

@@ -1,0 +1,354 @@
+//! The life of a task: it is admitted, has each of its needs met, and is answered.
+//!
+//! A small swap or status query takes its costly [steps](crate::steps) on a computing thread. All other steps are taken here.
+
+use super::{Signer, snapshot};
+use crate::link::Query;
+use crate::steps::{self, Step, Stepped};
+use crate::task::{self, Claimed, Need, Progress, Request, Task};
+use crate::tracer::hop_of;
+use crate::work::weights_of;
+use crate::{Context, TaskId};
+use std::time::Duration;
+use tallow_cashu::lock::LOCKTIME_MARGIN;
+use tallow_protocol::flow::Charge;
+use tallow_protocol::message::operation::{Doubt, Moment, Operation, Outcome, PAYMENT_ITEMS_MAX, RequestId};
+use tallow_protocol::{Class, Hop, Peer};
+
+/// No claim is sent this long after its request, in seconds of log time, which runs on while a machine is suspended. A wallet may
+/// have given up the request, for a lock that was over twice as far from opening.
+const CLAIM_AGE_MAX: u64 = LOCKTIME_MARGIN / 2;
+
+pub(super) struct Running {
+    /// `None` while a job or a line for one has it.
+    pub task: Option<Box<Task>>,
+    pub kind: Kind,
+    pub gateway: Peer,
+    pub charge: Charge,
+    items: usize,
+    pub reads: u32,
+    pub awaits_leader: bool,
+    /// Whether a claim of this task has been sent to a leader.
+    pub has_claimed: bool,
+    /// Whether its claim has committed in a bank without an archive.
+    pub has_no_archive: bool,
+    pub began_at: Duration,
+    /// Since when it has been waiting for a thread, or had one.
+    pub computing_since: Option<Duration>,
+    pub sent_after: Moment,
+}
+
+/// What a task stands for, which decides where it takes its steps.
+pub(super) enum Kind {
+    /// A swap of an ordinary size, in the payments' lane. A computing thread starts it, and ends it once it has committed.
+    Payment { request: RequestId, weights: [usize; 2] },
+    /// A small status query. All of its steps are taken in jobs.
+    Query(RequestId),
+    /// The same for several that came in one message.
+    Batch(Box<[RequestId]>),
+    /// Only its cryptography leaves the main thread, in turns with that of other tasks.
+    Other(RequestId),
+}
+
+impl Running {
+    pub fn is_batch(&self) -> bool {
+        matches!(self.kind, Kind::Batch(_))
+    }
+
+    pub fn requests(&self) -> &[RequestId] {
+        match &self.kind {
+            Kind::Payment { request, .. } | Kind::Query(request) | Kind::Other(request) => {
+                std::slice::from_ref(request)
+            }
+            Kind::Batch(requests) => requests,
+        }
+    }
+
+    pub fn task(&mut self) -> &mut Task {
+        self.task.as_mut().expect("a task that is away has no need")
+    }
+
+    fn is_costly(&self, progress: &Progress) -> bool {
+        match self.kind {
+            // A swap starts again once it is refreshed.
+            Kind::Payment { .. } => matches!(progress, Progress::Refreshed(_) | Progress::Claimed(Claimed::Committed)),
+            Kind::Query(_) | Kind::Batch(_) => true,
+            Kind::Other(_) => false,
+        }
+    }
+}
+
+/// What a task waits for.
+#[derive(Clone, Copy, PartialEq)]
+enum Wait {
+    Thread,
+    Leader,
+    Other,
+}
+
+impl Signer {
+    pub(super) fn start(
+        &mut self,
+        gateway: Peer,
+        (request, charge, operation): Request,
+        sent_after: Moment,
+        cx: &mut Context,
+    ) {
+        let items = task::size(&operation).max(1);
+        let objection = self.objection(items, task::is_evidence(&operation), sent_after, cx.now);
+        let tasks = &mut self.gateways.hear(gateway, cx.now).tasks;
+        if tasks.contains_key(&request) {
+            return;
+        }
+        if let Some(doubt) = objection {
+            return self.reply(gateway, request, 0, Outcome::Unknown(doubt), cx);
+        }
+        let unique = [self.boot, self.next_task];
+        tasks.insert(request, self.next_task);
+        let kind = match &*operation {
+            _ if items > PAYMENT_ITEMS_MAX => Kind::Other(request),
+            Operation::Swap(swap) if charge.lane.class() == Class::Payment => {
+                Kind::Payment { request, weights: weights_of(swap) }
+            }
+            Operation::Status(_) => Kind::Query(request),
+            _ => Kind::Other(request),
+        };
+        let is_small = !matches!(kind, Kind::Other(_));
+        let id = self.admit(kind, gateway, charge, items, sent_after);
+        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now)
+        {
+            Task::start_after_refresh(operation, unique)
+        } else if is_small {
+            return self.send_away(id, Step::Start(operation, unique));
+        } else {
+            Task::start(operation, unique, &snapshot(&self.follower, cx).known(&self.tools, &self.follower.v2_feed))
+        };
+        self.resume(Stepped { id, task: Some(Box::new(task)), need }, cx);
+    }
+
+    /// Makes room for a task under the next id.
+    pub(super) fn admit(
+        &mut self,
+        kind: Kind,
+        gateway: Peer,
+        charge: Charge,
+        items: usize,
+        sent_after: Moment,
+    ) -> TaskId {
+        let id = self.next_task;
+        self.next_task += 1;
+        self.items += items;
+        self.intake.admit(gateway, charge, self.now);
+        self.compute.payment_items += if charge.lane.class() == Class::Payment { items } else { 0 };
+        let running = Running {
+            task: None,
+            kind,
+            gateway,
+            charge,
+            items,
+            reads: 0,
+            awaits_leader: false,
+            has_claimed: false,
+            has_no_archive: false,
+            began_at: self.now,
+            computing_since: None,
+            sent_after,
+        };
+        self.tasks.insert(id, running);
+        id
+    }
+
+    /// Queues a step for a job.
+    pub(super) fn send_away(&mut self, id: TaskId, step: Step) {
+        let is_last = matches!(step, Step::Advance(_, Progress::Claimed(_)));
+        self.begin_wait(id, if is_last { Hop::Sign } else { Hop::Decode }, Wait::Thread);
+        let (Running { kind, items, .. }, lines) = (&self.tasks[&id], self.compute.lines(Class::Payment));
+        let (line, weight) = match *kind {
+            Kind::Payment { weights: [_, last], .. } if is_last => (&mut lines.last_steps, last),
+            Kind::Payment { weights: [first, _], .. } => (&mut lines.first_steps, first),
+            // A query's two steps together cost about as much as decoding its serials.
+            _ => (&mut lines.queries, items / 2),
+        };
+        line.push(id, step, (weight, *items), self.now);
+    }
+
+    /// Takes in the results of a job of steps. Its tasks go on in [`Self::advance`].
+    pub(super) fn take_back(&mut self, steps::Results { mut tasks, spent }: steps::Results) {
+        spent.into_iter().for_each(|tag| self.watched.note_spent(tag));
+        self.stepped.append(&mut tasks);
+    }
+
+    /// Meets the need of a task that has taken a step, unless it has been given up meanwhile.
+    pub(super) fn resume(&mut self, Stepped { id, task, need }: Stepped, cx: &mut Context) {
+        let Some(running) = self.tasks.get_mut(&id) else { return };
+        running.task = task;
+        if running.is_batch() {
+            self.release_leavers(id, cx);
+        }
+        self.meet(id, need, cx);
+    }
+
+    /// Hands each task the result that has come in for it.
+    ///
+    /// No task goes on, and nothing is sent for one, except after this. So it is here that tasks die with their
+    /// generation, whatever brought the news, and that may be another task.
+    pub(super) fn advance(&mut self, cx: &mut Context) {
+        self.follow_generation(cx);
+        let mut stepped = std::mem::take(&mut self.stepped);
+        stepped.drain(..).for_each(|stepped| self.resume(stepped, cx));
+        self.stepped = stepped;
+        let snapshot = snapshot(&self.follower, cx);
+        while !self.ready.is_empty() {
+            let mut ready = std::mem::take(&mut self.ready);
+            for (id, progress) in ready.drain(..) {
+                if matches!(progress, Progress::Unrestored) {
+                    self.finish(id, Outcome::Unknown(Doubt::Unrestored), cx);
+                } else if let Some(running) = self.tasks.get_mut(&id) {
+                    let mut task = running.task.take().expect("a task that is away gets no answer");
+                    if running.is_costly(&progress) {
+                        self.send_away(id, Step::Advance(task, progress));
+                        continue;
+                    }
+                    let need = task.advance(progress, &snapshot.known(&self.tools, &self.follower.v2_feed));
+                    self.resume(Stepped { id, task: Some(task), need }, cx);
+                    self.follow_generation(cx);
+                }
+            }
+            // The list keeps its memory, or it would grow again in every turn.
+            ready.append(&mut self.ready);
+            self.ready = ready;
+        }
+    }
+
+    /// What the tasks have read so far may be from a history that was given up.
+    fn follow_generation(&mut self, cx: &mut Context) {
+        if self.tasks_generation != self.follower.marks.generation() {
+            self.tasks_generation = self.follower.marks.generation();
+            self.give_up(cx, |_| true);
+            self.follower.prompt();
+        }
+    }
+
+    /// Notes that a task has ended its last wait, and begins another.
+    fn begin_wait(&mut self, id: TaskId, hop: Hop, wait: Wait) {
+        let running = self.tasks.get_mut(&id).expect("only a running task waits");
+        running.awaits_leader = wait == Wait::Leader;
+        if let Some(since) = running.computing_since.take() {
+            self.intake.leave_threads(running.charge, Some(self.now - since), self.now);
+        }
+        if wait == Wait::Thread {
+            running.computing_since = Some(self.now);
+            self.intake.enter_threads(running.charge, self.now);
+        }
+        self.tracer.enter(id, hop, self.now);
+    }
+
+    fn meet(&mut self, id: TaskId, need: Need, cx: &mut Context) {
+        let wait = match need {
+            Need::Decode(_) | Need::Check(_) | Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) => Wait::Thread,
+            Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Statements(..) | Need::Show(_) => Wait::Leader,
+            _ => Wait::Other,
+        };
+        self.begin_wait(id, hop_of(&need), wait);
+        let running = self.tasks.get_mut(&id).expect("it was just seen");
+        let lines = self.compute.lines(running.charge.lane.class());
+        match need {
+            Need::Decode(items) => lines.decode.push(id, items, cx.now),
+            Need::Check(items) => lines.check.push(id, items, cx.now),
+            Need::Sign(items) => lines.sign.push(id, items, cx.now),
+            Need::SignAgain(items) => lines.restore.push(id, items, cx.now),
+            Need::Attest(items) => lines.attest.push(id, items, cx.now),
+            Need::Read(lookups, position_min) => {
+                let input_count = running.task().input_count();
+                running.reads += 1;
+                if running.is_batch() {
+                    self.batches.note_read(id, running.reads, cx.now);
+                }
+                // A query reads a second time as a matter of course, once the leader has confirmed a position.
+                self.repeated_reads += u64::from(running.reads > if input_count > 0 { 1 } else { 2 });
+                let query = Query { task: id, class: running.charge.lane.class(), lookups, input_count, position_min };
+                self.reads.push(query, cx.now, &mut self.ready);
+            }
+            Need::Refresh => self.read_indexes.push(id, running.requests().len(), cx.now),
+            Need::TryRefresh => self.read_indexes.push_early(id, running.requests().len(), cx.now),
+            Need::Claim(..) if self.follower.view.time > running.sent_after.time.saturating_add(CLAIM_AGE_MAX) => {
+                self.finish(id, Outcome::Unknown(Doubt::Unavailable), cx);
+            }
+            Need::Claim(absent_at, claim) => self.claims.push(id, absent_at, claim, cx.now),
+            Need::Feeds(position_min) => self.payouts.push(id, position_min, None),
+            Need::Statements(position_min, days) => self.payouts.push(id, position_min, Some(days)),
+            Need::Show(seen) => {
+                let has_room = self.follower.marks.show(&seen, self.read_indexes.next_id());
+                // Only a read index makes room.
+                self.read_indexes.push(id, 1, cx.now);
+                if !has_room {
+                    self.finish(id, Outcome::Unknown(Doubt::Busy), cx);
+                }
+            }
+            Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
+            Need::Disband => _ = self.remove(id, true),
+            Need::Reply(outcome) if running.has_no_archive || running.task.is_none() => self.finish(id, outcome, cx),
+            Need::Reply(outcome) => match self.outside.hold(id, running.task().operation(), outcome, cx.now) {
+                Some(outcome) => self.finish(id, outcome, cx),
+                None => running.awaits_leader = true,
+            },
+        }
+    }
+
+    pub(super) fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
+        if matches!(outcome, Outcome::Unknown(doubt) if self.abandon_batch(id, doubt, cx)) {
+            return;
+        }
+        let trace = self.tracer.take(id).filter(|_| matches!(outcome, Outcome::Swapped(_)));
+        if let Some(running) = self.remove(id, !matches!(outcome, Outcome::Unknown(_))) {
+            let request = running.requests()[0];
+            trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, request, trace));
+            running.task.iter().flat_map(|task| task.spent(&outcome)).for_each(|tag| self.watched.note_spent(tag));
+            let outcome = match outcome {
+                Outcome::Unknown(doubt) if running.has_claimed && doubt.is_handed_back() => {
+                    Outcome::Unknown(Doubt::Undecided)
+                }
+                outcome => outcome,
+            };
+            self.reply(running.gateway, request, running.items, outcome, cx);
+        }
+    }
+
+    pub(super) fn reply(
+        &mut self,
+        gateway: Peer,
+        request: RequestId,
+        items: usize,
+        outcome: Outcome,
+        cx: &mut Context,
+    ) {
+        if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
+            self.read_indexes.note_unspent(cx.now);
+        }
+        let name = match outcome {
+            Outcome::Swapped(_) => "swapped",
+            Outcome::Status(_) | Outcome::Sales(_) => "status",
+            Outcome::Restored(_) => "restored",
+            Outcome::CaughtUp(_) => "caught_up",
+            Outcome::Treasury(_) => "treasury",
+            Outcome::Refused(_) => "refused",
+            Outcome::Unauthorized(_) => "unauthorized",
+            Outcome::Unknown(_) => "unknown",
+        };
+        *self.outcomes.entry(name).or_default() += 1;
+        self.gateways.reply(gateway, request, items, outcome, cx);
+    }
+
+    /// Whatever is still queued for the task is dropped when it comes up, or at the next sweep.
+    pub(super) fn remove(&mut self, id: TaskId, is_done: bool) -> Option<Running> {
+        self.tracer.take(id);
+        let running = self.tasks.remove(&id)?;
+        self.items -= running.items;
+        self.intake.release(running.gateway, running.charge, is_done.then(|| self.now - running.began_at), self.now);
+        if running.computing_since.is_some() {
+            self.intake.leave_threads(running.charge, None, self.now);
+        }
+        self.compute.payment_items -= if running.charge.lane.class() == Class::Payment { running.items } else { 0 };
+        Some(running)
+    }
+}
