@@ -1,7 +1,6 @@
 //! Asks signers for something that only they can answer, as a gateway would.
 
 use crate::Survey;
-use std::sync::Arc;
 use std::time::Duration;
 use tallow_cashu::treasury::{Answer, Call};
 use tallow_protocol::flow::{Charge, Lane};
@@ -31,19 +30,19 @@ impl Asking {
             signers.filter_map(|it| Some((it.id, bank.signer(it.id).filter(|pong| pong.ready)?))).collect();
         let Some((signer, pong)) = cx.random.choice(ready).filter(|_| cx.now >= self.ask_at) else { return };
         let id = cx.random.u64(..);
-        let start = vec![(id, CHARGE, Arc::new(Operation::Treasury(call.into())))];
+        let start = vec![(id, CHARGE, Operation::Treasury(call.into()).into())];
         cx.send(signer, Requests { start, sent_after: pong.moment(), ..Requests::default() });
         self.asked.push(id);
         self.ask_at = cx.now + ANSWER_WAIT;
     }
 
     /// The answer, if the message has it. It is then ready for another call.
-    pub fn hear<'a>(&mut self, message: &'a Message) -> Option<&'a Answer> {
+    pub fn hear(&mut self, message: &Message) -> Option<Answer> {
         let Message::Replies(replies) = message else { return None };
         let answer = replies.outcomes.iter().find_map(|(id, outcome)| match outcome {
-            Outcome::Treasury(answer) if self.asked.contains(id) => Some(&**answer),
-            Outcome::Unknown(doubt) if self.asked.contains(id) => {
-                self.doubt = Some(*doubt);
+            Outcome::Treasury(answer) if self.asked.contains(&id) => Some(*answer),
+            Outcome::Unknown(doubt) if self.asked.contains(&id) => {
+                self.doubt = Some(doubt);
                 None
             }
             _ => None,

@@ -66,7 +66,7 @@ impl Procedure for CorrectDeposits {
 
     fn handle(&mut self, _: NodeId, message: &Message) {
         if let Some(pass) = &mut self.pass
-            && let Some(&Answer::DepositSums { end, sums, has_unlisted }) = pass.asking.hear(message)
+            && let Some(Answer::DepositSums { end, sums, has_unlisted }) = pass.asking.hear(message)
         {
             (pass.after, pass.sums, pass.has_unlisted) = (end, pass.sums.zip(sums, u128::saturating_add), has_unlisted);
         }

@@ -71,7 +71,7 @@ impl Procedure for ReadStatements {
 
     fn handle(&mut self, _: NodeId, message: &Message) {
         if let Some(Answer::Statements(page)) = self.asking.hear(message) {
-            self.read.extend_from_slice(page);
+            self.read.extend_from_slice(&page);
         }
     }
 }

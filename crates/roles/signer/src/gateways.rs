@@ -7,7 +7,7 @@ use std::time::Duration;
 use tallow_cashu::limits::{ARRAY_ITEMS_MAX, WITNESS_BYTES_MAX};
 use tallow_protocol::flow::Intake;
 use tallow_protocol::message::BYTES_MAX;
-use tallow_protocol::message::operation::{Outcome, Replies, RequestId};
+use tallow_protocol::message::operation::{Replies, RequestId};
 use tallow_protocol::{Peer, Trace};
 
 /// The work of a gateway that has been silent for this long is dropped: its clients have gone with it.
@@ -47,11 +47,11 @@ impl Gateways {
         self.0.get_mut(&peer).into_iter().for_each(|gateway| gateway.replies.traces.push((id, trace)));
     }
 
-    /// Queues the outcome of a request with `items` inputs, outputs and serials.
-    pub fn reply(&mut self, peer: Peer, id: RequestId, items: usize, outcome: Outcome, cx: &mut Context) {
+    /// Queues the encoded outcome of a request with `items` inputs, outputs and serials.
+    pub fn reply(&mut self, peer: Peer, id: RequestId, items: usize, outcome: &[u8], cx: &mut Context) {
         let Some(gateway) = self.0.get_mut(&peer) else { return };
         gateway.tasks.remove(&id);
-        gateway.replies.outcomes.push((id, outcome));
+        gateway.replies.outcomes.push_encoded(id, outcome);
         gateway.reply_items += items.max(1);
         if gateway.reply_items >= MESSAGE_ITEMS_MAX {
             gateway.flush(peer, cx);

@@ -14,6 +14,7 @@ mod gateways;
 mod job;
 mod keyring;
 mod link;
+mod outcomes;
 mod queue;
 mod secrets;
 mod signer;

@@ -8,12 +8,12 @@ use crate::compute::Compute;
 use crate::gateways::Gateways;
 use crate::job::{Done, Finished, Job};
 use crate::link::{Claims, Coverage, Follower, Outside, Payouts, ReadIndexes, Reads};
-use crate::steps::{Snapshot, Stepped};
+use crate::steps::{self, Snapshot};
 use crate::task::{Claimed, Progress};
 use crate::tracer::Tracer;
 use crate::watched::Watched;
 use crate::work::Tools;
-use crate::{Context, Secrets, TaskId};
+use crate::{Context, Secrets, TaskId, outcomes};
 use batches::Batches;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,7 +25,7 @@ use tallow_protocol::message::recover::{Holdings, Inspect, Inspected};
 use tallow_protocol::message::relay::Relayed;
 use tallow_protocol::message::view::ViewReply;
 use tallow_protocol::{
-    Class, Edition, Event, Generation, Halt, Job as _, Machine, Map, Message, Metrics, NodeId, Peer, Role, Stoppage,
+    Class, Edition, Event, Generation, Halt, Job as _, Machine, Message, Metrics, NodeId, Peer, Role, Stoppage,
     Timestamp, View,
 };
 use tallow_seen::SeenFile;
@@ -83,7 +83,7 @@ pub struct Signer {
     /// Results that have come in during this turn.
     ready: Vec<(TaskId, Progress)>,
     /// Tasks that have come back from a computing thread during this turn.
-    stepped: Vec<Stepped>,
+    stepped: Vec<steps::Results>,
     gateways: Gateways,
     intake: Intake,
     watched: Watched,
@@ -101,7 +101,7 @@ pub struct Signer {
     payouts: Payouts,
     now: Duration,
     sweep_at: Duration,
-    outcomes: Map<&'static str, u64>,
+    outcomes: outcomes::Counts,
     repeated_reads: u64,
 }
 
@@ -147,7 +147,7 @@ impl Signer {
             payouts: Payouts::new(&mut cx.random),
             now: cx.now,
             sweep_at: cx.now,
-            outcomes: Map::default(),
+            outcomes: outcomes::Counts::default(),
             repeated_reads: 0,
         };
         signer.follow_view();
@@ -320,7 +320,7 @@ impl Signer {
             Finished::Compute(done) => self
                 .compute
                 .finish(done, |id| self.tasks.contains_key(&id), &mut self.ready)
-                .map(|results| results.into_iter().for_each(|results| self.take_back(results)))
+                .map(|results| self.stepped.extend(results))
                 .map_err(|it| it.to_string()),
             Finished::SaveMarks(result) => result
                 .map(|()| self.seen.finish())
@@ -475,9 +475,7 @@ impl Machine for Signer {
 
     fn report(&self, metrics: &mut Metrics) {
         Stoppage::report(self.stoppage(), metrics);
-        for (outcome, count) in &self.outcomes {
-            metrics.counter("signer_operations", "Operations answered.", *count).label("outcome", outcome);
-        }
+        self.outcomes.report(metrics);
         metrics.counter("signer_repeated_reads", "Times that an operation had to read again.", self.repeated_reads);
         metrics.counter("signer_batched_queries", "Status queries that shared a task.", self.batches.queries);
         self.reads.report(self.now, metrics);

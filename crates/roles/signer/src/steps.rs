@@ -10,14 +10,17 @@ use crate::TaskId;
 use crate::compact::Few;
 use crate::keyring::KeyName;
 use crate::link::moves_outside_money;
-use crate::task::{Known, Need, Progress, Task, V2Feed};
+use crate::outcomes::Gist;
+use crate::task::{self, Batch, Known, Need, Progress, Request, Task, V2Feed};
 use crate::work::{Raw, Tools};
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 use tallow_curve::{Fault, Point};
-use tallow_protocol::message::operation::Operation;
+use tallow_protocol::message::encoded::Posted;
+use tallow_protocol::message::operation::{Outcome, RequestId};
 use tallow_protocol::message::watch::Tag;
 use tallow_protocol::{Position, Timestamp, View};
 
@@ -25,7 +28,7 @@ use tallow_protocol::{Position, Timestamp, View};
 #[derive(Debug)]
 pub(crate) enum Step {
     /// As [`Task::start`].
-    Start(Arc<Operation>, [u64; 2]),
+    Start(Posted, [u64; 2]),
     /// As [`Task::advance`].
     Advance(Box<Task>, Progress),
 }
@@ -109,19 +112,33 @@ impl Snapshot {
     }
 }
 
-/// A task after its step.
+/// What has become of a task, or of a query in a batch.
 #[derive(Debug)]
-pub(crate) struct Stepped {
-    pub id: TaskId,
-    /// `None` if it has only to send its reply. It is then freed on the computing thread, which has it in its cache.
-    pub task: Option<Box<Task>>,
-    pub need: Need,
+#[expect(clippy::large_enum_variant, reason = "a box would cost each step an allocation")]
+pub(crate) enum Stepped {
+    /// The task goes on.
+    Needs(Box<Task>, Need),
+    /// The task has its outcome. It was freed on the computing thread, which had it in its cache.
+    Ended(Encoded),
+    /// A query with so many serials has left its batch with an outcome.
+    Answered(RequestId, usize, Encoded),
+    /// A query has left its batch, and must start again alone.
+    Doubtful(Request),
+    /// Every query has left the batch.
+    Disbanded,
+    /// The gateway's bytes were no swap.
+    Malformed,
 }
+
+/// An outcome in [`Results::bytes`].
+#[derive(Debug)]
+pub(crate) struct Encoded(pub Gist, pub Range<usize>);
 
 /// The results of some steps.
 #[derive(Debug)]
 pub(crate) struct Results {
-    pub tasks: Vec<Stepped>,
+    pub tasks: Vec<(TaskId, Stepped)>,
+    pub bytes: Vec<u8>,
     /// The coins of the swaps that have ended well.
     pub spent: Vec<Tag>,
 }
@@ -131,11 +148,15 @@ pub(crate) fn run(steps: Vec<Queued>, snapshot: &Snapshot, tools: &Tools) -> Res
     // Only the treasury's calls use the index of the deposit feed, and they take no step here.
     let no_feed = Default::default();
     let known = &snapshot.known(tools, &no_feed);
-    let mut results = Results { tasks: Vec::with_capacity(steps.len()), spent: Vec::new() };
+    let mut results = Results { tasks: Vec::with_capacity(steps.len()), bytes: Vec::new(), spent: Vec::new() };
     let (mut to_decode, mut to_sign) = (Column::<Raw>::default(), Column::<(KeyName, Point)>::default());
     for Queued { id, step, .. } in steps {
         let (task, need) = match step {
-            Step::Start(operation, unique) => {
+            Step::Start(posted, unique) => {
+                let Some(operation) = posted.decode() else {
+                    results.tasks.push((id, Stepped::Malformed));
+                    continue;
+                };
                 let (task, need) = Task::start(operation, unique, known);
                 (Box::new(task), need)
             }
@@ -156,15 +177,32 @@ pub(crate) fn run(steps: Vec<Queued>, snapshot: &Snapshot, tools: &Tools) -> Res
 }
 
 impl Results {
-    fn push(&mut self, id: TaskId, task: Box<Task>, need: Need) {
-        let task = match &need {
-            Need::Reply(outcome) if !moves_outside_money(task.operation(), outcome) => {
-                self.spent.extend(task.spent(outcome));
-                None
+    fn push(&mut self, id: TaskId, mut task: Box<Task>, need: Need) {
+        for ((request, charge, operation), outcome) in task.batch().into_iter().flat_map(Batch::take_leavers) {
+            let stepped = match outcome {
+                Some(outcome) => Stepped::Answered(request, task::size(&operation), self.encode(&outcome)),
+                None => Stepped::Doubtful((request, charge, operation)),
+            };
+            self.tasks.push((id, stepped));
+        }
+        let stepped = match need {
+            Need::Disband => Stepped::Disbanded,
+            // The main thread may have to reword a doubt, and holds back what moves money outside the bank.
+            Need::Reply(outcome)
+                if !matches!(outcome, Outcome::Unknown(_)) && !moves_outside_money(task.operation(), &outcome) =>
+            {
+                self.spent.extend(task.spent(&outcome));
+                Stepped::Ended(self.encode(&outcome))
             }
-            _ => Some(task),
+            need => Stepped::Needs(task, need),
         };
-        self.tasks.push(Stepped { id, task, need });
+        self.tasks.push((id, stepped));
+    }
+
+    fn encode(&mut self, outcome: &Outcome) -> Encoded {
+        let start = self.bytes.len();
+        outcome.encode(&mut self.bytes);
+        Encoded(Gist::of(outcome), start..self.bytes.len())
     }
 }
 

@@ -7,8 +7,9 @@ use crate::task::Deal;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use tallow_cashu::{Digest, Hex, Proof, Signature, SwapRequest, lock};
+use tallow_cashu::{Digest, Hex, Proof, Signature, lock};
 use tallow_curve::{Backend, Blinded, Coin, Fault, Point, Signed, schnorr};
+use tallow_protocol::message::encoded::Shape;
 use tallow_protocol::message::operation::{Operation, USUAL_PAIRS_MAX};
 use tallow_protocol::{Key, Table, Timestamp, View};
 
@@ -81,10 +82,10 @@ impl Item for Raw {
 }
 
 /// About what a swap weighs before its read, and after its commit.
-pub(crate) fn weights_of(swap: &SwapRequest) -> [usize; 2] {
-    let is_locked = swap.inputs.first().is_some_and(|input| input.witness.is_some());
+pub(crate) fn weights_of(Shape { inputs, outputs, is_locked }: Shape) -> [usize; 2] {
+    let (inputs, outputs) = (inputs as usize, outputs as usize);
     let each_input = DECODE_WEIGHT + VERIFY_WEIGHT + if is_locked { LOCK_WEIGHT } else { 0 };
-    [swap.inputs.len() * each_input + swap.outputs.len() * DECODE_WEIGHT, swap.outputs.len() * SIGN_WEIGHT]
+    [inputs * each_input + outputs * DECODE_WEIGHT, outputs * SIGN_WEIGHT]
 }
 
 /// An output to sign.

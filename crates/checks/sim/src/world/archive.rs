@@ -103,17 +103,17 @@ impl World {
     /// Checks an answer that a signer gives the core system.
     pub(super) fn check_is_archived(&mut self, to: NodeId, message: &Message) -> Result<(), Violation> {
         let (Message::Replies(replies), Some(_)) = (message, &self.archive) else { return Ok(()) };
-        for (id, outcome) in &replies.outcomes {
+        for (id, outcome) in replies.outcomes.iter() {
             let (payout, deposit, entry) = match outcome {
-                Outcome::Swapped(_) if self.observer.makes_money((to, *id)) => {
+                Outcome::Swapped(_) if self.observer.makes_money((to, id)) => {
                     self.coverage.hit("archive: an issue or a redemption is answered");
-                    (0, 0, self.observer.entry_of((to, *id)))
+                    (0, 0, self.observer.entry_of((to, id)))
                 }
-                Outcome::Treasury(answer) => match &**answer {
+                Outcome::Treasury(ref answer) => match &**answer {
                     Answer::Payouts(page) => (page.page.last, 0, None),
                     Answer::Deposits(page) => (0, page.page.last, None),
                     Answer::Cancelled(_) | Answer::Deposited(_) | Answer::Recorded { .. } => {
-                        (0, 0, self.observer.entry_of((to, *id)))
+                        (0, 0, self.observer.entry_of((to, id)))
                     }
                     _ => continue,
                 },

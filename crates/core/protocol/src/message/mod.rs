@@ -3,6 +3,7 @@
 pub mod archive;
 pub mod claim;
 pub mod copy;
+pub mod encoded;
 pub mod feed;
 pub mod healing;
 pub mod local_follower;

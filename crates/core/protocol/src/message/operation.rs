@@ -1,5 +1,6 @@
 //! Between a gateway and a signer: whole operations, and the signer's health.
 
+use super::encoded::{Outcomes, Posted};
 use crate::flow::{Charge, Rooms};
 use crate::{
     Edition, Epoch, EpochNumber, Fingerprint, Lineage, Micros, Objection, Restriction, Stoppage, Timestamp, Trace, View,
@@ -29,7 +30,7 @@ pub const OUTAGE_AFTER: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Requests {
     /// New requests.
-    pub start: Vec<(RequestId, Charge, Arc<Operation>)>,
+    pub start: Vec<(RequestId, Charge, Posted)>,
     /// Requests that nobody is waiting for any more.
     pub cancel: Vec<RequestId>,
     /// From this signer's latest pong. A message can lie in a socket for any time, so its arrival does not date it.
@@ -40,7 +41,8 @@ impl Requests {
     /// Whether it asks for sums of deposits or statements, and for nothing else.
     pub(crate) fn asks_only_sums(&self) -> bool {
         let is_sum = |it: &Operation| matches!(it, Operation::Treasury(call) if matches!(**call, treasury::Call::SumDeposits { .. } | treasury::Call::Statements(_)));
-        !self.start.is_empty() && self.start.iter().all(|(.., operation)| is_sum(operation))
+        !self.start.is_empty()
+            && self.start.iter().all(|(.., posted)| matches!(posted, Posted::Decoded(it) if is_sum(it)))
     }
 }
 
@@ -76,7 +78,7 @@ pub enum Operation {
 #[derive(Clone, Debug, Default, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Replies {
     /// The outcomes.
-    pub outcomes: Vec<(RequestId, Outcome)>,
+    pub outcomes: Outcomes,
     /// Where the time went since the signer had them, for a sample of the swaps among them.
     pub traces: Vec<(RequestId, Trace)>,
     /// What the signer can take now that these are over. It may come without any outcome.

@@ -230,7 +230,7 @@ impl Signer {
     /// Puts an operation in the outbox.
     pub(super) fn post(&mut self, start: (RequestId, Charge, Arc<Operation>), bytes: usize, cx: &mut Context<NoJob>) {
         self.has_work = true;
-        self.outbox.start.push(start);
+        self.outbox.start.push((start.0, start.1, start.2.into()));
         self.outbox_bytes += bytes;
         if self.outbox_bytes >= OUTBOX_BYTES_MAX {
             self.send(cx);

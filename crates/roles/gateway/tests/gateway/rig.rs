@@ -331,7 +331,8 @@ impl Rig {
             _ if signer.paused => signer.unread.push(message),
             Message::Requests(requests) => {
                 signer.sent_after = requests.sent_after;
-                for (id, charge, operation) in requests.start {
+                for (id, charge, posted) in requests.start {
+                    let operation = posted.decode().expect("a gateway posts whole operations");
                     if signer.queue.iter().all(|(held, ..)| *held != id) {
                         signer.release(id, false, self.cx.now);
                         signer.admitted.insert(id, (charge, self.cx.now, true));

@@ -4,14 +4,15 @@
 
 use super::Signer;
 use super::tasks::{Kind, Running};
-use crate::steps::{Step, Stepped};
+use crate::steps::Step;
 use crate::task::{BATCH_COINS_MAX, Need, Progress, Request, Task, batched_coins};
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
 use tallow_protocol::Peer;
 use tallow_protocol::flow::{Charge, Lane};
-use tallow_protocol::message::operation::{Doubt, Moment, Outcome};
+use tallow_protocol::message::encoded::Posted;
+use tallow_protocol::message::operation::{Doubt, Moment, Outcome, RequestId};
 
 /// A batch whose read takes this long is split. One key that no store can read must not hold up the other queries.
 const READ_WAIT_MAX: Duration = Duration::from_millis(250);
@@ -34,17 +35,31 @@ impl Batches {
 
 impl Signer {
     /// Starts the requests of one message.
-    pub(super) fn start_all(&mut self, gateway: Peer, requests: Vec<Request>, sent_after: Moment, cx: &mut Context) {
+    pub(super) fn start_all(
+        &mut self,
+        gateway: Peer,
+        requests: Vec<(RequestId, Charge, Posted)>,
+        sent_after: Moment,
+        cx: &mut Context,
+    ) {
         // While a range has no store, gateways withdraw what is late before a batch would be split, and send it together again.
         let may_batch = requests.len() > 1 && cx.now >= self.batches.paused_until && self.coverage.is_complete();
         let (mut batch, mut coins) = (Vec::new(), 0);
-        for request in requests {
-            let (id, charge, operation) = &request;
-            let Some(count) = batched_coins(operation).filter(|_| may_batch && charge.lane == Lane::Status) else {
-                self.start(gateway, request, sent_after, cx);
-                continue;
+        for (id, charge, posted) in requests {
+            let (count, operation) = match posted {
+                Posted::Decoded(operation)
+                    if may_batch
+                        && charge.lane == Lane::Status
+                        && let Some(count) = batched_coins(&operation) =>
+                {
+                    (count, operation)
+                }
+                posted => {
+                    self.start(gateway, (id, charge, posted), sent_after, cx);
+                    continue;
+                }
             };
-            if self.gateways.hear(gateway, cx.now).tasks.contains_key(id) {
+            if self.gateways.hear(gateway, cx.now).tasks.contains_key(&id) {
                 continue;
             }
             if coins + count > BATCH_COINS_MAX {
@@ -52,68 +67,51 @@ impl Signer {
                 self.start_batch(gateway, full, std::mem::take(&mut coins), sent_after, cx);
             }
             coins += count;
-            batch.push(request);
+            batch.push((id, charge, operation));
         }
         self.start_batch(gateway, batch, coins, sent_after, cx);
     }
 
     fn start_batch(&mut self, gateway: Peer, batch: Vec<Request>, coins: usize, sent_after: Moment, cx: &mut Context) {
         if batch.len() < 2 || self.objection(coins, false, sent_after, cx.now).is_some() {
-            return batch.into_iter().for_each(|request| self.start(gateway, request, sent_after, cx));
+            return batch
+                .into_iter()
+                .for_each(|(id, charge, query)| self.start(gateway, (id, charge, query.into()), sent_after, cx));
         }
         let requests: Box<[_]> = batch.iter().map(|(request, ..)| *request).collect();
-        self.gateways.hear(gateway, cx.now).tasks.extend(requests.iter().map(|request| (*request, self.next_task)));
         let work = batch.iter().fold(0_u32, |work, (_, charge, _)| work.saturating_add(charge.work));
         self.batches.queries += batch.len() as u64;
         let id = self.admit(Kind::Batch(requests), gateway, Charge { lane: Lane::Status, work }, coins, sent_after);
         let task = Box::new(Task::of_batch(batch));
         if self.read_indexes.is_worth_awaiting(cx.now) {
-            self.resume(Stepped { id, task: Some(task), need: Need::TryRefresh }, cx);
+            self.meet(id, task, Need::TryRefresh, cx);
         } else {
             self.send_away(id, Step::Advance(task, Progress::Unrefreshed));
         }
     }
 
-    /// Answers the queries that have left a batch, or starts them alone. One that was withdrawn has only been carried along.
-    pub(super) fn release_leavers(&mut self, id: TaskId, cx: &mut Context) {
-        let running = self.tasks.get_mut(&id).expect("the batch is running");
-        let (gateway, sent_after) = (running.gateway, running.sent_after);
-        let leavers = running.task().batch().expect("the task is a batch").take_leavers();
-        for (request, coins, outcome) in leavers.answered {
-            if self.gateways.release(gateway, request, id) {
-                self.reply(gateway, request, coins, outcome, cx);
-            }
-        }
-        self.start_alone(leavers.doubtful, id, gateway, sent_after, cx);
-    }
-
-    fn start_alone(
+    /// Starts a query that has left its batch, unless it has been withdrawn.
+    pub(super) fn start_alone(
         &mut self,
-        requests: Vec<Request>,
+        (request, charge, operation): Request,
         batch: TaskId,
         gateway: Peer,
         sent_after: Moment,
         cx: &mut Context,
     ) {
-        for request in requests {
-            if self.gateways.release(gateway, request.0, batch) {
-                self.start(gateway, request, sent_after, cx);
-            }
+        if self.gateways.release(gateway, request, batch) {
+            self.start(gateway, (request, charge, operation.into()), sent_after, cx);
         }
     }
 
-    /// Gives up a batch, wherever it is, and says whether the task was one.
-    pub(super) fn abandon_batch(&mut self, id: TaskId, doubt: Doubt, cx: &mut Context) -> bool {
-        if !self.tasks.get(&id).is_some_and(Running::is_batch) {
-            return false;
-        }
-        let running = self.remove(id, false).expect("it was just seen");
+    /// Gives up a batch, wherever it is.
+    pub(super) fn abandon_batch(&mut self, id: TaskId, doubt: Doubt, cx: &mut Context) {
+        let Some(running) = self.remove(id, false) else { return };
         for &request in running.requests() {
             if self.gateways.release(running.gateway, request, id) {
-                self.reply(running.gateway, request, 0, Outcome::Unknown(doubt), cx);
+                self.reply(running.gateway, request, 0, &Outcome::Unknown(doubt), cx);
             }
         }
-        true
     }
 
     /// Splits the batches whose reads are late, and returns when it next needs a turn.
@@ -127,7 +125,7 @@ impl Signer {
                 self.batches.paused_until = cx.now + PAUSE;
                 let mut running = self.remove(id, false).expect("it was just seen");
                 let requests = running.task().batch().expect("only a batch's reads are noted").take_requests();
-                self.start_alone(requests, id, running.gateway, running.sent_after, cx);
+                requests.into_iter().for_each(|it| self.start_alone(it, id, running.gateway, running.sent_after, cx));
             }
             self.batches.reads.pop_front();
         }

@@ -4,20 +4,25 @@
 
 use super::{Signer, snapshot};
 use crate::link::Query;
-use crate::steps::{self, Step, Stepped};
-use crate::task::{self, Claimed, Need, Progress, Request, Task};
+use crate::outcomes::Gist;
+use crate::steps::{self, Encoded, Step, Stepped};
+use crate::task::{self, Claimed, Need, Progress, Task};
 use crate::tracer::hop_of;
 use crate::work::weights_of;
 use crate::{Context, TaskId};
 use std::time::Duration;
 use tallow_cashu::lock::LOCKTIME_MARGIN;
 use tallow_protocol::flow::Charge;
+use tallow_protocol::message::encoded::{Posted, Shape};
 use tallow_protocol::message::operation::{Doubt, Moment, Operation, Outcome, PAYMENT_ITEMS_MAX, RequestId};
 use tallow_protocol::{Class, Hop, Peer};
 
 /// No claim is sent this long after its request, in seconds of log time, which runs on while a machine is suspended. A wallet may
 /// have given up the request, for a lock that was over twice as far from opening.
 const CLAIM_AGE_MAX: u64 = LOCKTIME_MARGIN / 2;
+
+/// The outcome of a swap that its gateway has encoded wrongly. That says nothing of the request which the client sent.
+const MALFORMED: Outcome = Outcome::Unknown(Doubt::Unavailable);
 
 pub(super) struct Running {
     /// `None` while a job or a line for one has it.
@@ -90,40 +95,42 @@ impl Signer {
     pub(super) fn start(
         &mut self,
         gateway: Peer,
-        (request, charge, operation): Request,
+        (request, charge, posted): (RequestId, Charge, Posted),
         sent_after: Moment,
         cx: &mut Context,
     ) {
-        let items = task::size(&operation).max(1);
-        let objection = self.objection(items, task::is_evidence(&operation), sent_after, cx.now);
-        let tasks = &mut self.gateways.hear(gateway, cx.now).tasks;
-        if tasks.contains_key(&request) {
+        if self.gateways.hear(gateway, cx.now).tasks.contains_key(&request) {
             return;
         }
-        if let Some(doubt) = objection {
-            return self.reply(gateway, request, 0, Outcome::Unknown(doubt), cx);
-        }
-        let unique = [self.boot, self.next_task];
-        tasks.insert(request, self.next_task);
-        let kind = match &*operation {
-            _ if items > PAYMENT_ITEMS_MAX => Kind::Other(request),
-            Operation::Swap(swap) if charge.lane.class() == Class::Payment => {
-                Kind::Payment { request, weights: weights_of(swap) }
+        let is_ordinary = |shape: &Shape| shape.items() <= PAYMENT_ITEMS_MAX && charge.lane.class() == Class::Payment;
+        let (kind, items, decoded) = match posted.shape().filter(is_ordinary) {
+            Some(shape) => (Kind::Payment { request, weights: weights_of(shape) }, shape.items(), None),
+            None => {
+                let Some(operation) = posted.decode() else { return self.reply(gateway, request, 0, &MALFORMED, cx) };
+                let items = task::size(&operation);
+                let is_query = matches!(*operation, Operation::Status(_)) && items <= PAYMENT_ITEMS_MAX;
+                (if is_query { Kind::Query(request) } else { Kind::Other(request) }, items, Some(operation))
             }
-            Operation::Status(_) => Kind::Query(request),
-            _ => Kind::Other(request),
         };
+        let (items, is_evidence) = (items.max(1), decoded.as_deref().is_some_and(task::is_evidence));
+        if let Some(doubt) = self.objection(items, is_evidence, sent_after, cx.now) {
+            return self.reply(gateway, request, 0, &Outcome::Unknown(doubt), cx);
+        }
         let is_small = !matches!(kind, Kind::Other(_));
         let id = self.admit(kind, gateway, charge, items, sent_after);
-        let (task, need) = if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now)
-        {
-            Task::start_after_refresh(operation, unique)
-        } else if is_small {
-            return self.send_away(id, Step::Start(operation, unique));
-        } else {
-            Task::start(operation, unique, &snapshot(&self.follower, cx).known(&self.tools, &self.follower.v2_feed))
+        let unique = [self.boot, id];
+        let (task, need) = match decoded {
+            Some(operation)
+                if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now) =>
+            {
+                Task::start_after_refresh(operation, unique)
+            }
+            Some(operation) if !is_small => {
+                Task::start(operation, unique, &snapshot(&self.follower, cx).known(&self.tools, &self.follower.v2_feed))
+            }
+            _ => return self.send_away(id, Step::Start(posted, unique)),
         };
-        self.resume(Stepped { id, task: Some(Box::new(task)), need }, cx);
+        self.meet(id, Box::new(task), need, cx);
     }
 
     /// Makes room for a task under the next id.
@@ -154,6 +161,7 @@ impl Signer {
             computing_since: None,
             sent_after,
         };
+        self.gateways.hear(gateway, self.now).tasks.extend(running.requests().iter().map(|request| (*request, id)));
         self.tasks.insert(id, running);
         id
     }
@@ -172,20 +180,28 @@ impl Signer {
         line.push(id, step, (weight, *items), self.now);
     }
 
-    /// Takes in the results of a job of steps. Its tasks go on in [`Self::advance`].
-    pub(super) fn take_back(&mut self, steps::Results { mut tasks, spent }: steps::Results) {
+    /// Takes in the results of a job, apart from those of tasks that have been given up meanwhile.
+    fn take_back(&mut self, steps::Results { tasks, bytes, spent }: steps::Results, cx: &mut Context) {
         spent.into_iter().for_each(|tag| self.watched.note_spent(tag));
-        self.stepped.append(&mut tasks);
-    }
-
-    /// Meets the need of a task that has taken a step, unless it has been given up meanwhile.
-    pub(super) fn resume(&mut self, Stepped { id, task, need }: Stepped, cx: &mut Context) {
-        let Some(running) = self.tasks.get_mut(&id) else { return };
-        running.task = task;
-        if running.is_batch() {
-            self.release_leavers(id, cx);
+        for (id, stepped) in tasks {
+            let Some(&Running { gateway, sent_after, .. }) = self.tasks.get(&id) else { continue };
+            match stepped {
+                Stepped::Needs(task, need) => self.meet(id, task, need, cx),
+                Stepped::Ended(Encoded(gist, range)) => self.end(id, gist, &bytes[range], cx),
+                // A query that was withdrawn has only been carried along.
+                Stepped::Answered(request, items, Encoded(gist, range)) => {
+                    if self.gateways.release(gateway, request, id) {
+                        self.reply_encoded(gateway, request, items, (gist, &bytes[range]), cx);
+                    }
+                }
+                Stepped::Doubtful(request) => self.start_alone(request, id, gateway, sent_after, cx),
+                Stepped::Disbanded => {
+                    self.begin_wait(id, Hop::Sign, Wait::Other);
+                    self.remove(id, true);
+                }
+                Stepped::Malformed => self.finish(id, MALFORMED, cx),
+            }
         }
-        self.meet(id, need, cx);
     }
 
     /// Hands each task the result that has come in for it.
@@ -194,9 +210,7 @@ impl Signer {
     /// generation, whatever brought the news, and that may be another task.
     pub(super) fn advance(&mut self, cx: &mut Context) {
         self.follow_generation(cx);
-        let mut stepped = std::mem::take(&mut self.stepped);
-        stepped.drain(..).for_each(|stepped| self.resume(stepped, cx));
-        self.stepped = stepped;
+        std::mem::take(&mut self.stepped).into_iter().for_each(|results| self.take_back(results, cx));
         let snapshot = snapshot(&self.follower, cx);
         while !self.ready.is_empty() {
             let mut ready = std::mem::take(&mut self.ready);
@@ -210,7 +224,7 @@ impl Signer {
                         continue;
                     }
                     let need = task.advance(progress, &snapshot.known(&self.tools, &self.follower.v2_feed));
-                    self.resume(Stepped { id, task: Some(task), need }, cx);
+                    self.meet(id, task, need, cx);
                     self.follow_generation(cx);
                 }
             }
@@ -243,7 +257,7 @@ impl Signer {
         self.tracer.enter(id, hop, self.now);
     }
 
-    fn meet(&mut self, id: TaskId, need: Need, cx: &mut Context) {
+    pub(super) fn meet(&mut self, id: TaskId, task: Box<Task>, need: Need, cx: &mut Context) {
         let wait = match need {
             Need::Decode(_) | Need::Check(_) | Need::Sign(_) | Need::SignAgain(_) | Need::Attest(_) => Wait::Thread,
             Need::Refresh | Need::Claim(..) | Need::Feeds(..) | Need::Statements(..) | Need::Show(_) => Wait::Leader,
@@ -251,6 +265,7 @@ impl Signer {
         };
         self.begin_wait(id, hop_of(&need), wait);
         let running = self.tasks.get_mut(&id).expect("it was just seen");
+        running.task = Some(task);
         let lines = self.compute.lines(running.charge.lane.class());
         match need {
             Need::Decode(items) => lines.decode.push(id, items, cx.now),
@@ -286,8 +301,8 @@ impl Signer {
                 }
             }
             Need::Mark => self.ready.push((id, Progress::Mark(self.follower.marks.confirmed()))),
-            Need::Disband => _ = self.remove(id, true),
-            Need::Reply(outcome) if running.has_no_archive || running.task.is_none() => self.finish(id, outcome, cx),
+            Need::Disband => unreachable!("a batch takes its steps in jobs"),
+            Need::Reply(outcome) if running.has_no_archive => self.finish(id, outcome, cx),
             Need::Reply(outcome) => match self.outside.hold(id, running.task().operation(), outcome, cx.now) {
                 Some(outcome) => self.finish(id, outcome, cx),
                 None => running.awaits_leader = true,
@@ -296,22 +311,28 @@ impl Signer {
     }
 
     pub(super) fn finish(&mut self, id: TaskId, outcome: Outcome, cx: &mut Context) {
-        if matches!(outcome, Outcome::Unknown(doubt) if self.abandon_batch(id, doubt, cx)) {
-            return;
+        let Some(running) = self.tasks.get(&id) else { return };
+        let outcome = match outcome {
+            Outcome::Unknown(doubt) if running.is_batch() => return self.abandon_batch(id, doubt, cx),
+            Outcome::Unknown(doubt) if running.has_claimed && doubt.is_handed_back() => {
+                Outcome::Unknown(Doubt::Undecided)
+            }
+            outcome => outcome,
+        };
+        running.task.iter().flat_map(|task| task.spent(&outcome)).for_each(|tag| self.watched.note_spent(tag));
+        self.end(id, Gist::of(&outcome), &encode(&outcome), cx);
+    }
+
+    /// Sends the encoded outcome of a task that is running, and is no batch.
+    fn end(&mut self, id: TaskId, gist: Gist, outcome: &[u8], cx: &mut Context) {
+        if gist != Gist::Unknown {
+            self.begin_wait(id, Hop::Sign, Wait::Other);
         }
-        let trace = self.tracer.take(id).filter(|_| matches!(outcome, Outcome::Swapped(_)));
-        if let Some(running) = self.remove(id, !matches!(outcome, Outcome::Unknown(_))) {
-            let request = running.requests()[0];
-            trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, request, trace));
-            running.task.iter().flat_map(|task| task.spent(&outcome)).for_each(|tag| self.watched.note_spent(tag));
-            let outcome = match outcome {
-                Outcome::Unknown(doubt) if running.has_claimed && doubt.is_handed_back() => {
-                    Outcome::Unknown(Doubt::Undecided)
-                }
-                outcome => outcome,
-            };
-            self.reply(running.gateway, request, running.items, outcome, cx);
-        }
+        let trace = self.tracer.take(id).filter(|_| gist == Gist::Swapped);
+        let running = self.remove(id, gist != Gist::Unknown).expect("only a running task ends");
+        let request = running.requests()[0];
+        trace.into_iter().for_each(|trace| self.gateways.add_trace(running.gateway, request, trace));
+        self.reply_encoded(running.gateway, request, running.items, (gist, outcome), cx);
     }
 
     pub(super) fn reply(
@@ -319,23 +340,24 @@ impl Signer {
         gateway: Peer,
         request: RequestId,
         items: usize,
-        outcome: Outcome,
+        outcome: &Outcome,
         cx: &mut Context,
     ) {
-        if matches!(&outcome, Outcome::Status(states) if states.iter().any(Option::is_none)) {
+        self.reply_encoded(gateway, request, items, (Gist::of(outcome), &encode(outcome)), cx);
+    }
+
+    fn reply_encoded(
+        &mut self,
+        gateway: Peer,
+        request: RequestId,
+        items: usize,
+        (gist, outcome): (Gist, &[u8]),
+        cx: &mut Context,
+    ) {
+        if gist == Gist::Unspent {
             self.read_indexes.note_unspent(cx.now);
         }
-        let name = match outcome {
-            Outcome::Swapped(_) => "swapped",
-            Outcome::Status(_) | Outcome::Sales(_) => "status",
-            Outcome::Restored(_) => "restored",
-            Outcome::CaughtUp(_) => "caught_up",
-            Outcome::Treasury(_) => "treasury",
-            Outcome::Refused(_) => "refused",
-            Outcome::Unauthorized(_) => "unauthorized",
-            Outcome::Unknown(_) => "unknown",
-        };
-        *self.outcomes.entry(name).or_default() += 1;
+        self.outcomes.note(gist);
         self.gateways.reply(gateway, request, items, outcome, cx);
     }
 
@@ -351,4 +373,10 @@ impl Signer {
         self.compute.payment_items -= if running.charge.lane.class() == Class::Payment { running.items } else { 0 };
         Some(running)
     }
+}
+
+fn encode(outcome: &Outcome) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    outcome.encode(&mut bytes);
+    bytes
 }

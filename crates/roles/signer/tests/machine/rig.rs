@@ -241,7 +241,7 @@ impl Rig {
 
     pub fn outcome(&self, request: u64) -> Option<Outcome> {
         let replies = self.sent.iter().filter_map(|it| if let Message::Replies(it) = it { Some(it) } else { None });
-        replies.flat_map(|it| &it.outcomes).find(|(id, _)| *id == request).map(|(_, outcome)| outcome.clone())
+        replies.flat_map(|it| it.outcomes.iter()).find(|(id, _)| *id == request).map(|(_, outcome)| outcome)
     }
 
     pub fn pong(&mut self) -> Pong {

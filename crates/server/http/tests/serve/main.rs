@@ -72,7 +72,8 @@ impl Machine for Signer {
                 );
             }
             Event::Message(peer, Message::Requests(requests)) => {
-                for (id, _, operation) in requests.start {
+                for (id, _, posted) in requests.start {
+                    let operation = posted.decode().expect("a gateway posts whole operations");
                     let Operation::Status(status) = &*operation else { unreachable!("only status is asked for") };
                     self.held.push((peer, id, status.ys.len()));
                 }

@@ -22,14 +22,8 @@ pub(crate) const BATCH_COINS_MAX: usize = PAYMENT_ITEMS_MAX;
 /// A request, as its gateway sent it.
 pub(crate) type Request = (RequestId, Charge, Arc<Operation>);
 
-/// The queries that have left a batch.
-#[derive(Default)]
-pub(crate) struct Leavers {
-    /// Each with the number of its serials.
-    pub answered: Vec<(RequestId, usize, Outcome)>,
-    /// These must start again alone.
-    pub doubtful: Vec<Request>,
-}
+/// A query that leaves its batch. Without an outcome it must start again alone.
+pub(crate) type Leaver = (Request, Option<Outcome>);
 
 /// How many serials a request asks about, if it can share a batch. Receipts take too long to sign.
 pub(crate) fn batched_coins(operation: &Operation) -> Option<usize> {
@@ -49,7 +43,7 @@ pub(crate) struct Batch {
     await_leader: Shares,
     /// Whose are the items of the need that is being met.
     asked: Shares,
-    leavers: Leavers,
+    leavers: Vec<Leaver>,
 }
 
 /// The index of each query that has items in a column, and how many it has.
@@ -86,7 +80,7 @@ impl Batch {
     }
 
     /// Takes out the queries that have left since the last call.
-    pub fn take_leavers(&mut self) -> Leavers {
+    pub fn take_leavers(&mut self) -> Vec<Leaver> {
         take(&mut self.leavers)
     }
 
@@ -164,12 +158,10 @@ impl Batch {
             Ok(_) | Err(Stop::Unsure(_)) => None,
         };
         self.queries[index] = None;
-        let (coins, request) = (request.ys.len(), self.requests[index].take().expect("it was just seen"));
-        let Some(outcome) = outcome else { return self.leavers.doubtful.push(request) };
-        if self.leavers.answered.is_empty() {
-            self.leavers.answered.reserve(count - index);
+        if self.leavers.is_empty() {
+            self.leavers.reserve(count - index);
         }
-        self.leavers.answered.push((request.0, coins, outcome));
+        self.leavers.extend(self.requests[index].take().map(|request| (request, outcome)));
     }
 
     /// The leader comes last, so a query whose coins are all spent never waits for it.
