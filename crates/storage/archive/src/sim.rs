@@ -1,4 +1,4 @@
-//! A bucket in memory, for tests and the simulator. It can be slow, down, full, damaged or rolled back, fail to read an object, or hold strays.
+//! A bucket in memory, for tests and the simulator. It can be slow, late, down, full, damaged or rolled back, fail to read an object, or hold strays.
 
 use crate::{Archive, Bucket, Key};
 use bytes::Bytes;
@@ -21,6 +21,8 @@ pub enum Condition {
     OverQuota,
     /// Objects are created, and the caller gets an error.
     LosesReplies,
+    /// The caller of a create gets an error. The object is created later, by [`SimBucket::land`].
+    LandsLate,
     /// It replaces an object that it is told to create.
     Overwrites,
     /// Every listing is empty.
@@ -44,18 +46,31 @@ struct State {
     unreadable: BTreeSet<String>,
     /// The objects that the bank has not written.
     strays: BTreeSet<String>,
+    /// The creates that have failed for their callers, and are still on their way.
+    late: Vec<(String, Bytes)>,
     cut_off: BTreeSet<u32>,
     writes: u64,
     calls: u64,
     bytes_read: u64,
     condition: Condition,
     latency: Duration,
+    /// The most that a job takes on top of that, and how many jobs have been timed.
+    jitter: (Duration, u32),
     /// What each job takes on top of that, by machine.
     delays: BTreeMap<u32, Duration>,
     time: Option<Duration>,
 }
 
 impl State {
+    fn insert(&mut self, name: &str, bytes: Bytes) {
+        self.objects.insert(name.into(), bytes);
+        self.originals.remove(name);
+        self.strays.remove(name);
+        self.unreadable.remove(name);
+        self.created.push(name.into());
+        self.writes += 1;
+    }
+
     /// Servers fail in many ways to read an object, so the error says nothing of its cause.
     fn check_readable(&self, name: &str) -> io::Result<()> {
         let fails = self.unreadable.contains(name) && self.objects.contains_key(name);
@@ -111,6 +126,18 @@ impl SimBucket {
     /// Sets how long each job that uses it takes.
     pub fn set_latency(&self, latency: Duration) {
         self.lock().latency = latency;
+    }
+
+    /// Has each job take up to so much longer, so that jobs overtake one another.
+    pub fn set_jitter(&self, jitter: Duration) {
+        self.lock().jitter.0 = jitter;
+    }
+
+    /// Lets one of the [late](Condition::LandsLate) creates arrive, whichever `choice` picks. Says whether its name was still free.
+    pub fn land(&self, choice: usize) -> Option<bool> {
+        let state = &mut *self.lock();
+        let (name, bytes) = state.late.remove(choice.checked_rem(state.late.len())?);
+        Some((!state.objects.contains_key(&name)).then(|| state.insert(&name, bytes)).is_some())
     }
 
     /// Has each job of this machine take so much longer.
@@ -216,14 +243,13 @@ impl Bucket for SimBucket {
         {
             return Err(io::ErrorKind::StorageFull.into());
         }
+        if state.condition == Condition::LandsLate {
+            state.late.push((name.into(), bytes));
+            return Err(io::ErrorKind::TimedOut.into());
+        }
         let is_free = !state.objects.contains_key(name) || state.condition == Condition::Overwrites;
         if is_free {
-            state.objects.insert(name.into(), bytes);
-            state.originals.remove(name);
-            state.strays.remove(name);
-            state.unreadable.remove(name);
-            state.created.push(name.into());
-            state.writes += 1;
+            state.insert(name, bytes);
         }
         if state.condition == Condition::LosesReplies { Err(io::ErrorKind::TimedOut.into()) } else { Ok(is_free) }
     }
@@ -264,7 +290,11 @@ impl Bucket for SimBucket {
     }
 
     fn latency(&self) -> Option<Duration> {
-        let state = self.lock();
-        Some(state.latency + state.delays.get(&self.2).copied().unwrap_or_default())
+        let state = &mut *self.lock();
+        let (jitter, jobs) = &mut state.jitter;
+        *jobs = jobs.wrapping_add(1);
+        // Multiples of the golden ratio jump about evenly. Their square makes most jobs quick.
+        let share = (f64::from(jobs.wrapping_mul(0x9e37_79b9)) / f64::from(u32::MAX)).powi(2);
+        Some(state.latency + jitter.mul_f64(share) + state.delays.get(&self.2).copied().unwrap_or_default())
     }
 }

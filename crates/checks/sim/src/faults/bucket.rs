@@ -1,4 +1,4 @@
-//! Makes the archive's bucket slow, down, full, forgetful, cluttered or out of one zone's reach, beside the faults of the nodes.
+//! Makes the archive's bucket slow, late, down, full, forgetful, cluttered or out of one zone's reach, beside the faults of the nodes.
 
 use crate::{Dice, World};
 use std::time::Duration;
@@ -7,6 +7,8 @@ use tallow_archive::{Bucket, Condition, Error, SimBucket};
 #[derive(Clone, Copy, Debug)]
 enum Fault {
     Slow,
+    /// Calls overtake one another.
+    Uneven,
     Failing(Condition),
     /// The leader's zone cannot reach it, for long enough that the lead may move.
     CutOff,
@@ -28,6 +30,8 @@ enum Fault {
 pub(super) struct BucketFaults {
     next_at: Duration,
     is_faulty: bool,
+    /// When the next write whose answer was lost may arrive, which can be long after the fault.
+    lands_at: Duration,
 }
 
 impl BucketFaults {
@@ -37,6 +41,7 @@ impl BucketFaults {
         if self.is_faulty && (!are_faults_on || world.now() >= self.next_at) {
             bucket.set_condition(Condition::Sound);
             bucket.cut_off([]);
+            bucket.set_jitter(world.random.millis(0, 10));
             bucket.set_latency(world.random.millis(0, 10));
             // No new leader writes past a last object that it cannot read, so the operator has to see to that one.
             if matches!(bucket.archive().tip(), Err(Error::Unreadable(..))) {
@@ -48,14 +53,25 @@ impl BucketFaults {
             }
             (self.is_faulty, self.next_at) = (false, world.now() + world.random.millis(500, 4000));
         }
+        if world.now() >= self.lands_at
+            && let Some(was_free) = bucket.land(world.random.usize(..))
+        {
+            world.coverage.hit(if was_free {
+                "bucket: a write lands late"
+            } else {
+                "bucket: a late write finds its name taken"
+            });
+            self.lands_at = world.now() + world.random.millis(0, 1500);
+        }
         if !are_faults_on || world.now() < self.next_at {
             return;
         }
-        let [down, full, lossy] = [Condition::Down, Condition::Full, Condition::LosesReplies].map(Fault::Failing);
+        let [down, full, lossy, late] =
+            [Condition::Down, Condition::Full, Condition::LosesReplies, Condition::LandsLate].map(Fault::Failing);
         // What an archive has lost cannot be restored, so a run that must restore everything has no roll-back. It has damage
         // until the operator, who keeps sound copies, first turns to the archive.
         let was_offered = world.archive.as_ref().is_some_and(|archive| archive.was_offered);
-        let mut faults = vec![Fault::Slow, Fault::CutOff, down, full, lossy, Fault::Stray];
+        let mut faults = vec![Fault::Slow, Fault::Uneven, Fault::CutOff, down, full, lossy, late, Fault::Stray];
         faults.extend((!was_offered).then_some(Fault::Unreadable));
         match world.setup.disaster {
             Some(_) if was_offered => {}
@@ -68,6 +84,7 @@ impl BucketFaults {
         world.look_at_archive();
         match fault {
             Fault::Slow => bucket.set_latency(world.random.millis(20, 400)),
+            Fault::Uneven => bucket.set_jitter(world.random.millis(20, 400)),
             Fault::Failing(condition) => bucket.set_condition(condition),
             Fault::CutOff => world.cut_leader_off_from_archive(),
             Fault::Damage => {
@@ -90,6 +107,9 @@ impl BucketFaults {
             }
         }
         let millis_max = if matches!(fault, Fault::CutOff) { 8000 } else { 3000 };
+        if matches!(fault, Fault::Failing(Condition::LandsLate)) {
+            self.lands_at = world.now() + world.random.millis(0, millis_max);
+        }
         (self.is_faulty, self.next_at) = (true, world.now() + world.random.millis(100, millis_max));
     }
 }

@@ -149,7 +149,7 @@ impl World {
     pub(super) fn load(&mut self, id: NodeId, process: Box<dyn Process>, age: Duration, born_at: Duration) {
         let [compute, disk, background] =
             if self.setup.is_timed { [1, 4, 2] } else { [2, 4, 2].map(|most| self.random.usize(1..=most)) };
-        let pools = [compute, disk, background, 2, 4, 4].map(|idle| Threads { idle, queue: Default::default() });
+        let pools = [compute, disk, background, 4, 4, 4].map(|idle| Threads { idle, queue: Default::default() });
         let now = self.now;
         let node = self.node(id);
         node.life += 1;
