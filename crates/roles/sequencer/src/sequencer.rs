@@ -502,7 +502,7 @@ impl Machine for Sequencer {
             Event::Done(Done(Finished::Write(Err(error)))) => cx.halt(Halt::Failed(error.to_string())),
             Event::Done(Done(Finished::Load(loaded))) => self.group.handle_loaded(loaded, cx),
             Event::Done(Done(Finished::Tidy(tidied))) => self.group.files().1.handle_tidied(tidied, cx),
-            Event::Done(Done(Finished::Archive(done))) => self.shipper.handle_done(done, &mut self.group, cx.now),
+            Event::Done(Done(Finished::Archive(done))) => self.shipper.handle_done(done, &mut self.group, cx),
             Event::Done(Done(Finished::Time(answer))) => self.archive_clock.handle_answer(answer),
             Event::Done(Done(Finished::Table(table))) => self.table = Some(table),
             Event::Stop => {

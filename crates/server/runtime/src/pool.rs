@@ -12,7 +12,7 @@ const DISK_THREADS_MAX: usize = 32;
 /// So that one long merge does not hold up a flush, even on a node with one core.
 const BACKGROUND_THREADS_MIN: usize = 2;
 /// While the archive moves, a leader lists, writes and marks two places, and calls that hang at one must hold up none to the other.
-const REMOTE_THREADS_MAX: usize = 8;
+const REMOTE_THREADS_MAX: usize = 12;
 /// A store may be sending eight chunks while it writes as many.
 const TRANSFER_THREADS_MAX: usize = 16;
 /// A process cannot end or switch programs until each of its threads has had a turn, so idle-class threads do not linger.

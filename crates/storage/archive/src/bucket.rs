@@ -37,6 +37,11 @@ pub trait Bucket: Debug + Send + Sync {
     /// Removes an object, if it exists.
     fn remove(&self, name: &str) -> io::Result<()>;
 
+    /// Removes objects in any order, which a bucket that is far away does side by side. After an error any of them may be left.
+    fn remove_all(&self, names: &[String]) -> io::Result<()> {
+        names.iter().rev().try_for_each(|name| self.remove(name))
+    }
+
     /// Asks its server for the time since 1970. The answer is `None` unless that server's clock is independent of the bank's,
     /// and nobody on the way can forge or repeat its answer.
     fn time(&self) -> io::Result<Option<Duration>> {

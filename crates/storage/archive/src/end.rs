@@ -86,7 +86,7 @@ impl Archive {
             }
             let (lineage, at_risk) = (latest.lineage.clone(), state.at_risk.filter(|_| number == *last));
             let state = TipState { lineage, at_risk, fence: latest.fence, is_abandoned: latest.is_abandoned, ..state };
-            let tip = Tip { number, state, damage: lost.map(log::name), header: None };
+            let tip = Tip { number, state, damage: lost.map(log::name), ..Tip::default() };
             let end = End { catalogue: self.with_genesis(Catalogue { tip, ..listed.clone() })?, lost, last: *last };
             best = best.filter(|best| rank(best) >= rank(&end)).or(Some(end));
         }

@@ -1,7 +1,7 @@
 //! The archived log: objects numbered from one, each of which continues the one before or begins a [`Chain`].
 
 use crate::numbered::{self, End};
-use crate::{Archive, Error, Fetched, seal};
+use crate::{Appended, Archive, Error, Fetched, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use std::io;
@@ -138,7 +138,7 @@ pub(crate) fn decode(number: u64, entry: &[u8]) -> Result<Entry, Error> {
 }
 
 /// The end of the archived log. The default is that of an empty archive.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, Eq)]
 pub struct Tip {
     /// The last sound object's number, or that of the last damaged one which follows it without a gap.
     pub number: u64,
@@ -147,9 +147,23 @@ pub struct Tip {
     /// The object at `number` or the one before it, if that is missing or damaged.
     pub damage: Option<String>,
     pub(crate) header: Option<Bytes>,
+    /// The headers of this object and those before it, newest first, by which its writer [confirms](Archive::confirm) the next ones.
+    pub(crate) trail: Vec<Bytes>,
+}
+
+/// The trail is only what one writer remembers.
+impl PartialEq for Tip {
+    fn eq(&self, other: &Self) -> bool {
+        self.is_at(other) && (&self.state, &self.damage) == (&other.state, &other.damage)
+    }
 }
 
 impl Tip {
+    /// Whether both are the same object.
+    pub(crate) fn is_at(&self, other: &Self) -> bool {
+        (self.number, &self.header) == (other.number, &other.header)
+    }
+
     /// The [anchor](crate::Base::anchor) of a base that begins here.
     pub fn anchor(&self) -> Option<u64> {
         self.header.as_deref().and_then(anchor)
@@ -159,17 +173,6 @@ impl Tip {
 /// Part of the nonce in an object's header, which is a hash of its content, and so of the whole chain up to it.
 pub(crate) fn anchor(header: &[u8]) -> Option<u64> {
     header.last_chunk().copied().map(u64::from_le_bytes)
-}
-
-/// What came of appending an object.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Appended {
-    /// It is the log's last object.
-    Done(Box<Tip>),
-    /// Another writer has the number, or an earlier try of ours.
-    Taken,
-    /// The object that it was to follow is gone: the bucket has gone back, or the log went on long ago and was pruned.
-    Orphaned,
 }
 
 impl Archive {
@@ -184,7 +187,7 @@ impl Archive {
             let (number, object) = object?;
             if let Fetched::Sound(header, last) = object {
                 is_linked = last.begins_chain(number) || self.has_object(number - 1, last.previous.as_ref())?;
-                sound = Tip { number, state: last.state, damage: None, header: Some(header) };
+                sound = Tip { number, state: last.state, header: Some(header), ..Tip::default() };
                 break;
             }
             let above = damaged.filter(|run| *run.start() == number + 1);
@@ -202,7 +205,9 @@ impl Archive {
         }
         let state = TipState { chain: None, ..sound.state.clone() };
         Ok(match damaged.map(|run| *run.end()) {
-            Some(number) => Tip { number, state, damage: Some(name(number)), header: self.header(number)? },
+            Some(number) => {
+                Tip { number, state, damage: Some(name(number)), header: self.header(number)?, ..Tip::default() }
+            }
             None if is_linked => sound,
             None => Tip { state, damage: Some(name(sound.number - 1)), ..sound },
         })
@@ -245,45 +250,6 @@ impl Archive {
     /// Whether the object that was once the last is still there.
     pub(crate) fn has_tip(&self, tip: &Tip) -> Result<bool, Error> {
         self.has_object(tip.number, tip.header.as_ref())
-    }
-
-    /// Creates the object after `tip`.
-    ///
-    /// Pruning frees names, so that alone does not show that the log ended at `tip`. But it removes objects in order, so the
-    /// name was never taken if the object at `tip` is still there afterwards. The look beforehand leaves no hole in a bucket
-    /// that has gone back.
-    pub fn append(
-        &self,
-        tip: &Tip,
-        state: TipState,
-        entries: Vec<LogEntry>,
-        summary: Option<Summary>,
-    ) -> Result<Appended, Error> {
-        let number = tip.number + 1;
-        if !self.has_tip(tip)? {
-            return Ok(Appended::Orphaned);
-        }
-        let object = LogObject { state, previous: tip.header.clone(), after: tip.state.mark, entries, summary };
-        let Some(header) = self.create(&name(number), &object)? else { return Ok(Appended::Taken) };
-        let follows = if tip.number == 0 { self.tip()?.number == 1 } else { self.has_tip(tip)? };
-        let tip = Tip { number, state: object.state, damage: None, header: Some(header) };
-        Ok(if follows { Appended::Done(Box::new(tip)) } else { Appended::Orphaned })
-    }
-
-    /// Shuts out every writer of an earlier generation, and returns the end of all that those will ever write.
-    ///
-    /// It is `None` if one of them got in first. Call it again.
-    pub fn close(&self, generation: Generation) -> Result<Option<Tip>, Error> {
-        let tip = self.tip()?;
-        if tip.state.fence >= generation {
-            return Ok(Some(tip));
-        }
-        // The recovery may go on from a log that has lifted the limit.
-        let state = TipState { fence: generation, at_risk: None, ..tip.state.clone() };
-        Ok(match self.append(&tip, state, Vec::new(), None)? {
-            Appended::Done(tip) => Some(*tip),
-            Appended::Taken | Appended::Orphaned => None,
-        })
     }
 
     /// Readies the place for a move. Nodes tell it from a bare mount point by this object, and restores refuse it until the log

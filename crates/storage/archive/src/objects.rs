@@ -58,6 +58,9 @@ impl Archive {
             None => self.bucket.read(paths),
         };
         let paths = Vec::from_iter(names.iter().map(|name| self.path(name)));
+        if paths.is_empty() {
+            return Ok(Vec::new());
+        }
         match read(&paths) {
             Ok(all) => return Ok(all.into_iter().map(Ok).collect()),
             Err(error) if !self.reads_other_than(&paths[0]) => return Err(error.into()),

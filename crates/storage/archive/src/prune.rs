@@ -1,5 +1,5 @@
 //! Keeps the archive bounded: two bases of each slot, the log since the older, and the pieces that they list. Nothing else removes
-//! an object.
+//! an object that anything has counted on.
 //!
 //! Bases share pieces, and any store may be writing a base or pruning, however long ago it last looked. One rule makes that safe:
 //! **an index protects its pieces for as long as the log has the object that its base was begun after,** finished or not.
@@ -10,14 +10,16 @@
 //! So pruning sees either the new index or a parent's, or else the writer gives up. A piece that no such index lists can never be
 //! listed again, since names are not used twice, and its removal may take any time.
 
+use crate::append::STRIDE;
 use crate::base::{BASES, Base, CHUNKS, Catalogue, DRAFTS};
 use crate::end::ENDS;
 use crate::index::{INDEX, Inspection, Manifest};
 use crate::log::{self, LOG};
 use crate::notes::Note;
 use crate::numbered::{self, End};
+use crate::objects::Ignored;
 use crate::piece::{COPIES, PieceId};
-use crate::{Archive, Error, Flaw, if_sound};
+use crate::{Archive, Error, Fetched, Flaw, if_sound, seal};
 use bytes::Bytes;
 use std::collections::BTreeSet;
 use tallow_protocol::{SlotSet, Slots};
@@ -172,13 +174,31 @@ impl Archive {
         let notes = notes.chain(catalogue.worn.iter().copied().map(Note::Worn)).filter(is_past);
         let ends = self.numbers(ENDS, 0..=log_from.saturating_sub(1), End::Lowest)?;
         let names = manifests.chain(notes.map(|note| note.name())).chain(self.outdated_scrub_marks()?);
-        let names = names.chain(ends.iter().map(|number| numbered::name(ENDS, *number)));
-        // `Archive::append` relies on the order: an object is gone before the removal of the next begins.
-        let numbers = self.numbers(LOG, 0..=log_from.saturating_sub(1), End::Lowest)?;
-        for name in names.chain(numbers.iter().copied().map(log::name)) {
+        for name in names {
             self.bucket.remove(&self.path(&name))?;
         }
+        ends.chunks(STRIDE as usize).try_for_each(|some| self.remove_numbered(ENDS, some))?;
+        let numbers = self.numbers(LOG, 0..=log_from.saturating_sub(1), End::Lowest)?;
+        self.remove_objects(&numbers)?;
         Ok(numbers.len() + ends.len())
+    }
+
+    /// Removes the lowest objects of the log, in the order that [`Archive::confirm`] relies on.
+    fn remove_objects(&self, numbers: &[u64]) -> Result<(), Error> {
+        let Some(lowest) = numbers.first() else { return Ok(()) };
+        // A writer of release 0.7.0 looks only at the object before its own, so it needs each to be gone before the next.
+        let stride = match self.fetch_one::<Ignored>(&log::name(*lowest))? {
+            Fetched::Sound(header, _) if seal::shuts_out_old_writers(&header) => STRIDE,
+            _ => 1,
+        };
+        numbers
+            .chunk_by(|one, next| *one > 1 && one / stride == next / stride)
+            .try_for_each(|some| self.remove_numbered(LOG, some))
+    }
+
+    fn remove_numbered(&self, folder: &str, numbers: &[u64]) -> Result<(), Error> {
+        let paths = Vec::from_iter(numbers.iter().map(|number| self.path(&numbered::name(folder, *number))));
+        Ok(self.bucket.remove_all(&paths)?)
     }
 
     /// The bases, finished or not, that were begun before this object of the log and still have objects of their own.

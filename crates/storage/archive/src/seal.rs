@@ -17,6 +17,8 @@ use tallow_protocol::Fingerprint;
 const MAGIC: &[u8; 8] = b"TALLOWAR";
 /// Version 3 has the same encodings, but release 0.7.0 must not take the new kinds of entry for damage.
 const VERSION: u32 = 4;
+/// The first version that only writers which look a whole [stride](crate::append::STRIDE) back can follow.
+const VERSION_OF_STRIDES: u32 = 4;
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u32>() + NONCE_LEN;
 /// How much longer an object is than its body.
 pub(crate) const OVERHEAD: usize = HEADER_BYTES + MAX_TAG_LEN;
@@ -103,6 +105,11 @@ impl Key {
             _ => Err(Error::Version(name.into(), version)),
         }
     }
+}
+
+/// Whether release 0.7.0 and those before it refuse to write after the sound object that has this header.
+pub(crate) fn shuts_out_old_writers(header: &[u8]) -> bool {
+    header[MAGIC.len()..].first_chunk().is_some_and(|version| u32::from_le_bytes(*version) >= VERSION_OF_STRIDES)
 }
 
 fn associated_data(version: u32, name: &str) -> Vec<u8> {

@@ -5,6 +5,7 @@ use super::parts::hold::Hold;
 use crate::Error;
 use crate::packed::command;
 use crate::state::State;
+use std::time::Duration;
 use tallow_protocol::message::peer::{ArchiveEnd, Payload};
 use tallow_protocol::{Command, Fingerprint, Position};
 
@@ -49,6 +50,17 @@ impl Group {
         let is_own = self.may_ship() && end.mark.term == self.replicated().mark().term;
         self.hold.iter_mut().for_each(|hold| hold.note_written(is_own.then_some(end)));
         self.witness(self.hold().and_then(Hold::written));
+    }
+
+    /// Takes note of how long an entry may wait for the archive however little the bank has to do.
+    pub fn note_archive_floor(&mut self, floor: Duration) {
+        self.hold.iter_mut().for_each(|hold| hold.archive_floor = floor);
+    }
+
+    /// The archive's part of the [floor](Self::floor). Under an amount, entries wait only once that is used up, which is a queue.
+    pub(super) fn archive_floor(&self) -> Duration {
+        let hold = self.hold().filter(|hold| hold.replicated.ledger.at_risk == Some(0));
+        hold.map_or(Duration::ZERO, |hold| hold.archive_floor)
     }
 
     pub(super) fn witness(&mut self, end: Option<ArchiveEnd>) {

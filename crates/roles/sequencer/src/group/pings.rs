@@ -14,14 +14,15 @@ impl Group {
         membership::voters(&self.state.membership).into_iter().filter(|&voter| voter != self.id).collect()
     }
 
-    /// How long a commit takes however little it holds, for the sake of syncs and distance. Signers allow for that time, and
-    /// take any more for a queue.
+    /// How long a commit takes however little it holds, for the sake of syncs, distance and the archive. Signers allow for
+    /// that time, and take any more for a queue.
     pub fn floor(&self) -> Duration {
         let of = |voter| {
             let floor = if voter == self.id { self.sync_time() } else { self.pings.floor(voter) };
             self.is_in_contact(voter).then_some(Reverse(floor.min(FLOOR_MAX)))
         };
-        membership::quorum_value(&self.state.membership, of).unwrap_or_default().0
+        let Reverse(replication) = membership::quorum_value(&self.state.membership, of).unwrap_or_default();
+        FLOOR_MAX.min(replication + self.archive_floor())
     }
 
     /// Pings the other voters, if that is due. One that could not take over has no reason to.

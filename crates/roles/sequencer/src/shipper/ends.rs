@@ -14,22 +14,21 @@ pub(super) struct Ends {
     pub is_marking: bool,
     /// Its own last mark, while it has led ever since.
     pub last: Option<MarkedEnd>,
-    /// Whether the object that is being written needs a mark, and whether one that is written does.
-    is_coming: bool,
+    /// Whether an object that is written needs a mark.
     is_due: bool,
     /// Under `at_risk` there may be dozens of objects a second, and a bucket charges for each.
     not_before: Duration,
 }
 
-impl Ends {
-    /// An idle bank's log has only the time, which no restore would miss.
-    pub fn begin_write(&mut self, entries: &[LogEntry]) {
-        self.is_coming = entries.iter().any(|entry| !matches!(command(&entry.payload), Some(Command::Time(_))));
-    }
+/// An idle bank's log has only the time, which no restore would miss.
+pub(super) fn needs_mark(entries: &[LogEntry]) -> bool {
+    entries.iter().any(|entry| !matches!(command(&entry.payload), Some(Command::Time(_))))
+}
 
+impl Ends {
     /// A write that has failed may have been saved too.
-    pub fn finish_write(&mut self) {
-        self.is_due |= self.is_coming;
+    pub fn finish_write(&mut self, needs_mark: bool) {
+        self.is_due |= needs_mark;
     }
 
     /// There is no mark if the call has failed.

@@ -22,8 +22,7 @@ pub(super) struct Health {
     lag: Duration,
     /// When it last wrote an object. A leader with a backlog writes on without catching up.
     wrote_at: Duration,
-    /// When its latest write began, and how long the last one that succeeded took.
-    write_began_at: Duration,
+    /// How long its last write that succeeded took.
     write_time: Duration,
     leads: bool,
     errors: u64,
@@ -53,12 +52,8 @@ impl Health {
         self.caught_up_at = self.caught_up_at.max(at);
     }
 
-    pub fn begin_write(&mut self, now: Duration) {
-        self.write_began_at = now;
-    }
-
-    pub fn note_progress(&mut self, now: Duration) {
-        (self.wrote_at, self.write_time) = (now, now - self.write_began_at);
+    pub fn note_progress(&mut self, began_at: Duration, now: Duration) {
+        (self.wrote_at, self.write_time) = (now, now - began_at);
     }
 
     /// Whether this leader's writes take so long that it is late at times. An entry waits for two of them.

@@ -1,6 +1,6 @@
 //! The shipper's calls to the bucket.
 
-use tallow_archive::{Appended, Archive, Catalogue, Error, MarkedEnd, Tip, TipState};
+use tallow_archive::{Appended, Archive, Catalogue, Error, MarkedEnd, Tip, TipState, Unconfirmed};
 use tallow_protocol::Summary;
 use tallow_protocol::message::peer::LogEntry;
 
@@ -22,13 +22,25 @@ pub(super) enum Call {
     Try {
         may_be_empty: bool,
     },
+    /// A whole [write](super::writes), which looks before it creates.
     Append {
         must_probe: bool,
         tip: Tip,
-        state: TipState,
-        entries: Vec<LogEntry>,
-        summary: Option<Summary>,
+        draft: Draft,
     },
+    /// The first half of a write that does not.
+    Create(Tip, Draft),
+    Confirm(Unconfirmed),
+    /// Ends the write of the first of these, which is orphaned.
+    Withdraw(Vec<Unconfirmed>),
+}
+
+/// The next object.
+#[derive(Debug)]
+pub(super) struct Draft {
+    pub state: TipState,
+    pub entries: Vec<LogEntry>,
+    pub summary: Option<Summary>,
 }
 
 #[derive(Debug)]
@@ -43,7 +55,15 @@ pub(super) enum Outcome {
     Probed(Result<(), Error>),
     Marked(Result<MarkedEnd, Error>),
     Tried(Result<Box<Tip>, Error>),
-    Appended(Result<Appended, Error>),
+    /// With the number of the write's object.
+    Wrote(u64, Step),
+}
+
+/// How far a write has got.
+#[derive(Debug)]
+pub(super) enum Step {
+    Created(Box<Unconfirmed>),
+    Ended(Result<Appended, Error>),
 }
 
 impl Task {
@@ -57,9 +77,22 @@ impl Task {
                 0 if !may_be_empty => Err(Error::Emptied),
                 _ => archive.probe().map(|()| Box::new(tip)),
             })),
-            Call::Append { must_probe, tip, state, entries, summary } => {
+            Call::Append { must_probe, tip, draft: Draft { state, entries, summary } } => {
                 let probed = if must_probe { archive.probe() } else { Ok(()) };
-                Outcome::Appended(probed.and_then(|()| archive.append(&tip, state, entries, summary)))
+                let result = probed.and_then(|()| archive.append(&tip, state, entries, summary));
+                Outcome::Wrote(tip.number + 1, Step::Ended(result))
+            }
+            Call::Create(tip, Draft { state, entries, summary }) => {
+                let step = match archive.create_after(&tip, state, entries, summary) {
+                    Ok(Some(object)) => Step::Created(object.into()),
+                    taken => Step::Ended(taken.map(|_| Appended::Taken)),
+                };
+                Outcome::Wrote(tip.number + 1, step)
+            }
+            Call::Confirm(object) => Outcome::Wrote(object.tip().number, Step::Ended(archive.confirm(&object))),
+            Call::Withdraw(objects) => {
+                let result = archive.withdraw(&objects).map(|()| Appended::Orphaned);
+                Outcome::Wrote(objects[0].tip().number, Step::Ended(result))
             }
         };
         Done { is_former, outcome }

@@ -111,9 +111,9 @@ impl Shippers {
         self.own.handle_query(from, id, group);
     }
 
-    pub fn handle_done(&mut self, Done { is_former, outcome }: Done, group: &mut Group, now: Duration) {
+    pub fn handle_done(&mut self, Done { is_former, outcome }: Done, group: &mut Group, cx: &mut Context) {
         let has_looked = matches!(outcome, Outcome::Looked(_));
-        if is_former { &mut self.former } else { &mut self.own }.handle_done(outcome, group, now);
+        if is_former { &mut self.former } else { &mut self.own }.handle_done(outcome, group, cx);
         if has_looked {
             let read = self.read_end(group);
             read.iter().for_each(|(_, incarnations)| group.note_archive_read(incarnations.clone()));

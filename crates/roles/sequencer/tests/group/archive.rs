@@ -4,7 +4,7 @@ use crate::archive_moves::begin_move;
 use crate::rig::{CLIENT, Rig, VOTERS, deposit, keys_of, ms};
 use tallow_archive::{Base, Bucket, Condition, Reader, SimBucket};
 use tallow_protocol::message::archive::ArchiveQuery;
-use tallow_protocol::message::claim::Verdict;
+use tallow_protocol::message::claim::{Verdict, VerdictRun};
 use tallow_protocol::{Generation, Key, Message, NodeId, Slots};
 
 pub fn bank(seed: u64) -> (Rig, SimBucket) {
@@ -44,12 +44,14 @@ pub fn alarms(rig: &mut Rig) -> String {
 
 /// Whether any sequencer commits a claim in this time.
 pub fn clears(rig: &mut Rig, n: u64, millis: u64) -> bool {
+    let before = rig.next_id();
     (0..millis / 5).any(|_| {
-        let running = Vec::from_iter(VOTERS.into_iter().filter(|id| rig.is_up(*id)));
-        let tags =
-            Vec::from_iter(running.into_iter().map(|id| rig.send_claim(id, rig.status(id).committed, deposit(1, n))));
+        for id in Vec::from_iter(VOTERS.into_iter().filter(|id| rig.is_up(*id))) {
+            rig.send_claim(id, rig.status(id).committed, deposit(1, n));
+        }
         rig.run(ms(5));
-        tags.iter().any(|tag| (tag - 12..=*tag).any(|tag| rig.verdict(tag, ms(0)) == Some(Verdict::Committed)))
+        let is_commit = |run: &VerdictRun| run.first_tag > before && run.verdict == Verdict::Committed;
+        rig.inbox.iter().any(|(_, it)| matches!(it, Message::Verdicts(it) if it.runs.iter().any(is_commit)))
     })
 }
 

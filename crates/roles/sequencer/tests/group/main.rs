@@ -8,6 +8,7 @@ mod archive_filling;
 mod archive_moves;
 mod archive_relief;
 mod at_risk;
+mod at_risk_overlap;
 mod bad_sectors;
 mod catch_up;
 mod claims;

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod appending;
 mod copies;
 mod strays;
 mod unreadable;

@@ -7,6 +7,7 @@
 use crate::Error;
 use crate::state::State;
 use std::collections::VecDeque;
+use std::time::Duration;
 use tallow_protocol::Position;
 use tallow_protocol::message::peer::{ArchiveEnd, LogEntry};
 
@@ -51,11 +52,14 @@ pub(in crate::group) struct Hold {
     inherited: Option<ArchiveEnd>,
     /// The entries that are replicated and may not commit yet.
     held: VecDeque<Exposure>,
+    /// How long an entry may wait for the archive however little the bank has to do.
+    pub archive_floor: Duration,
 }
 
 impl Hold {
     pub fn new(committed: State, inherited: Option<ArchiveEnd>) -> Self {
-        Self { set_at: committed.position(), replicated: committed, written: None, inherited, held: VecDeque::new() }
+        let (set_at, archive_floor) = (committed.position(), Duration::ZERO);
+        Self { set_at, replicated: committed, written: None, inherited, held: VecDeque::new(), archive_floor }
     }
 
     pub fn written(&self) -> Option<ArchiveEnd> {
