@@ -31,7 +31,7 @@ from banks import dev_bank
 from one_gateway import failures, row, table
 
 SETTINGS = ["none", "unset@20", "1000000@20", "0@2", "0@20"]
-UP, DOWN, LISTED, LIMIT = range(4)
+UP, DOWN, LISTED, LIMIT, CREATES, PEAK = range(6)
 # The load generator mints each coin before it spends it. That second output adds this share to the bytes of a payment.
 MINTING = 25 / 86
 
@@ -83,9 +83,17 @@ def s3_server(host: str = "127.0.0.1", first_port: int | None = None) -> Iterato
 class Link:
     """What the relay shares with its parent."""
 
-    # Bytes that have gone up, come as objects and come as listings; and any limit on the objects, for each second.
-    shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 4))
+    # Bytes that have gone up, come as objects and come as listings; any limit on the objects, for each second;
+    # and the counts of creates.
+    shared: Any = field(default_factory=lambda: multiprocessing.RawArray("d", 6))
     free_at: float = 0
+    second: int = 0
+
+    def count_create(self) -> None:
+        """Keeps the count of this second, and the highest of any."""
+        is_same, self.second = self.second == int(time.monotonic()), int(time.monotonic())
+        self.shared[CREATES] = self.shared[CREATES] + 1 if is_same else 1
+        self.shared[PEAK] = max(self.shared[PEAK], self.shared[CREATES])
 
     async def carry(self, direction: int, count: int) -> None:
         self.shared[direction] += count
@@ -113,6 +121,8 @@ async def relay(listener: socket.socket, port: int, round_trip: float, link: Lin
         async def note_request(data: bytes) -> None:
             nonlocal answer
             answer = LISTED if data.startswith(b"GET ") and b"list-type=" in data else DOWN
+            if data.startswith(b"PUT "):
+                link.count_create()
             await link.carry(UP, len(data) if answer == DOWN else 0)
 
         writer.get_extra_info("socket").setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -177,11 +187,11 @@ def pay(tallow: str, folder: Path, rate: int, seconds: int, *flags: str) -> dict
 
 
 def cost(options: argparse.Namespace, port: int) -> None:
-    table("`at_risk`@ms", "Offered", "Cleared", "Median, ms", "p99, ms")
+    table("`at_risk`@ms", "Offered", "Cleared", "Median, ms", "p99, ms", "Most creates in a second")
     for setting in options.settings * options.runs:
         at_risk, _, millis = setting.partition("@")
         with (
-            far_away(port, float(millis or 0)) as far,
+            far_away(port, float(millis or 0), link := Link()) as far,
             tempfile.TemporaryDirectory() as name,
             dev_bank([options.tallow, "dev"], Path(name), tls=False),
         ):
@@ -190,9 +200,11 @@ def cost(options: argparse.Namespace, port: int) -> None:
             for rate in options.rates:
                 # The default is too few for payments that take over 30 ms.
                 connections = f"--connections={min(rate // 3, 8000)}"
+                link.shared[CREATES] = link.shared[PEAK] = 0
                 report = pay(options.tallow, Path(name), rate, options.seconds, connections)
                 median = report["tally"]["latency"]["payment"]["p50_ms"]
-                row(setting, rate, round(report["cleared_per_second"]), f"{median:.1f}", f"{report['p99_ms']:.1f}")
+                cleared, objects = round(report["cleared_per_second"]), round(link.shared[PEAK])
+                row(setting, rate, cleared, f"{median:.1f}", f"{report['p99_ms']:.1f}", objects)
 
 
 @contextlib.contextmanager
