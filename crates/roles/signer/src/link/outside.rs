@@ -7,6 +7,7 @@
 //! that has just started, or whose bank has just been given an archive, could not otherwise know that there is one.
 
 use super::Follower;
+use super::follower::Leader;
 use crate::{Context, TaskId};
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -22,7 +23,8 @@ const WAIT_MAX: Duration = Duration::from_secs(3);
 pub(crate) struct Outside {
     next_id: u64,
     held: VecDeque<Held>,
-    resend_at: Duration,
+    /// When a query that covers every held answer went out, and to which leader.
+    sent: Option<(Duration, Leader)>,
     /// The answers that can go.
     pub released: Vec<(TaskId, Outcome)>,
 }
@@ -37,8 +39,8 @@ struct Held {
 
 impl Outside {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        let (held, resend_at, released) = Default::default();
-        Self { next_id: super::first_id(random), held, resend_at, released }
+        let (held, sent, released) = Default::default();
+        Self { next_id: super::first_id(random), held, sent, released }
     }
 
     /// Returns the outcome if it need not wait.
@@ -47,7 +49,7 @@ impl Outside {
             return Some(outcome);
         }
         self.held.push_back(Held { task, outcome, since: now, id_min: self.next_id });
-        self.resend_at = now;
+        self.sent = None;
         None
     }
 
@@ -63,9 +65,10 @@ impl Outside {
         while let Some(held) = self.held.pop_front_if(|held| cx.now >= held.since + WAIT_MAX) {
             self.released.push((held.task, Outcome::Unknown(Doubt::NotArchived)));
         }
-        if let Some(leader) = follower.leader().filter(|_| !self.held.is_empty() && cx.now >= self.resend_at) {
+        let is_asked = |leader: Leader| self.sent.is_some_and(|(at, to)| to == leader && cx.now < at + RESEND_AFTER);
+        if let Some(leader) = follower.leader().filter(|&leader| !self.held.is_empty() && !is_asked(leader)) {
             follower.send(leader, ArchiveQuery { id: self.next_id, marks: follower.marks.list() }, cx);
-            (self.next_id, self.resend_at) = (self.next_id + 1, cx.now + RESEND_AFTER);
+            (self.next_id, self.sent) = (self.next_id + 1, Some((cx.now, leader)));
         }
     }
 }

@@ -62,3 +62,17 @@ fn a_signer_that_has_just_started_holds_the_answer_to_a_redemption() {
     let request = rig.ask(Operation::Treasury(Box::new(Call::Redeem(redemption))));
     assert!(matches!(await_archive(&mut rig, request), Some(Outcome::Refused(_))));
 }
+
+/// The old leader took the question with it (load-11).
+#[test]
+fn a_new_leader_is_asked_about_the_archive_at_once() {
+    let mut rig = Rig::new();
+    let request = commit_issue(&mut rig, false);
+    rig.run(5);
+    assert_eq!(rig.outcome(request), None);
+    rig.hang_up(LEADER);
+    rig.log.elect(101);
+    rig.is_archived = true;
+    rig.run(100);
+    assert!(matches!(rig.outcome(request), Some(Outcome::Swapped(_))));
+}
