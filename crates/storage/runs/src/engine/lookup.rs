@@ -8,7 +8,7 @@ use super::part::Part;
 use super::report::Effort;
 use super::serials::Meaning;
 use crate::Damage;
-use crate::format::{Filter, Line, Pattern, Run, RunId};
+use crate::format::{Filter, Pattern, Run, RunId};
 use crate::memtable::Stored;
 use crate::rows::{Place, Rows, prefix};
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -19,10 +19,6 @@ use tallow_protocol::{EpochNumber, EpochTable, Key, Record, Table};
 /// A try at the page cache that misses still starts the read, which costs more than ten look-ups in memory.
 /// So after one miss, this many look-ups go straight to the disk's threads.
 const SKIPS_AFTER_MISS: u8 = 15;
-
-/// A [`Sieve`] takes no more keys once it has this many lines. Each is on a page of its own, and with more the processor
-/// would have forgotten where the first ones are by the time that they are tested.
-const SIEVE_LINES: usize = 100;
 
 /// How a look-up stands.
 #[derive(Debug)]
@@ -36,11 +32,11 @@ pub enum Probe {
 /// A look-up that the memtables did not settle.
 #[derive(Debug)]
 pub(super) struct Query {
-    lookup: Lookup,
+    pub lookup: Lookup,
     /// The memtables' answer, which a run of a newer epoch would override.
-    recalled: Option<Answer>,
+    pub recalled: Option<Answer>,
     /// Present if the key's slot is damaged: the runs that have damage. Only a record from another run is then an answer.
-    unsound: Option<Arc<[RunId]>>,
+    pub unsound: Option<Arc<[RunId]>>,
 }
 
 impl Query {
@@ -49,57 +45,6 @@ impl Query {
         let recalled = self.recalled.filter(|it| matches!(it, Answer::Found(_))).unwrap_or(Answer::Unavailable);
         let query = Self { lookup: self.lookup, recalled: Some(recalled), unsound: Some(unsound.clone()) };
         (!matches!(query.lookup.scope, Scope::Kin(_))).then_some(query)
-    }
-}
-
-/// Asks the filters about many keys at once, so that their cache misses overlap.
-#[derive(Default)]
-pub(super) struct Sieve<'a> {
-    /// Each line to test, with its key's pattern and place in `verdicts`.
-    probes: Vec<(&'a Line, Pattern, usize)>,
-    verdicts: Vec<Option<u64>>,
-}
-
-impl<'a> Sieve<'a> {
-    /// For each key that filters alone show to be absent, how many runs it is absent from. Nearly every key of a new
-    /// payment is such a key. It may stop early, but judges at least one key.
-    pub fn sift<'q>(&mut self, queries: impl Iterator<Item = &'q Query>, layout: &'a Layout) -> &[Option<u64>] {
-        self.probes.clear();
-        self.verdicts.clear();
-        for query in queries {
-            // After a record in a memtable, only the few runs of newer epochs are asked.
-            let runs = query.recalled.is_none().then(|| self.gather(&query.lookup, layout)).flatten();
-            self.verdicts.push(runs);
-            if self.probes.len() >= SIEVE_LINES {
-                break;
-            }
-        }
-        // This loop is so short that many of its loads are in flight at once.
-        std::hint::black_box(self.probes.iter().fold(0, |sum, (line, ..)| sum ^ line[0]));
-        for (_, _, index) in self.probes.iter().filter(|(line, pattern, _)| pattern.is_in(line)) {
-            self.verdicts[*index] = None;
-        }
-        &self.verdicts
-    }
-
-    /// Lists the lines of a key's runs and counts them, unless filters cannot rule it out.
-    #[inline]
-    fn gather(&mut self, Lookup { key, scope }: &Lookup, layout: &'a Layout) -> Option<u64> {
-        let (slot, pattern, before) = (key.slot(), Pattern::of(&key.0), self.probes.len());
-        let mut are_filtered = true;
-        let mut list = |part: &'a Part, pattern: Pattern| match &part.filter {
-            Some(filter) => self.probes.push((filter.line(&pattern), pattern, self.verdicts.len())),
-            None => are_filtered = false,
-        };
-        match *scope {
-            Scope::EpochTable(epoch_table) if !layout.stages().is_archived(epoch_table.epoch) => {
-                layout.at(Place::EpochTable(epoch_table), slot, |part| list(part, pattern));
-            }
-            // Even if a block must be read, the lines are then in the cache.
-            Scope::AllSerials => layout.serials().parts(key).for_each(|(part, pattern, _)| list(part, pattern)),
-            Scope::EpochTable(_) | Scope::Kin(_) => return None,
-        }
-        are_filtered.then_some((self.probes.len() - before) as u64)
     }
 }
 
@@ -244,8 +189,10 @@ impl ColdRead {
             }
             Scope::EpochTable(_) => {
                 read.otherwise = if read.unsound.is_some() { Answer::Unavailable } else { Answer::Archived };
-                for (part, pattern, meaning) in layout.serials().parts(&key).take_while(|it| it.2.rank().is_none()) {
-                    read.consider(part, &pattern, meaning, effort);
+                for (part, has_whole_keys, meaning) in
+                    layout.serials().parts(&key).take_while(|it| it.2.rank().is_none())
+                {
+                    read.consider(part, &Pattern::in_run(&key.0, has_whole_keys), meaning, effort);
                 }
             }
             Scope::AllSerials => read.consider_serials(layout, effort),
@@ -262,9 +209,9 @@ impl ColdRead {
 
     fn consider_serials(&mut self, layout: &Arc<Layout>, effort: &mut Effort) {
         let key = self.key;
-        for (part, pattern, meaning) in layout.serials().parts(&key) {
-            if meaning.rank().map_or(self.otherwise == Answer::Absent, |(epoch, _)| self.could_prevail(epoch)) {
-                self.consider(part, &pattern, meaning, effort);
+        for (part, has_whole_keys, meaning) in layout.serials().parts(&key) {
+            if meaning.could_override(&self.otherwise) {
+                self.consider(part, &Pattern::in_run(&key.0, has_whole_keys), meaning, effort);
             }
         }
         let has_lead = self.candidates.iter().any(|candidate| matches!(candidate.meaning, Meaning::Lead(_)));
@@ -282,11 +229,6 @@ impl ColdRead {
     /// Reads the disk. This blocks.
     pub fn run(self) -> ColdAnswer {
         ColdReader::default().run(self)
-    }
-
-    /// Whether a record of this epoch would take the place of what the memtables gave.
-    fn could_prevail(&self, epoch: EpochNumber) -> bool {
-        !matches!(&self.otherwise, Answer::Found(record) if record.epoch >= epoch)
     }
 
     /// Tries the candidates in turn. Unless it may `wait`, it stops at the first whose block is not cached.
@@ -341,7 +283,8 @@ impl ColdRead {
     }
 
     fn follow_lead(&mut self, epoch: EpochNumber, effort: &mut Effort) {
-        let is_new = self.followed.replace(epoch) != Some(epoch) && self.could_prevail(epoch);
+        let is_new =
+            self.followed.replace(epoch) != Some(epoch) && Meaning::Lead(epoch).could_override(&self.otherwise);
         let Some(layout) = self.layout.clone().filter(|it| is_new && !it.stages().is_archived(epoch)) else { return };
         let (epoch_table, pattern) = (EpochTable { epoch, table: Table::Serials }, &Pattern::of(&self.key.0));
         layout.at(Place::EpochTable(epoch_table), self.key.slot(), |part| {

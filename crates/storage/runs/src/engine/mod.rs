@@ -22,6 +22,7 @@ mod repair;
 mod report;
 mod search;
 mod serials;
+mod sieve;
 mod stacks;
 mod task;
 mod upkeep;

@@ -2,16 +2,14 @@
 
 use super::Engine;
 use super::layout::Layout;
-use super::lookup::{ColdRead, Probe, Query, Reader, Sieve};
+use super::lookup::{ColdRead, Probe, Query, Reader};
+use super::sieve::Sieve;
 use std::collections::VecDeque;
 use std::ops::ControlFlow::{Break, Continue};
 use std::ops::Range;
 use std::sync::Arc;
 use tallow_protocol::SlotSet;
 use tallow_protocol::message::read::{Answer, Read};
-
-/// Enough keys to keep the memory busy, and few enough that their lines stay in the nearest cache.
-const SIFTED_MAX: usize = 32;
 
 /// Where a look-up stands in its read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -52,23 +50,24 @@ impl Search {
     pub fn run(&mut self, blocks_max: u64) -> u64 {
         let Self { layout, reader, queries, findings } = self;
         let before = reader.account.effort.cached_reads;
-        let mut sieve = Sieve::default();
+        let mut sieve = Sieve::new();
         // One for each of the next queries.
         let mut verdicts = [].iter();
         while !queries.is_empty() && reader.account.effort.cached_reads - before < blocks_max {
             if verdicts.len() == 0 {
-                verdicts = sieve.sift(queries.iter().take(SIFTED_MAX).map(|(_, query)| query), layout).iter();
+                verdicts = sieve.sift(queries.iter().map(|(_, query)| query), layout).iter();
             }
             let (origin, query) = queries.pop_front().expect("there is one");
             reader.account.effort.lookups += 1;
-            if let Some(Some(runs)) = verdicts.next() {
+            let probe = if let Some(Some(runs)) = verdicts.next() {
                 reader.account.effort.runs += runs;
-                findings.answers[usize::from(origin.index) - findings.start] = Answer::Absent;
-                continue;
-            }
-            // An earlier input that waits for the disk may yet settle the spend.
-            let may_read = findings.cold.last().is_none_or(|(earlier, _)| earlier.spend != origin.spend);
-            match reader.probe(query, layout, may_read) {
+                Probe::Ready(query.recalled.unwrap_or(Answer::Absent))
+            } else {
+                // An earlier input that waits for the disk may yet settle the spend.
+                let may_read = findings.cold.last().is_none_or(|(earlier, _)| earlier.spend != origin.spend);
+                reader.probe(query, layout, may_read)
+            };
+            match probe {
                 Probe::Cold(read) => findings.cold.push((origin, read)),
                 Probe::Ready(answer) => {
                     if origin.is_input && matches!(answer, Answer::Found(_)) {

@@ -5,10 +5,10 @@
 
 use super::stacks::{Costs, PartRef, Stacks};
 use crate::epochs::Stages;
-use crate::format::Pattern;
 use crate::rows::Place;
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use tallow_protocol::message::read::Answer;
 use tallow_protocol::{EpochNumber, EpochTable, Key, Slots, Table};
 
 /// A list covers at least 2^this slots.
@@ -33,6 +33,16 @@ impl Meaning {
             Self::Tombstone => None,
             Self::Record(epoch_table) | Self::Kin(epoch_table) => Some((epoch_table.epoch, false)),
             Self::Lead(epoch) => Some((epoch, true)),
+        }
+    }
+
+    /// Whether a match could take the place of the answer that the memtables gave.
+    #[inline]
+    pub fn could_override(self, recalled: &Answer) -> bool {
+        match (self.rank(), recalled) {
+            (None, recalled) => matches!(recalled, Answer::Absent),
+            (Some((epoch, _)), Answer::Found(record)) => record.epoch < epoch,
+            (Some(_), _) => true,
         }
     }
 }
@@ -81,17 +91,17 @@ impl Serials {
         Self { places, uses_locator: locator.is_some(), list_bits, lists }
     }
 
-    /// The parts that may hold the key, its tombstone or a lead to it. Each comes with the pattern for its filter.
+    /// The parts that may hold the key, its tombstone or a lead to it. Each comes with whether its filter goes by whole keys.
+    ///
+    /// That of an archived epoch table does. It may miss a tombstone that only another key has left.
     #[inline]
-    pub fn parts(&self, key: &Key) -> impl Iterator<Item = (&PartRef, Pattern, Meaning)> {
-        let (slot, whole, prefix) = (key.slot(), Pattern::of(&key.0), Pattern::of_prefix(&key.0));
+    pub fn parts(&self, key: &Key) -> impl Iterator<Item = (&PartRef, bool, Meaning)> {
+        let slot = key.slot();
         let number = u32::from(slot) >> self.list_bits;
         let listed = self.lists[number as usize].get_or_init(|| self.list(number)).iter();
-        // The filter of an archived epoch table goes by whole keys. It may miss a tombstone that only another key has left.
-        let pattern = move |it: &Listed| if it.has_whole_keys { whole } else { prefix };
         listed
             .filter(move |it| (it.slots.first..=it.slots.last).contains(&slot))
-            .map(move |it| (&it.part, pattern(it), it.meaning))
+            .map(|it| (&it.part, it.has_whole_keys, it.meaning))
     }
 
     fn list(&self, number: u32) -> Box<[Listed]> {

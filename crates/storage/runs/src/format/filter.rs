@@ -27,12 +27,17 @@ pub(crate) struct Pattern {
 impl Pattern {
     #[inline]
     pub fn of_row(place: Place, row: &[u8]) -> Self {
-        if place.epoch_table().is_none() { Self::of_prefix(row) } else { Self::of(row) }
+        Self::in_run(row, place.epoch_table().is_some())
+    }
+
+    #[inline]
+    pub fn in_run(key: &[u8], has_whole_keys: bool) -> Self {
+        if has_whole_keys { Self::of(key) } else { Self::of_prefix(key) }
     }
 
     /// The locator and tombstones keep only a prefix of each key, which has too few bits to use as they are.
     #[inline]
-    pub fn of_prefix(key: &[u8]) -> Self {
+    fn of_prefix(key: &[u8]) -> Self {
         let hash = XxHash3_128::oneshot(&key[..size_of::<u64>()]);
         Self::new((hash >> 64) as u64, hash as u64)
     }
@@ -53,20 +58,29 @@ impl Pattern {
         ((u128::from(self.place) * count as u128) >> 64) as usize
     }
 
+    /// The first bit of a line is its parity, so no key needs it.
+    #[inline]
+    pub fn mask(&self) -> Mask {
+        let mut words = self.bits.map(|bit| 1 << (bit & 63));
+        words[0] &= !1;
+        Mask(words)
+    }
+}
+
+/// The bits that a key needs in its line. Worked out once, they test each filter in a few vector instructions.
+pub(crate) struct Mask([u64; 8]);
+
+impl Mask {
     /// A [sealed](Filter::seal) line that has changed passes every key, so that the blocks decide.
     #[inline]
     pub fn is_in(&self, line: &Line) -> bool {
         is_odd(line) | self.has_bits_in(line)
     }
 
-    /// The first bit is the parity, so it counts as set.
     #[inline]
     fn has_bits_in(&self, line: &Line) -> bool {
-        let (mut all, mut parity_bit) = (1, 1);
-        for (word, bit) in line.as_chunks().0.iter().zip(&self.bits) {
-            all &= (u64::from_le_bytes(*word) | std::mem::take(&mut parity_bit)) >> (bit & 63);
-        }
-        all == 1
+        let words = line.as_chunks().0.iter().zip(self.0);
+        words.fold(0, |missing, (word, bits)| missing | bits & !u64::from_le_bytes(*word)) == 0
     }
 }
 
@@ -174,12 +188,12 @@ impl Filter {
     pub fn passes_all(&self, rows: &Rows) -> bool {
         let patterns = Vec::from_iter(rows.iter().map(|row| Pattern::of_row(rows.place, row.bytes)));
         let mut patterns = patterns.chunks(PATTERNS_MAX).inspect(|patterns| self.warm(patterns)).flatten();
-        patterns.all(|pattern| pattern.has_bits_in(self.line(pattern)))
+        patterns.all(|pattern| pattern.mask().has_bits_in(self.line(pattern)))
     }
 
     #[inline]
     pub fn may_hold(&self, pattern: &Pattern) -> bool {
-        pattern.is_in(self.line(pattern))
+        pattern.mask().is_in(self.line(pattern))
     }
 }
 
