@@ -114,8 +114,9 @@ impl<M: Machine> Driver<M> {
             let event = tokio::select! {
                 biased;
                 Some(request) = self.requests.recv() => self.answer(request),
-                Some(done) = self.results.recv() => Some(Event::Done(done)),
+                // A turn takes all results. A wake-up that was passed over for one would bring a second turn, with nothing to do.
                 () = self.handle.wake.notified() => None,
+                Some(done) = self.results.recv() => Some(Event::Done(done)),
                 // The timer rounds up to a millisecond, which is too long for a machine with more to do at once.
                 () = tokio::task::yield_now(), if due <= Instant::now() => None,
                 () = &mut timer => None,

@@ -30,6 +30,8 @@ const UNSENT_BYTES_MAX: u32 = 32 << 10;
 const UNSENT_BYTES_USUAL: u32 = 0;
 /// Three packets.
 const PIECE_BYTES: usize = 4000;
+/// On a link's only subflow each piece is a system call and ends a packet, so it is nearly as long as TLS will take.
+const LONE_PIECE_BYTES: usize = pieces::BYTES_MAX / 8 * 7;
 
 pub(super) struct Subflows {
     subflows: Vec<Subflow>,
@@ -90,7 +92,7 @@ impl Subflows {
 
     /// Sends some of the bytes as a piece, on the first subflow that is free, and returns how many. There must be at least one.
     pub fn poll_send(&mut self, bytes: &[u8], cx: &mut Context) -> Poll<Result<usize, LinkError>> {
-        let piece = &bytes[..bytes.len().min(if self.is_alone() { pieces::BYTES_MAX / 2 } else { PIECE_BYTES })];
+        let piece = &bytes[..bytes.len().min(if self.is_alone() { LONE_PIECE_BYTES } else { PIECE_BYTES })];
         ready!(self.poll_piece(self.number, piece, cx))?;
         self.number = self.number.wrapping_add(1);
         Poll::Ready(Ok(piece.len()))
