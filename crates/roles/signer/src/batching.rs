@@ -26,13 +26,13 @@ pub(crate) fn size(items: usize) -> usize {
 mod tests {
     use super::*;
     use crate::compute::Compute;
-    use crate::steps::Snapshot;
-    use crate::work::{Raw, Tools};
+    use crate::steps::{Snapshot, Step};
+    use crate::work::Tools;
     use crate::{Context, Secrets};
     use std::sync::Arc;
-    use tallow_cashu::Hex;
     use tallow_curve::Backend;
-    use tallow_protocol::{Class, Table};
+    use tallow_protocol::Class;
+    use tallow_protocol::message::operation::Operation;
 
     /// How long a request of so many items waits for an idle thread, if the signer gets only the turns that it asks for.
     fn wait_of(class: Class, items: usize, under_way: usize) -> Duration {
@@ -40,8 +40,8 @@ mod tests {
         let tools = Tools { backend: Backend::library(), secrets, keyring: Arc::default() };
         let (mut compute, mut cx) = (Compute::default(), Context::new(0));
         compute.payment_items = under_way;
-        let points = (0..items).map(|_| Raw::Point(Table::Serials, Hex([2; 33])));
-        compute.lines(class).decode.push(1, points.collect(), cx.now);
+        let step = Step::Start(Operation::CatchUp.into(), [0; 2]);
+        compute.lines(class).first_steps.push(1, step, (1, items), cx.now);
         let turn_at = compute.flush(1, (&tools, &Snapshot::fixture()), |_| Some(Duration::ZERO), &mut cx);
         if cx.jobs.is_empty() {
             cx.now = turn_at;

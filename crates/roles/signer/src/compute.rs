@@ -122,12 +122,6 @@ enum Line {
     Attest,
 }
 
-impl Line {
-    fn waits_for_batch(self) -> bool {
-        matches!(self, Self::FirstSteps | Self::Decode)
-    }
-}
-
 /// All that waits for a computing thread.
 #[derive(Default)]
 pub(crate) struct Compute {
@@ -185,9 +179,8 @@ impl Compute {
                 cx.spawn(job.into());
             }
         }
-        let gathering = self.lines(Class::Payment).waiting().filter(|(line, ..)| line.waits_for_batch());
-        let sets_off = gathering.map(|(_, since, _)| since).map(|since| since + batching::WAIT);
-        sets_off.filter(|&at| at > cx.now).min().unwrap_or(Duration::MAX)
+        let sets_off = self.lines(Class::Payment).first_steps.waiting_since().map(|since| since + batching::WAIT);
+        sets_off.filter(|&at| at > cx.now).unwrap_or(Duration::MAX)
     }
 
     /// A job that is too short to be worth waking a thread for. The caller runs it.
@@ -272,12 +265,8 @@ impl Compute {
         let lines = &self.classes[class as usize];
         let size = if class == Class::Payment { batching::size(self.payment_items) } else { 0 };
         lines.waiting().filter_map(move |(line, since, weight)| {
-            let sets_off = if size > 0 && line.waits_for_batch() { since + batching::WAIT } else { since };
-            (now >= sets_off || lines.first_steps.items() + lines.decode.items() >= size).then_some((
-                line,
-                sets_off.min(now),
-                weight,
-            ))
+            let sets_off = if size > 0 && line == Line::FirstSteps { since + batching::WAIT } else { since };
+            (now >= sets_off || lines.first_steps.items() >= size).then_some((line, sets_off.min(now), weight))
         })
     }
 

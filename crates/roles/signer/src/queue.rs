@@ -20,7 +20,6 @@ pub(crate) struct Queue<I, O> {
     waiting: VecDeque<Waiting<I>>,
     /// The results so far of tasks that span several batches, with their offsets.
     partial: Map<TaskId, Vec<(usize, Few<O>)>>,
-    items: usize,
     weight: usize,
 }
 
@@ -57,20 +56,14 @@ impl<T> Batch<T> {
 
 impl<I, O> Default for Queue<I, O> {
     fn default() -> Self {
-        Self { waiting: VecDeque::new(), partial: Map::default(), items: 0, weight: 0 }
+        Self { waiting: VecDeque::new(), partial: Map::default(), weight: 0 }
     }
 }
 
 impl<I: Item, O> Queue<I, O> {
     pub fn push(&mut self, task: TaskId, items: Few<I>, now: Duration) {
-        self.items += items.len();
         self.weight += items.iter().map(I::weight).sum::<usize>();
         self.waiting.push_back(Waiting { task, since: now, total: items.len(), rest: items.into_iter() });
-    }
-
-    /// How many items are waiting.
-    pub fn items(&self) -> usize {
-        self.items
     }
 
     /// The weight of all that is waiting.
@@ -100,7 +93,6 @@ impl<I: Item, O> Queue<I, O> {
             && let Some(mut next) = self.waiting.pop_front()
         {
             if !is_alive(next.task) {
-                self.items -= next.rest.len();
                 self.weight -= next.rest.map(|item| item.weight()).sum::<usize>();
                 self.partial.remove(&next.task);
                 continue;
@@ -114,7 +106,6 @@ impl<I: Item, O> Queue<I, O> {
             }
             let count = left - next.rest.len();
             batch.slices.push(Slice { task: next.task, offset: next.total - left, count, total: next.total });
-            self.items -= count;
             self.weight -= taken;
             room = room.saturating_sub(taken);
             match left - count {
@@ -211,6 +202,6 @@ mod tests {
         queue.put(first, |_| true, |_, _| unreachable!());
         assert!(queue.take(TURN_WEIGHT, NOW, |_| false).items.is_empty());
         queue.put(second, |_| false, |_, _| unreachable!());
-        assert_eq!((queue.items(), queue.weight(), queue.partial.len()), (0, 0, 0));
+        assert_eq!((queue.weight(), queue.partial.len()), (0, 0));
     }
 }

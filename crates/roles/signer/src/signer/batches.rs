@@ -86,7 +86,7 @@ impl Signer {
         if self.read_indexes.is_worth_awaiting(cx.now) {
             self.meet(id, task, Need::TryRefresh, cx);
         } else {
-            self.send_away(id, Step::Advance(task, Progress::Unrefreshed));
+            self.queue_step(id, Step::Advance(task, Progress::Unrefreshed));
         }
     }
 

@@ -73,7 +73,8 @@ impl Running {
         self.task.as_mut().expect("a task that is away has no need")
     }
 
-    fn is_costly(&self, progress: &Progress) -> bool {
+    /// Whether the step that follows this answer is taken in a job. Deciding a swap costs less than a change of thread would.
+    fn needs_job(&self, progress: &Progress) -> bool {
         match self.kind {
             // A swap starts again once it is refreshed.
             Kind::Payment { .. } => matches!(progress, Progress::Refreshed(_) | Progress::Claimed(Claimed::Committed)),
@@ -92,6 +93,7 @@ enum Wait {
 }
 
 impl Signer {
+    /// Starts one request, unless it is already running or must be handed back.
     pub(super) fn start(
         &mut self,
         gateway: Peer,
@@ -103,7 +105,7 @@ impl Signer {
             return;
         }
         let is_ordinary = |shape: &Shape| shape.items() <= PAYMENT_ITEMS_MAX && charge.lane.class() == Class::Payment;
-        let (kind, items, decoded) = match posted.shape().filter(is_ordinary) {
+        let (kind, items, operation) = match posted.shape().filter(is_ordinary) {
             Some(shape) => (Kind::Payment { request, weights: weights_of(shape) }, shape.items(), None),
             None => {
                 let Some(operation) = posted.decode() else { return self.reply(gateway, request, 0, &MALFORMED, cx) };
@@ -112,23 +114,22 @@ impl Signer {
                 (if is_query { Kind::Query(request) } else { Kind::Other(request) }, items, Some(operation))
             }
         };
-        let (items, is_evidence) = (items.max(1), decoded.as_deref().is_some_and(task::is_evidence));
+        let (items, is_evidence) = (items.max(1), operation.as_deref().is_some_and(task::is_evidence));
         if let Some(doubt) = self.objection(items, is_evidence, sent_after, cx.now) {
             return self.reply(gateway, request, 0, &Outcome::Unknown(doubt), cx);
         }
-        let is_small = !matches!(kind, Kind::Other(_));
+        let is_status = matches!(operation.as_deref(), Some(Operation::Status(_)));
+        let awaits_leader = is_status && self.read_indexes.is_worth_awaiting(cx.now);
+        let starts_here = awaits_leader || matches!(kind, Kind::Other(_));
         let id = self.admit(kind, gateway, charge, items, sent_after);
         let unique = [self.boot, id];
-        let (task, need) = match decoded {
-            Some(operation)
-                if matches!(*operation, Operation::Status(_)) && self.read_indexes.is_worth_awaiting(cx.now) =>
-            {
-                Task::start_after_refresh(operation, unique)
-            }
-            Some(operation) if !is_small => {
-                Task::start(operation, unique, &snapshot(&self.follower, cx).known(&self.tools, &self.follower.v2_feed))
-            }
-            _ => return self.send_away(id, Step::Start(posted, unique)),
+        let Some(operation) = operation.filter(|_| starts_here) else {
+            return self.queue_step(id, Step::Start(posted, unique));
+        };
+        let (task, need) = if awaits_leader {
+            Task::start_after_refresh(operation, unique)
+        } else {
+            Task::start(operation, unique, &snapshot(&self.follower, cx).known(&self.tools, &self.follower.v2_feed))
         };
         self.meet(id, Box::new(task), need, cx);
     }
@@ -166,8 +167,7 @@ impl Signer {
         id
     }
 
-    /// Queues a step for a job.
-    pub(super) fn send_away(&mut self, id: TaskId, step: Step) {
+    pub(super) fn queue_step(&mut self, id: TaskId, step: Step) {
         let is_last = matches!(step, Step::Advance(_, Progress::Claimed(_)));
         self.begin_wait(id, if is_last { Hop::Sign } else { Hop::Decode }, Wait::Thread);
         let (Running { kind, items, .. }, lines) = (&self.tasks[&id], self.compute.lines(Class::Payment));
@@ -219,8 +219,8 @@ impl Signer {
                     self.finish(id, Outcome::Unknown(Doubt::Unrestored), cx);
                 } else if let Some(running) = self.tasks.get_mut(&id) {
                     let mut task = running.task.take().expect("a task that is away gets no answer");
-                    if running.is_costly(&progress) {
-                        self.send_away(id, Step::Advance(task, progress));
+                    if running.needs_job(&progress) {
+                        self.queue_step(id, Step::Advance(task, progress));
                         continue;
                     }
                     let need = task.advance(progress, &snapshot.known(&self.tools, &self.follower.v2_feed));

@@ -9,4 +9,5 @@ mod marks;
 mod outages;
 mod queries;
 mod rig;
+mod steps;
 mod time;

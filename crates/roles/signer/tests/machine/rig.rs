@@ -15,7 +15,7 @@ use tallow_protocol::message::recover::Inspect;
 use tallow_protocol::message::store_admin::StoreStatus;
 use tallow_protocol::message::view::{Stamp, ViewReply};
 use tallow_protocol::{Context, Event, Generation, Job as _, Lineage, Machine, Mark, Message, NodeId, Peer};
-use tallow_protocol::{Key, Metrics, Position, Slots, Stoppage, Term, View, fixture};
+use tallow_protocol::{Key, Metrics, Pool, Position, Slots, Stoppage, Term, View, fixture};
 use tallow_signer::{Config, Job, Secrets, Signer, seed_fingerprint};
 
 pub const LEADER: u32 = 1;
@@ -49,6 +49,8 @@ pub struct Rig {
     pub keys: Vec<Key>,
     /// Whether the stores say that they hold every range.
     pub has_every_range: bool,
+    /// Whether the computing threads stand still.
+    pub holds_jobs: bool,
     pub answers_polls: bool,
     pub answers_read_indexes: bool,
     pub read_indexes: usize,
@@ -128,6 +130,7 @@ impl Rig {
             answers: BTreeMap::new(),
             keys: Vec::new(),
             has_every_range: true,
+            holds_jobs: false,
             answers_polls: true,
             answers_read_indexes: true,
             read_indexes: 0,
@@ -146,6 +149,11 @@ impl Rig {
         metrics
     }
 
+    /// How many jobs wait for a computing thread, or have one.
+    pub fn held_jobs(&self) -> usize {
+        self.cx.jobs.iter().filter(|job| job.pool() == Pool::Compute).count()
+    }
+
     pub fn restart(&mut self) {
         self.disk.kill();
         self.signer = start(&self.genesis, &self.disk, &mut self.cx);
@@ -162,7 +170,13 @@ impl Rig {
     }
 
     pub fn tell(&mut self, from: u32, message: impl Into<Message>) {
-        self.signer.handle(Event::Message(Peer::dialled(NodeId(from)), message.into()), &mut self.cx);
+        self.tell_bytes(from, &borsh::to_vec(&message.into()).unwrap());
+    }
+
+    /// A message is decoded as a server would, so a swap stays encoded.
+    pub fn tell_bytes(&mut self, from: u32, message: &[u8]) {
+        let message = borsh::from_slice(message).unwrap();
+        self.signer.handle(Event::Message(Peer::dialled(NodeId(from)), message), &mut self.cx);
     }
 
     pub fn hang_up(&mut self, node: u32) {
@@ -173,7 +187,8 @@ impl Rig {
         for _ in 0..millis {
             self.cx.now += Duration::from_millis(1);
             self.signer.flush(&mut self.cx);
-            for job in std::mem::take(&mut self.cx.jobs) {
+            let is_free = |job: &mut Job| !self.holds_jobs || job.pool() != Pool::Compute;
+            for job in Vec::from_iter(self.cx.jobs.extract_if(.., is_free)) {
                 self.signer.handle(Event::Done(job.run()), &mut self.cx);
             }
             for (to, message) in std::mem::take(&mut self.cx.messages) {
