@@ -251,11 +251,13 @@ def main() -> int:
     for mode in (machine, local):
         mode.add_argument("--full-store", default="full_store", help="the example of that name, which fills a store")
         mode.add_argument("--payments", type=int, default=0, help="of two records each, shared by a zone's stores")
+    # Two generators use three quarters of the cores, and leave the rest for the host's packets.
+    threads = max(2, len(os.sched_getaffinity(0)) * 3 // 8)
     for mode in (load, local):
         mode.add_argument("cases", nargs="*")
         mode.add_argument("--shapes", nargs="+", default=["wallet", "one-coin"], help="if no case is given")
         mode.add_argument("--processes", type=int, default=2 if mode is load else 4, help="generators on each host")
-        mode.add_argument("--threads", type=int, default=2 if mode is load else 4, help="for each generator")
+        mode.add_argument("--threads", type=int, default=threads if mode is load else 4, help="for each generator")
         mode.add_argument("--runs", type=int, default=3)
     machine.add_argument("--data", type=Path, required=True, help="as given to plan.py")
     load.add_argument("--hosts", type=lambda text: text.split(","), required=True, help="those of all the generators")

@@ -8,6 +8,7 @@ mod args;
 mod arrivals;
 mod bank;
 mod batch;
+mod certificates;
 mod check;
 mod coins;
 mod driver;

@@ -8,7 +8,7 @@ use crate::coins::{Coin, Secrets};
 use crate::judge::Verdict;
 use crate::keysets::{Keysets, Known};
 use crate::render::render;
-use crate::schedule::{Job, Route, Schedule, Supply, Timetable};
+use crate::schedule::{Job, LEAVE_AFTER, Route, Schedule, Supply, Timetable};
 use crate::shape::Shape;
 use crate::tally::{Count, Kind, Tally};
 use serde_json::json;
@@ -224,6 +224,25 @@ fn a_storms_backlog_drains_at_its_own_pace_beside_new_payments() {
     assert!((tally.backlog_cleared_s - 7.0).abs() < 0.05);
 }
 
+/// load-10. Nothing is sent for a second of the storm, because the thread does not run, or because no link is free.
+#[test]
+fn a_storms_backlog_makes_up_for_the_generators_own_pause_and_not_for_the_banks() {
+    let cut = Duration::from_secs(1)..Duration::from_secs(5);
+    let cleared_s = [false, true].map(|is_banks| {
+        let tally = play(Timetable { cut: cut.clone(), ..timetable(2, TEN_SECONDS) }, |schedule, now| {
+            let is_paused = now.as_secs() == 5;
+            if is_paused && is_banks {
+                schedule.hold_backlog(now);
+            }
+            while let Some(job) = (!is_paused && !cut.contains(&now)).then(|| send(schedule, 0, now)).flatten() {
+                schedule.answered(job, Verdict::Cleared, now);
+            }
+        });
+        tally.backlog_cleared_s.round()
+    });
+    assert_eq!(cleared_s, [7.0, 8.0]);
+}
+
 /// load-10. Gateway 1 clears the payments of the first second, and gateway 0 the rest.
 #[test]
 fn a_dial_that_times_out_counts_only_against_a_gateway_that_has_cleared_nothing_meanwhile() {
@@ -241,6 +260,17 @@ fn a_dial_that_times_out_counts_only_against_a_gateway_that_has_cleared_nothing_
         }
     });
     assert_eq!(are_up, Some([true, false]));
+}
+
+/// load-10
+#[test]
+fn a_connection_leaves_its_gateway_for_a_failed_dial_or_a_long_silence_and_not_for_a_brief_one() {
+    let random = fastrand::Rng::with_seed(1);
+    let arrivals = Arrivals::new(Pattern::Even, 100.0, random.clone());
+    let mut schedule = Schedule::new(timetable(2, TEN_SECONDS), Arc::default(), arrivals, random);
+    schedule.gateways.note_down(0, Duration::ZERO);
+    let cases = [(false, LEAVE_AFTER / 2), (true, LEAVE_AFTER / 2), (false, LEAVE_AFTER)];
+    assert_eq!(cases.map(|(has_failed, now)| schedule.gateway_to_dial(0, has_failed, now)), [0, 1, 1]);
 }
 
 const LATE: Duration = Duration::from_millis(100);

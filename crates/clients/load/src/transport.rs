@@ -1,20 +1,23 @@
 //! Connections to gateways: HTTP/1.1 or HTTP/2, plain or over TLS.
 
+use crate::certificates::Remembering;
 use crate::http1;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use rustls::pki_types::ServerName;
-use std::io::{self, Write};
+use std::future::poll_fn;
+use std::io;
+use std::mem::MaybeUninit;
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
 use std::ops::Range;
 use std::path::Path;
 use std::pin::Pin;
 use std::sync::Arc;
-use std::task::Poll;
+use std::task::{self, Poll};
 use tallow_cashu::limits::BODY_BYTES_MAX;
 use tallow_runtime::{Gather, Pace};
 use tallow_wallet::failover::retry_after;
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, ReadBuf};
 use tokio::net::{TcpSocket, TcpStream};
 use tokio_rustls::TlsConnector;
 
@@ -22,6 +25,7 @@ use tokio_rustls::TlsConnector;
 const STRANGERS: Range<u32> = Ipv4Addr::new(127, 128, 0, 1).to_bits()..Ipv4Addr::new(127, 255, 255, 255).to_bits();
 /// The window that HTTP/2 gives a stream unless it is told otherwise.
 const STREAM_WINDOW_BYTES: u32 = 65_535;
+const READ_BYTES: usize = 16 << 10;
 
 pub trait Stream: AsyncRead + AsyncWrite + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
@@ -126,7 +130,7 @@ pub async fn http2_sender(
     // The library takes late replies to requests that were given up for the gateway's errors, and would soon hang up.
     builder.max_local_error_reset_streams(None);
     let (sender, mut connection) = builder.handshake(stream.clone()).await.map_err(io::Error::other)?;
-    tokio::task::spawn_local(std::future::poll_fn(move |cx| {
+    tokio::task::spawn_local(poll_fn(move |cx| {
         let has_ended =
             Pin::new(&mut connection).poll(cx).is_ready() || matches!(stream.poll_send(cx), Poll::Ready(Err(_)));
         if has_ended { Poll::Ready(()) } else { Poll::Pending }
@@ -141,18 +145,21 @@ fn connector(authority: Option<&Path>, protocol: &[u8]) -> Result<TlsConnector> 
         Some(path) => tallow_wallet::tls::read_authority(path)?.into_iter().try_for_each(|root| roots.add(root))?,
         None => roots.extend(webpki_roots::TLS_SERVER_ROOTS.iter().cloned()),
     }
-    let mut config = rustls::ClientConfig::builder_with_provider(tallow_wallet::tls::provider())
+    let provider = tallow_wallet::tls::provider();
+    let verifier = Remembering::new(roots, Arc::clone(&provider))?;
+    let mut config = rustls::ClientConfig::builder_with_provider(provider)
         .with_safe_default_protocol_versions()?
-        .with_root_certificates(roots)
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(verifier))
         .with_no_client_auth();
     config.alpn_protocols = vec![protocol.into()];
     config.resumption = rustls::client::Resumption::disabled();
     Ok(Arc::new(config).into())
 }
 
-/// Carries one request at a time.
+/// Carries one request at a time. It keeps no buffer: with thousands of links, that would have left the caches at each use.
 pub enum Link {
-    Http1(Box<dyn Stream>, Vec<u8>),
+    Http1(Box<dyn Stream>),
     Http2(h2::client::SendRequest<Bytes>),
 }
 
@@ -163,14 +170,14 @@ impl Link {
         let stream = gateway.greet(socket, gateway.streams.is_some()).await?;
         Ok(match gateway.streams {
             Some(_) => Self::Http2(http2_sender(stream, pace, STREAM_WINDOW_BYTES).await?),
-            None => Self::Http1(stream, Vec::new()),
+            None => Self::Http1(stream),
         })
     }
 
     /// Says goodbye as a well-behaved client does. HTTP/2 does that by itself when its last link is dropped.
     pub async fn close(self) -> io::Result<()> {
         match self {
-            Self::Http1(mut stream, _) => stream.shutdown().await,
+            Self::Http1(mut stream) => stream.shutdown().await,
             Self::Http2(_) => Ok(()),
         }
     }
@@ -178,7 +185,7 @@ impl Link {
     /// Returns when the gateway closes an idle HTTP/1.1 link. HTTP/2 links are few and busy, and learn it by failing.
     pub async fn closed(&mut self) {
         match self {
-            Self::Http1(stream, _) => _ = stream.read(&mut [0]).await,
+            Self::Http1(stream) => _ = stream.read(&mut [0]).await,
             Self::Http2(_) => std::future::pending().await,
         }
     }
@@ -186,30 +193,14 @@ impl Link {
     /// Whether the gateway has sent GOAWAY, after which no client may begin a request on this connection.
     pub fn is_going_away(&mut self) -> bool {
         let Self::Http2(sender) = self else { return false };
-        let readiness = sender.poll_ready(&mut std::task::Context::from_waker(std::task::Waker::noop()));
+        let readiness = sender.poll_ready(&mut task::Context::from_waker(task::Waker::noop()));
         matches!(readiness, Poll::Ready(Err(error)) if error.reason() == Some(h2::Reason::NO_ERROR))
     }
 
     /// Posts `body` and replaces it with the reply's.
     pub async fn post(&mut self, gateway: &Gateway, path: &str, body: &mut Vec<u8>) -> io::Result<http1::Head> {
         match self {
-            Self::Http1(stream, buffer) => {
-                let (Gateway { prefix, authority, .. }, length) = (gateway, body.len());
-                buffer.clear();
-                write!(Write::by_ref(buffer), "POST {prefix}{path} HTTP/1.1\r\nhost: {authority}\r\n")?;
-                write!(Write::by_ref(buffer), "content-type: application/json\r\ncontent-length: {length}\r\n\r\n")?;
-                buffer.extend_from_slice(body);
-                stream.write_all(buffer).await?;
-                stream.flush().await?;
-                buffer.clear();
-                buffer.reserve(1024);
-                while buffer.len() < BODY_BYTES_MAX && stream.read_buf(buffer).await? > 0 {
-                    if let Some(head) = http1::parse(buffer, body)? {
-                        return Ok(head);
-                    }
-                }
-                Err(io::Error::other("the connection closed before a whole reply"))
-            }
+            Self::Http1(stream) => post_http1(stream, http1_request(gateway, path, std::mem::take(body)), body).await,
             Self::Http2(sender) => {
                 let request = http::Request::post(gateway.url_of(path))
                     .header(http::header::CONTENT_TYPE, http::HeaderValue::from_static("application/json"))
@@ -220,16 +211,45 @@ impl Link {
     }
 }
 
+fn http1_request(Gateway { prefix, authority, .. }: &Gateway, path: &str, body: Vec<u8>) -> Vec<u8> {
+    let length = body.len();
+    let head = format!(
+        "POST {prefix}{path} HTTP/1.1\r\nhost: {authority}\r\ncontent-type: application/json\r\ncontent-length: {length}\r\n\r\n"
+    );
+    [head.as_bytes(), &body].concat()
+}
+
+async fn post_http1(stream: &mut Box<dyn Stream>, request: Vec<u8>, body: &mut Vec<u8>) -> io::Result<http1::Head> {
+    stream.write_all(&request).await?;
+    drop(request);
+    stream.flush().await?;
+    let mut reply = Vec::new();
+    while reply.len() < BODY_BYTES_MAX && poll_fn(|cx| poll_append(stream, &mut reply, cx)).await? > 0 {
+        if let Some(head) = http1::parse(&reply, body)? {
+            return Ok(head);
+        }
+    }
+    Err(io::Error::other("the connection closed before a whole reply"))
+}
+
+/// Takes memory only for bytes that have come.
+fn poll_append(stream: &mut Box<dyn Stream>, bytes: &mut Vec<u8>, cx: &mut task::Context) -> Poll<io::Result<usize>> {
+    let mut space = [MaybeUninit::uninit(); READ_BYTES];
+    let mut read = ReadBuf::uninit(&mut space);
+    task::ready!(Pin::new(stream).poll_read(cx, &mut read))?;
+    bytes.extend_from_slice(read.filled());
+    Poll::Ready(Ok(read.filled().len()))
+}
+
 async fn post_http2(
     sender: &mut h2::client::SendRequest<Bytes>,
     request: http::Request<()>,
     body: &mut Vec<u8>,
 ) -> Result<http1::Head, h2::Error> {
-    std::future::poll_fn(|cx| sender.poll_ready(cx)).await?;
+    poll_fn(|cx| sender.poll_ready(cx)).await?;
     let (reply, mut upload) = sender.send_request(request, false)?;
-    upload.send_data(Bytes::copy_from_slice(body), true)?;
+    upload.send_data(std::mem::take(body).into(), true)?;
     let (head, mut download) = reply.await?.into_parts();
-    body.clear();
     while let Some(chunk) = download.data().await.transpose()?.filter(|_| body.len() < BODY_BYTES_MAX) {
         download.flow_control().release_capacity(chunk.len())?;
         body.extend_from_slice(&chunk);

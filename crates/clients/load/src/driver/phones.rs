@@ -84,7 +84,7 @@ impl Driver {
         };
         let mut link = flatten(timeout_at(deadline, Box::pin(connect)).await)?;
         self.schedule.borrow_mut().tally.add(Count::PhoneConnections, 1);
-        let (mut verdicts, _) = self.exchange(std::slice::from_mut(job), &mut link, deadline, &mut Vec::new()).await?;
+        let (mut verdicts, _) = self.exchange(std::slice::from_mut(job), &mut link, deadline).await?;
         if leaving == Leaving::Close {
             _ = timeout_at(deadline, link.close()).await;
         }

@@ -1,9 +1,11 @@
 //! Moves kept connections away from a gateway that is down, and back as soon as it works again.
 //!
 //! A gateway that is down gets no payments, so only a question of its own can show that it is back. That goes on a new
-//! connection, since TCP may not try an old one again for many seconds.
+//! connection, since TCP may not try an old one again for many seconds. It is first asked before the connections move, since a few
+//! lost packets can make a sound gateway look silent.
 
 use super::{Driver, flatten};
+use crate::schedule::LEAVE_AFTER;
 use crate::transport::Link;
 use std::io;
 use std::rc::Rc;
@@ -12,8 +14,6 @@ use tallow_wallet::failover::Ending;
 use tokio::task::spawn_local;
 use tokio::time::{sleep, timeout};
 
-/// A gateway keeps its connections through a shorter silence, since moving thousands of them costs as many handshakes.
-const LEAVE_AFTER: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const LOOKS_PER_PROBE: u64 = 4;
 /// Asks about the curve's generator, which is no coin's serial. Only a gateway that reaches the leader can say "unspent".
@@ -27,7 +27,7 @@ impl Driver {
             let outages: Vec<_> = (0..self.bank.gateways.len()).map(avoided_for).collect();
             self.move_connections(&outages);
             for (gateway, outage) in outages.into_iter().enumerate() {
-                if outage >= Some(LEAVE_AFTER) && look.is_multiple_of(LOOKS_PER_PROBE) {
+                if outage.is_some() && look.is_multiple_of(LOOKS_PER_PROBE) {
                     spawn_local(Rc::clone(&self).probe(gateway));
                 }
             }

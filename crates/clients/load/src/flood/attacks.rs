@@ -209,7 +209,7 @@ impl Attack {
         match self.kind {
             Kind::Reconnections => return Ok(()),
             Kind::Forgeries | Kind::ManyAddresses => {
-                let mut link = Link::Http1(stream, Vec::new());
+                let mut link = Link::Http1(stream);
                 loop {
                     self.count(link.post(&self.issuer.http1, self.path, &mut self.next_body().to_vec()).await?.status);
                 }
