@@ -1,6 +1,7 @@
 //! Reads the numbers of the feeds, and statements, from the leader.
 
 use super::Follower;
+use super::follower::Leader;
 use crate::task::Progress;
 use crate::{Context, TaskId};
 use std::collections::BTreeMap;
@@ -16,6 +17,8 @@ const RESEND_EARLY: Duration = Duration::from_millis(10);
 pub(crate) struct Payouts {
     next_id: u64,
     waiting: BTreeMap<u64, Waiting>,
+    /// The leader at the last turn. Another is asked at once, since it has had no query.
+    asked: Option<Leader>,
 }
 
 struct Waiting {
@@ -27,7 +30,7 @@ struct Waiting {
 
 impl Payouts {
     pub fn new(random: &mut fastrand::Rng) -> Self {
-        Self { next_id: super::first_id(random), waiting: BTreeMap::new() }
+        Self { next_id: super::first_id(random), waiting: BTreeMap::new(), asked: None }
     }
 
     pub fn push(&mut self, task: TaskId, position_min: Position, days: Option<Range<Day>>) {
@@ -49,8 +52,9 @@ impl Payouts {
     pub fn flush(&mut self, follower: &Follower, is_alive: impl Fn(TaskId) -> bool, cx: &mut Context) {
         self.waiting.retain(|_, waiting| is_alive(waiting.task));
         let Some(leader) = follower.leader() else { return };
+        let is_new = self.asked.replace(leader) != Some(leader);
         for (&id, waiting) in &mut self.waiting {
-            if cx.now >= waiting.send_at {
+            if is_new || cx.now >= waiting.send_at {
                 waiting.send_at = cx.now + RESEND_AFTER;
                 follower.send(leader, PayoutsQuery { id, days: waiting.days.clone() }, cx);
             }
