@@ -12,6 +12,8 @@ pub struct ReplaceSequencer {
     old: NodeId,
     new: Member,
     swapped: bool,
+    /// Whether the bank listed the new sequencer before this began.
+    was_listed: Option<bool>,
     /// What the leader last said that it was waiting for.
     stage: Option<String>,
     /// The log's length when the new sequencer began to catch up.
@@ -21,7 +23,7 @@ pub struct ReplaceSequencer {
 impl ReplaceSequencer {
     /// `old` may be dead. `new` must be in the same zone, and be started on an empty disk.
     pub fn new(old: NodeId, new: Member) -> Self {
-        Self { old, new, swapped: false, stage: None, entries: None }
+        Self { old, new, swapped: false, was_listed: None, stage: None, entries: None }
     }
 }
 
@@ -54,6 +56,10 @@ impl Procedure for ReplaceSequencer {
         }
         // A replacement that is taken back needs no hand-over, and the node that stays may be dead.
         self.swapped |= self.new.id < self.old;
+        // Nor does a sequencer that leaves for no newcomer, while its zone votes without it.
+        let votes_here = |it: &Replica| it.voter && view.member(it.node).is_some_and(|voter| voter.zone == old.zone);
+        let was_listed = *self.was_listed.get_or_insert(view.member(self.new.id) == Some(&self.new));
+        self.swapped |= was_listed && status.replicas.iter().any(votes_here);
         // A recovery, or the silence of the new one, may have given the old one its vote back.
         self.swapped &= !status.replicas.iter().any(|replica| replica.node == self.old && replica.voter);
         if view.member(self.new.id) != Some(&self.new) {
@@ -116,6 +122,23 @@ mod tests {
         let replicas = [1, 2, 3].map(|id| Replica { node: NodeId(id), voter: true, matched: None });
         let orders = orders_of(ReplaceSequencer::new(NodeId(1), new), &view, &replicas);
         assert!(orders.len() > 1 && orders.iter().all(|order| matches!(order, Action::ReplaceVoter { .. })));
+    }
+
+    /// helm-4
+    #[test]
+    fn a_spare_leaves_without_waiting_for_another_spare_unless_its_zone_has_no_voter() {
+        let mut view = fixture::view(1);
+        let [old, newest] =
+            [13, 14].map(|id| Member { id: NodeId(id), name: id.to_string(), ..view.members[0].clone() });
+        view.members.extend([old.clone(), newest.clone()]);
+        let leaves_at_once = |voters: &[u32]| {
+            let replica = |id| Replica { node: NodeId(id), voter: voters.contains(&id), matched: None };
+            let orders =
+                orders_of(ReplaceSequencer::new(old.id, newest.clone()), &view, &[1, 2, 3, 13, 14].map(replica));
+            matches!(orders[0], Action::Propose { .. })
+        };
+        assert!(leaves_at_once(&[1, 2, 3]), "the removal of a spare waits for another spare");
+        assert!(!leaves_at_once(&[2, 3]) && !leaves_at_once(&[13, 2, 3]));
     }
 
     /// relay-1

@@ -324,8 +324,6 @@ fn a_voter_that_lost_its_vote_while_a_zone_is_down_gets_it_back_once_its_empty_d
 }
 
 #[test]
-#[ignore = "known bug: annal-2"]
-#[should_panic(expected = "two empty logs of five have stopped the bank")]
 fn five_voters_outlast_a_zone_that_reboots_and_another_that_comes_back_empty() {
     let mut rig = with_spares(21);
     let ([_, rebooted, emptied], observers) = (rig.roles(), rig.observers.clone());
@@ -339,20 +337,5 @@ fn five_voters_outlast_a_zone_that_reboots_and_another_that_comes_back_empty() {
         rig.run(ms(2000));
     }
     assert!(rig.until(ms(60_000), |rig| rig.find_leader()).is_some(), "two empty logs of five have stopped the bank");
-}
-
-#[test]
-#[ignore = "known bug: helm-4"]
-#[should_panic(expected = "the removal of a spare waits for another spare")]
-fn a_spare_leaves_while_its_zones_newest_one_is_down() {
-    let mut rig = with_spares(22);
-    let leader = rig.leader();
-    enlist(&mut rig, 30, leader);
-    [leader + SPARE, 30].into_iter().for_each(|id| rig.cut_power(id));
-    rig.commit(1..2);
-    let is_done = (0..100).any(|_| {
-        rig.run(ms(100));
-        rig.order(leader, replacement(leader + SPARE, 30)) == Outcome::Done
-    });
-    assert!(is_done, "the removal of a spare waits for another spare");
+    rig.commit(100..101);
 }

@@ -5,7 +5,7 @@
 //!
 //! - **Every majority has a proven voter,** and it does not count itself. Whatever it helped to commit is then on
 //!   one of them. Of three [voters](crate::voters) that takes both others, of a pair the other, and of five any three.
-//! - **Every majority has two voters that have reported,** at most one knows that it lost entries, and the furthest log
+//! - **Every majority has two voters that have reported,** one of them does not know that it lost entries, and the furthest log
 //!   holds every commit that the [roll call](super::roll) turns up. Of three voters that takes all, and of five any four.
 //! - **Its marker vouches for its disk,** and some log holds every commit that the roll call turns up.
 //!
@@ -99,11 +99,11 @@ pub(in crate::group) fn assess(
         if silent.len() + 2 > majority {
             return Err(Obstacle::Silent(silent));
         }
-        // A committed entry was on two of these voters, so it is in danger only if two have lost it.
+        // A committed entry was on a majority, so it is in danger only if so many have lost it or are silent.
         let lost_beyond = heard().filter(|(_, report)| report.lost.is_some_and(|lost| lost > floor));
         let damaged: Vec<NodeId> = lost_beyond.map(|(voter, _)| voter).collect();
-        if damaged.len() > 1 {
-            return Err(Obstacle::Damaged(damaged));
+        if damaged.len() + silent.len() >= majority {
+            return Err(if damaged.len() < majority { Obstacle::Silent(silent) } else { Obstacle::Damaged(damaged) });
         }
     }
     let logs = || reports.values().filter(|report| has_marker || report.last >= floor);
@@ -217,6 +217,21 @@ mod tests {
         let with = |third| [(1, report(2, Some(id(9)))), (2, report(0, Some(LogId::MAX))), (3, proven(third))];
         assert_eq!(judge(1, false, &with(9), Some(0)), Ok(9));
         assert_eq!(judge(1, false, &with(8), Some(0)), Err(Obstacle::Damaged(nodes(&[1, 2]))));
+    }
+
+    /// annal-2
+    #[test]
+    fn of_five_voters_two_may_be_empty_while_the_other_three_report() {
+        let with = |empty, heard| {
+            let of = |node| {
+                let own = if node <= empty { report(0, Some(LogId::MAX)) } else { report(5, None) };
+                (node, Report { voters: nodes(&[1, 2, 3, 4, 5]), majority: 3, ..own })
+            };
+            judge(1, false, &Vec::from_iter((1..=heard).map(of)), Some(0))
+        };
+        assert_eq!(with(2, 5), Ok(5));
+        assert_eq!(with(2, 4), Err(Obstacle::Silent(nodes(&[5]))));
+        assert_eq!(with(3, 5), Err(Obstacle::Damaged(nodes(&[1, 2, 3]))));
     }
 
     #[test]
