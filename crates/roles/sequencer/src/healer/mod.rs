@@ -6,6 +6,7 @@
 //! 1. A store is *lost* once nobody has heard it for [`Config::heal_after`](crate::Config::heal_after), if all that time we
 //!    heard another store of its zone and another store of its ranges. Without the first the whole zone may be away, and
 //!    without the second it may be we who are cut off.
+//!    A store that is to copy ranges is lost too, once it has offered no room and gained nothing for that long.
 //! 2. The ranges of a lost store go to the other stores of its zone, if [those have room](room) for all of them.
 //! 3. A store that has copied a range becomes its replica, even if the old one is back. Nothing moves back, so a store that
 //!    comes and goes causes one copy. It is a spare from then on.
@@ -67,6 +68,9 @@ impl Healer {
 
     pub fn hear(&mut self, store: NodeId, heartbeat: Heartbeat, now: Duration) {
         let since = self.heard.get(&store).map_or(now, |heard| heard.since);
+        if self.heard.get(&store).is_none_or(|heard| heard.heartbeat.disk_bytes != heartbeat.disk_bytes) {
+            self.silences.remove(&store);
+        }
         let has_caught_up = heartbeat.position >= self.committed.0[0];
         self.heard.insert(store, Heard { heartbeat, since, at: now, has_caught_up });
     }
@@ -91,17 +95,18 @@ impl Healer {
         if elapsed < HEARD_FOR {
             let witnessed = self.absent(view).filter(|store| self.doubt(store, view).is_none());
             let time = |store: &Member| (store.id, before.get(&store.id).map_or(Duration::ZERO, |it| *it + elapsed));
-            self.silences = witnessed.map(time).collect();
+            self.silences = witnessed.chain(self.stalled(view)).map(time).collect();
         }
         true
     }
 
     /// The commands that the leader should append now, if any. `view` is as of the end of its log.
     pub fn next_step(&self, view: &View) -> Option<[Command; 2]> {
-        let heal_after = self.heal_after?;
-        let is_lost = |store: &&Member| self.silences.get(&store.id).is_some_and(|it| *it >= heal_after);
-        let (placement, change) =
-            self.cut_over(view).or_else(|| self.absent(view).filter(is_lost).find_map(|it| self.relieve(it, view)))?;
+        let is_lost = |store: &&Member| {
+            self.silences.get(&store.id).zip(self.heal_after).is_some_and(|(silence, limit)| *silence >= limit)
+        };
+        let mut lost = self.absent(view).chain(self.stalled(view)).filter(is_lost);
+        let (placement, change) = self.cut_over(view).or_else(|| lost.find_map(|it| self.relieve(it, view)))?;
         tracing::warn!(change, "changing the placement");
         let attribution = Attribution { operator: Attribution::BANK.into(), change };
         Some([Command::Attribute(attribution.into()), Command::Place(placement)])
@@ -139,8 +144,7 @@ impl Healer {
 
     /// Calls off the moves to a lost store, or if there are none, begins the moves from it.
     fn relieve(&self, lost: &Member, view: &View) -> Option<(Placement, String)> {
-        let (mut placement, zone) = (view.placement.clone(), Zone::new(view, &lost.zone));
-        placement.ranges.iter_mut().for_each(|range| range.incoming.retain(|store| *store != lost.id));
+        let (mut placement, zone) = (without_moves_to(lost.id, view), Zone::new(view, &lost.zone));
         if placement != view.placement {
             return Some((placement, format!("called off the moves to {}, which is lost", lost.name)));
         }
@@ -155,6 +159,13 @@ impl Healer {
         silent.retain(|store| !self.heard.contains_key(store));
         silent.retain(|store| self.heard.values().all(|heard| !heard.heartbeat.hears.contains(store)));
         silent.into_iter().filter_map(|store| view.member(store))
+    }
+
+    /// The stores that are to copy ranges and offer no room, as when a disk hangs or is full. Such a store is still heard.
+    fn stalled<'a>(&self, view: &'a View) -> impl Iterator<Item = &'a Member> + use<'a> {
+        let mut incoming = BTreeSet::from_iter(view.placement.ranges.iter().flat_map(|range| &range.incoming));
+        incoming.retain(|store| self.current(**store, view).is_some_and(|heard| heard.heartbeat.free_bytes == 0));
+        incoming.into_iter().filter_map(|store| view.member(*store))
     }
 
     /// Why the silence of an absent store does not show that it alone has died.
@@ -187,14 +198,15 @@ impl Healer {
     pub fn report(&self, view: &View) -> Healing {
         let outlook = |store: &Member| {
             let Some(heal_after) = self.heal_after else { return Outlook::Off };
-            let burden = Zone::new(view, &store.zone).burden(&view.placement, store.id);
+            // A move to it is only called off, which takes no room.
+            let placement = without_moves_to(store.id, view);
+            let burden = Zone::new(view, &store.zone).burden(&placement, store.id);
+            let lacks_room = || self.capacities(view, &store.zone).share_out(burden, &placement).is_none();
             let silence = self.silences.get(&store.id).copied().unwrap_or_default();
             match self.doubt(store, view) {
-                _ if burden == 0 => Outlook::Moving,
+                _ if burden == 0 && placement == view.placement => Outlook::Moving,
                 Some(doubt) => doubt,
-                None if self.capacities(view, &store.zone).share_out(burden, &view.placement).is_none() => {
-                    Outlook::NoRoom
-                }
+                None if burden > 0 && lacks_room() => Outlook::NoRoom,
                 None => Outlook::MovesIn(heal_after.saturating_sub(silence).as_secs()),
             }
         };
@@ -228,4 +240,10 @@ impl Healer {
         let moving = view.placement.ranges.iter().filter(|range| !range.incoming.is_empty()).count();
         metrics.gauge("sequencer_ranges_moving", "Ranges that a store is copying to take them over.", moving as f64);
     }
+}
+
+fn without_moves_to(store: NodeId, view: &View) -> Placement {
+    let mut placement = view.placement.clone();
+    placement.ranges.iter_mut().for_each(|range| range.incoming.retain(|heir| *heir != store));
+    placement
 }

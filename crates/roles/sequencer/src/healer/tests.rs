@@ -197,8 +197,6 @@ fn nothing_moves_if_healing_is_off() {
 }
 
 #[test]
-#[ignore = "known bug: helm-2"]
-#[should_panic(expected = "healing waits for a store that copies nothing")]
 fn a_spare_whose_disk_hangs_while_it_copies_is_replaced_in_turn() {
     let mut bank = Bank::new(1, &[20, 21]);
     (bank.silent, bank.copying) = ([10].into(), [20].into());
@@ -218,17 +216,13 @@ fn in_mid_move() -> Bank {
 }
 
 #[test]
-#[ignore = "known bug: helm-8"]
-#[should_panic(expected = "a move that needs only calling off is said to lack room")]
 fn a_store_that_dies_while_it_copies_needs_no_room() {
     let mut bank = Bank { silent: [20].into(), free_bytes: [(10, COPY_BYTES / 2)].into(), ..in_mid_move() };
     bank.run(5);
-    assert!(bank.outlooks() != [Outlook::NoRoom], "a move that needs only calling off is said to lack room");
+    assert!(matches!(bank.outlooks()[..], [Outlook::MovesIn(_)]), "{:?}", bank.outlooks());
 }
 
 #[test]
-#[ignore = "known bug: helm-9"]
-#[should_panic(expected = "a finished copy is never put to use")]
 fn a_move_is_finished_though_healing_is_off() {
     let mut bank = Bank { healer: Healer::new(None), copying: [].into(), ..in_mid_move() };
     bank.run(WAIT);
