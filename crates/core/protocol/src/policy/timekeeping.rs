@@ -9,7 +9,7 @@ const READING_DELAY_MILLIS_MAX: u64 = 10_000;
 /// The evidence that limits log time. It is empty until the first leader has heard a quorum's clocks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Timekeeping {
-    /// The latest anchor of each voter.
+    /// The latest anchor of each sequencer.
     pub anchors: Vec<Anchor>,
     /// Present from a reboot of every machine until log time has made up for it.
     pub outage: Option<Outage>,

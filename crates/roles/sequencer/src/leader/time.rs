@@ -27,10 +27,11 @@ fn agreed(group: &Group, cx: &Context) -> Option<Timestamp> {
     membership::quorum_value(&group.state().membership, wall)
 }
 
-/// The voters' clocks as of now. Anchors need that, or each would be off by the age of its reading.
+/// The sequencers' clocks as of now. Anchors need that, or each would be off by the age of its reading.
 fn read<'a>(group: &'a Group, cx: &Context) -> Option<Readings<'a>> {
-    Readings::new(&group.state().membership, |voter| {
-        let (mut clocks, age) = group.clocks(voter, cx)?;
+    let sequencers = group.state().view().members_with(tallow_protocol::Role::Sequencer).map(|member| member.id);
+    Readings::new(&group.state().membership, sequencers, |node| {
+        let (mut clocks, age) = group.clocks(node, cx)?;
         let age = age.as_millis() as u64;
         clocks.uptime.millis = clocks.uptime.millis.saturating_add(age);
         Some(Reading { wall: signed(clocks.wall_millis.saturating_add(age)), uptime: clocks.uptime })
