@@ -37,7 +37,8 @@ impl Status {
         };
         let mut lookups = Vec::from_iter(lookups_in(keyset.map_or(Scope::AllSerials, serials)));
         lookups.extend(redemptions.into_iter().flat_map(|epoch| lookups_in(serials(epoch))));
-        let (survey, need) = Survey::start(lookups, setting.refreshed);
+        let (mut survey, need) = Survey::start(lookups, setting.refreshed);
+        survey.is_paired = redemptions.is_some();
         let unsearched = keyset.filter(|_| redemptions.is_none());
         Ok((Self { is_checked: false, deferred: None, survey, unsearched, holders: None, states: Vec::new() }, need))
     }

@@ -18,6 +18,9 @@ pub(in crate::task) struct Survey {
     /// Every record that it has found was written by this position.
     pub found_by: Position,
     confirmed: Option<Position>,
+    /// Whether the second half of the look-ups seeks the same coins as the first, in another place. A record in either place
+    /// then answers both, so the other's absence needs no leader.
+    pub is_paired: bool,
 }
 
 impl Survey {
@@ -36,6 +39,10 @@ impl Survey {
             Progress::Read(reading) => {
                 let open = self.answers.iter_mut().filter(|answer| **answer == Answer::Absent);
                 open.zip(reading.answers).for_each(|(answer, read)| *answer = read);
+                if self.is_paired {
+                    let (first, second) = self.answers.split_at_mut(self.lookups.len() / 2);
+                    first.iter_mut().zip(second).for_each(|(first, second)| share_record(first, second));
+                }
                 self.absent_at = reading.absent_at;
                 self.found_by = self.found_by.max(reading.found_by);
             }
@@ -50,5 +57,13 @@ impl Survey {
         let position_min = confirmed.max(self.found_by);
         let open = self.lookups.iter().zip(&self.answers).filter(|(_, answer)| **answer == Answer::Absent);
         (self.absent_at < position_min).then(|| Need::Read(open.map(|(lookup, _)| *lookup).collect(), position_min))
+    }
+}
+
+fn share_record(first: &mut Answer, second: &mut Answer) {
+    match (&*first, &*second) {
+        (Answer::Found(_) | Answer::Tombstone, Answer::Absent) => second.clone_from(first),
+        (Answer::Absent | Answer::Archived, Answer::Found(_)) => first.clone_from(second),
+        _ => {}
     }
 }

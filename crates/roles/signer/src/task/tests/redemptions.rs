@@ -69,8 +69,6 @@ fn an_expired_coin_is_redeemed_once_and_is_then_spent() {
 }
 
 #[test]
-#[ignore = "known bug: scribe-3"]
-#[should_panic(expected = "a spent coin waits for the leader")]
 fn spent_needs_no_leader_in_an_expired_keyset() {
     let mut rig = Rig::new();
     let coin = rig.coin("a", 8);
