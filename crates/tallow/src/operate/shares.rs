@@ -16,7 +16,7 @@ pub struct Shares {
     touched: Vec<Member>,
     /// The stores that get no share.
     idle: Vec<NodeId>,
-    /// The names of those that are to get their first range.
+    /// The names of the new ones that are to get their first range.
     awaited: Vec<String>,
     /// What happens besides the changes of members, in words.
     notes: Vec<String>,
@@ -45,7 +45,9 @@ impl Shares {
             let is_amiss = !is_zone_short && (is_incoming || is_idle != view.placement.owned_by(*id).is_empty());
             shares.idle.extend(is_idle.then_some(*id));
             shares.touched.extend((is_new(store) || is_amiss).then(|| store.clone()));
-            shares.awaited.extend((!is_idle && view.placement.owned_by(*id).is_empty()).then(|| name.clone()));
+            // A store that ranges go back to has run before, so its silence shows that it is lost again.
+            let is_awaited = (is_new(store) || arriving.contains(name)) && view.placement.owned_by(*id).is_empty();
+            shares.awaited.extend((is_awaited && !is_idle).then(|| name.clone()));
             if lost.contains(&store) {
                 shares.notes.push(describe_lost(store, view));
             } else if is_amiss && !is_new(store) && is_idle == has_share(store) {

@@ -56,21 +56,25 @@ fn apply_leaves_a_healed_zone_alone_until_its_store_is_back() {
 }
 
 #[test]
-#[ignore = "known bug: helm-3"]
-#[should_panic(expected = "apply waits for a store that was healed away")]
 fn apply_does_not_wait_for_a_healed_store_that_died_again_during_the_move_back() {
     let bank = Bank::start(&["--no-restart", "--spare-stores=1", "--heal-after=5s"]);
     bank.await_health();
     bank.end("a-store", Signal::KILL);
     until("the spare to take over", || owns_all(&bank, "a-store-spare-1"));
-    // This is what an `apply` leaves that has failed to move the ranges back.
-    for path in ["vault", "admin"].map(|part| bank.dir().join(part).join("roster.json")) {
-        let mut roster: Value = std::fs::read_to_string(&path).unwrap().parse().unwrap();
-        roster["arriving"] = serde_json::json!(["a-store"]);
-        std::fs::write(path, roster.to_string()).unwrap();
-    }
-    let applied = tallow(bank.dir(), &["apply", "--patience=10s"]);
-    assert!(applied.status.success(), "apply waits for a store that was healed away");
+    let store = start(&bank, "a-store");
+    bank.await_health();
+    // A new store that cannot start makes the `apply` fail that was to move the ranges back.
+    let plan = std::fs::read_to_string(bank.dir().join("bank.toml")).unwrap();
+    let new = machine("b2", "b", &["store"]);
+    let port = new.parse::<toml::Table>().unwrap()["machine"][0]["node"][0]["port"].as_integer().unwrap();
+    let _taken = std::net::TcpListener::bind(format!("127.0.0.1:{port}")).unwrap();
+    bank.edit_plan(|plan| plan + &new);
+    assert!(!tallow(bank.dir(), &["apply", "--patience=2s"]).status.success());
+    drop(store);
+    until("the store to be down", || node(&bank.led_status(), "a-store")["health"] == "down");
+    until("the spare to have every range", || owns_all(&bank, "a-store-spare-1"));
+    bank.edit_plan(|_| plan.clone());
+    assert!(bank.run(&["apply", "--patience=1min"]).contains("a-store is down and has no range"));
 }
 
 #[test]
