@@ -113,8 +113,11 @@ struct Versioned<T> {
 }
 
 pub(crate) fn write_json(path: &Path, body: &impl Serialize) -> Result<(), Error> {
-    let text = Zeroizing::new(serde_json::to_string_pretty(&Versioned { version: VERSION, body }).at(path)? + "\n");
-    write_atomically(path, text.as_bytes())
+    write_atomically(path, json_text(path, body)?.as_bytes())
+}
+
+pub(crate) fn json_text(path: &Path, body: &impl Serialize) -> Result<Zeroizing<String>, Error> {
+    Ok(Zeroizing::new(serde_json::to_string_pretty(&Versioned { version: VERSION, body }).at(path)? + "\n"))
 }
 
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<T, Error> {

@@ -2,9 +2,12 @@
 
 use crate::error::{At, Error};
 use crate::{SignerKeys, files};
-use rustix::fs::{StatVfsMountFlags, statfs, statvfs};
+use rustix::fs::{MemfdFlags, OFlags, StatVfsMountFlags, fcntl_setfl, memfd_create, statfs, statvfs};
 use serde::{Deserialize, Serialize};
-use std::io::Read;
+use std::fs::File;
+use std::io::{self, ErrorKind, Read};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -61,23 +64,44 @@ fn output_of(command: &mut Command, time_max: Duration) -> Result<Zeroizing<Stri
     output
 }
 
+/// The command's end is the end of its output. An agent that it leaves running may keep the pipe open for ever.
 fn await_output(child: &mut Child, deadline: Instant) -> Result<Zeroizing<String>, String> {
     let pipe = child.stdout.take().expect("it was piped");
-    let reader = std::thread::spawn(move || {
-        // A buffer that grew would leave copies of the keys behind.
-        let mut text = Zeroizing::new(String::with_capacity(OUTPUT_BYTES_MAX + 1));
-        pipe.take(OUTPUT_BYTES_MAX as u64).read_to_string(&mut text).map(|_| text)
-    });
+    fcntl_setfl(&pipe, OFlags::NONBLOCK).map_err(|error| format!("cannot be read: {error}"))?;
+    // A buffer that grew would leave copies of the keys behind.
+    let (mut pipe, mut bytes) =
+        (pipe.take(OUTPUT_BYTES_MAX as u64), Zeroizing::new(Vec::with_capacity(OUTPUT_BYTES_MAX + 1)));
     while Instant::now() < deadline {
-        match child.try_wait().map_err(|error| format!("cannot be waited for: {error}"))? {
-            Some(status) if !status.success() => return Err(format!("failed ({status})")),
-            Some(_) if reader.is_finished() => {
-                return reader.join().expect("it does not panic").map_err(|error| format!("gave no text: {error}"));
+        let status = child.try_wait().map_err(|error| format!("cannot be waited for: {error}"))?;
+        match (pipe.read_to_end(&mut bytes), status) {
+            (Err(error), _) if error.kind() != ErrorKind::WouldBlock => return Err(format!("gave no text: {error}")),
+            _ if pipe.limit() == 0 => return Err("failed, since it printed too much".into()),
+            (_, Some(status)) if !status.success() => return Err(format!("failed ({status})")),
+            (_, Some(_)) => {
+                let text = str::from_utf8(&bytes).map_err(|error| format!("gave no text: {error}"))?;
+                return Ok(Zeroizing::new(text.into()));
             }
-            _ => std::thread::sleep(Duration::from_millis(2)),
+            (_, None) => std::thread::sleep(Duration::from_millis(2)),
         }
     }
     Err("did not end in time".into())
+}
+
+impl SignerKeys {
+    /// Puts the keys in a file that has no name and is on no disk, for this process to pass on when it restarts.
+    pub fn to_memory_file(&self) -> Result<OwnedFd, Error> {
+        let path = Path::new(Self::FILE);
+        let file = File::from(memfd_create(Self::FILE, MemfdFlags::CLOEXEC).map_err(io::Error::from).at(path)?);
+        file.write_all_at(files::json_text(path, self)?.as_bytes(), 0).at(path)?;
+        Ok(file.into())
+    }
+
+    /// Reads such a file.
+    pub fn from_memory_file(file: OwnedFd) -> Result<Self, Error> {
+        let (path, mut text) = (Path::new(Self::FILE), Zeroizing::new(String::with_capacity(OUTPUT_BYTES_MAX + 1)));
+        File::from(file).read_to_string(&mut text).at(path)?;
+        files::parse_secret_json(path, &text)
+    }
 }
 
 #[cfg(test)]
@@ -102,12 +126,10 @@ mod tests {
     }
 
     #[test]
-    #[ignore = "known bug: field-20"]
-    #[should_panic(expected = "a command that has ended is waited for")]
     fn a_command_may_leave_an_agent_running() {
         let output =
             output_of(Command::new("/bin/sh").args(["-c", "sleep 30 2>&- & echo keys"]), Duration::from_secs(10));
-        assert!(output.is_ok(), "a command that has ended is waited for");
+        assert_eq!(output.as_deref().map(String::as_str), Ok("keys\n"));
     }
 
     #[test]

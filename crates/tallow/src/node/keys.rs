@@ -1,6 +1,7 @@
 //! How a signer gets its keys, at its start and after a new seed.
 
 use anyhow::{Result, ensure};
+use std::os::fd::OwnedFd;
 use std::path::PathBuf;
 use std::time::Duration;
 use tallow_protocol::Fingerprint;
@@ -33,8 +34,13 @@ impl KeyOptions {
     }
 
     /// The keys, with any seeds that the signer had earlier and has kept on its disk.
-    pub fn read_with_kept(&self, bundle: &Bundle) -> Result<SignerKeys> {
-        let mut keys = self.read(bundle)?;
+    ///
+    /// Signers restart together for a new seed or program, and a slow source would keep them all from serving. So the source is
+    /// asked only if this process has `inherited` no keys from before its restart.
+    pub fn read_with_kept(&self, bundle: &Bundle, inherited: Option<OwnedFd>) -> Result<SignerKeys> {
+        let inherited = inherited.and_then(|file| SignerKeys::from_memory_file(file).ok());
+        let inherited = inherited.filter(|keys| keys.belong_to(&bundle.genesis.charter));
+        let mut keys = inherited.map_or_else(|| self.read(bundle), Ok)?;
         let given = keys.seeds().len();
         for error in keys.sync_with(&bundle.settings.data_dir) {
             tracing::error!(%error, "cannot keep a copy of a seed");
@@ -45,10 +51,10 @@ impl KeyOptions {
         Ok(keys)
     }
 
-    /// Returns once the bundle lists a seed that the signer lacks, and the source of keys gives that seed.
+    /// Returns the keys once the bundle lists a seed that the signer lacks, and the source of keys gives that seed.
     ///
     /// Until the bundle lists one, the source is left alone. So a source that is down or wrong cannot stop a running signer.
-    pub async fn until_source_has_more(self, bundle: PathBuf, held: Vec<Fingerprint>) {
+    pub async fn until_source_has_more(self, bundle: PathBuf, held: Vec<Fingerprint>) -> SignerKeys {
         let mut last_complaint = String::new();
         loop {
             tokio::time::sleep(FETCH_EVERY).await;
@@ -58,9 +64,9 @@ impl KeyOptions {
                 continue;
             }
             let options = self.clone();
-            let given = tokio::task::spawn_blocking(move || options.read(&bundle).map(|keys| keys.seeds()));
+            let given = tokio::task::spawn_blocking(move || options.read(&bundle));
             let complaint = match given.await.expect("a panic ends the process") {
-                Ok(given) if wanted.iter().any(|seed| given.contains(seed)) => return,
+                Ok(given) if wanted.iter().any(|seed| given.seeds().contains(seed)) => return given,
                 Ok(_) => "its source of keys lacks it; put vault/keys.json there".into(),
                 Err(error) => format!("{error:#}"),
             };

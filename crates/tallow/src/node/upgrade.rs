@@ -1,4 +1,4 @@
-//! A node's part in an upgrade: it replaces its program, and keeps its process and a gateway's port.
+//! A node's part in an upgrade: it replaces its program, and keeps its process, and a gateway's port or a signer's keys.
 //!
 //! A node runs the program that the bank's last switch names, or a later release. One that lacks that program goes on with its own
 //! and raises an alarm, since a restored bank may have no copy of it. But no release opens data that a later one has run on.
@@ -24,7 +24,8 @@ use tallow_setup::{Bundle, program};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-/// Tells the next program that its standard output is the gateway's port. No other descriptor can be taken up in safe code.
+/// Tells the next program that its standard output is the gateway's port, or a file with the signer's keys. No other descriptor
+/// can be taken up in safe code.
 const PORT_ON_STDOUT: &str = "TALLOW_PORT_ON_STDOUT";
 /// How long a signer waits for gateways that go on calling it. Stores and sequencers wait twice as long for signers.
 const CALLERS_WAIT_MAX: Duration = Handover::DRAIN_MAX.saturating_add(Duration::from_secs(5));
@@ -53,6 +54,8 @@ pub struct Upgrade {
     asked_at: Rc<Cell<Option<Instant>>>,
     pub handover: Arc<Handover>,
     has_inherited: bool,
+    /// The keys that a signer's last program has passed on, and then those that this one is to pass on.
+    pub keys: Rc<Cell<Option<OwnedFd>>>,
 }
 
 impl Upgrade {
@@ -63,7 +66,7 @@ impl Upgrade {
         remote: &Remote,
         can_restart: impl Fn() -> Result<()> + Send + 'static,
     ) -> Result<Self> {
-        let (own, port) = (OwnProgram::open()?, inherited_port().context("cannot take over the port")?);
+        let (own, passed_on) = (OwnProgram::open()?, inherited().context("cannot take over from the last program")?);
         let last = program::read_switch(&bundle.settings.data_dir, bundle.genesis.charter.bank);
         let last =
             last.inspect_err(|error| tracing::warn!(%error, "cannot read which program to run; the log will tell"));
@@ -76,7 +79,7 @@ impl Upgrade {
                 } else {
                     tracing::warn!(%program, %release, "the installed release is older, so it runs the one in its bundle or image");
                 }
-                return Err(exec(path.as_os_str(), port));
+                return Err(exec(path.as_os_str(), passed_on));
             }
             ensure!(
                 own_release().covers(release),
@@ -90,9 +93,24 @@ impl Upgrade {
             (remote.switching.summons(), remote.switching.summons(), Arc::<AtomicU64>::default());
         let is_wanted = move || heard.borrow().switch.is_some();
         let programs = staged::watch(places.clone(), own, round.clone(), is_wanted, can_restart)?;
+        let (port, keys) = match bundle.member.role {
+            Role::Signer => (None, passed_on),
+            _ => (passed_on.map(TcpListener::from), None),
+        };
         let (has_inherited, handover) = (port.is_some(), port.map(Handover::inherit).unwrap_or_default().into());
         let (bundle, remote) = (bundle.clone(), remote.clone());
-        Ok(Self { bundle, places, remote, summons, programs, round, asked_at: Rc::default(), handover, has_inherited })
+        Ok(Self {
+            bundle,
+            places,
+            remote,
+            summons,
+            programs,
+            round,
+            asked_at: Rc::default(),
+            handover,
+            has_inherited,
+            keys: Rc::new(keys.into()),
+        })
     }
 
     /// Has every staged program checked afresh, and returns the [round](Programs::round) in which that is done.
@@ -216,7 +234,10 @@ impl Upgrade {
     /// Returns only if it fails.
     pub fn run(&self, program: Fingerprint) -> Error {
         tracing::info!(%program, "running the new program");
-        exec(self.places.path_of(program).as_os_str(), self.handover.take_listener())
+        exec(
+            self.places.path_of(program).as_os_str(),
+            self.handover.take_listener().map(OwnedFd::from).or(self.keys.take()),
+        )
     }
 }
 
@@ -248,21 +269,21 @@ fn choose(switch: &Switch, programs: &Programs) -> Duty {
     }
 }
 
-fn inherited_port() -> Result<Option<TcpListener>> {
+fn inherited() -> Result<Option<OwnedFd>> {
     if std::env::var_os(PORT_ON_STDOUT).is_none() {
         return Ok(None);
     }
-    let port = std::io::stdout().as_fd().try_clone_to_owned()?;
+    let file = std::io::stdout().as_fd().try_clone_to_owned()?;
     rustix::stdio::dup2_stdout(File::create("/dev/null")?)?;
-    Ok(Some(port.into()))
+    Ok(Some(file))
 }
 
-/// Has this process run a program with the same arguments. It returns only if that fails.
-pub fn exec(program: &OsStr, port: Option<TcpListener>) -> Error {
+/// Has this process run a program with the same arguments, and pass a port or keys on to it. It returns only if that fails.
+pub fn exec(program: &OsStr, file: Option<OwnedFd>) -> Error {
     let mut command = Command::new(program);
     command.args(std::env::args_os().skip(1)).env_remove(PORT_ON_STDOUT);
-    if let Some(port) = port {
-        command.env(PORT_ON_STDOUT, "1").stdout(OwnedFd::from(port));
+    if let Some(file) = file {
+        command.env(PORT_ON_STDOUT, "1").stdout(file);
     }
     logs::finish();
     tallow_runtime::process::exec(&mut command).into()

@@ -279,8 +279,8 @@ impl<'a> Upgrade<'a> {
         }
     }
 
-    /// Returns how many nodes run the program. A run that `is_resumed` does not know which were down at the switch, and so
-    /// does without the silent nodes of one zone, and without stopped spares and nodes whose work others have taken over.
+    /// Returns how many nodes run the program. It does without spares that have stopped. A run that `is_resumed` does not know
+    /// which nodes were down at the switch, so it also does without one zone's, and those whose work others have taken over.
     fn await_return(&self, is_resumed: bool) -> Result<usize> {
         let (mut wait, mut silence) = (Wait::new("the program to run on", self.patience), Silence::new());
         loop {
@@ -299,7 +299,8 @@ impl<'a> Upgrade<'a> {
                 BTreeSet::from_iter(needed.map(|node| &node.zone)).len() <= 1
             };
             let behind = Vec::from_iter(behind.iter().map(|node| node.name.as_str()));
-            if is_resumed && is_long && !behind.is_empty() && behind == silent && are_in_one_zone() {
+            let can_do_without = || needed.is_empty() || is_resumed && are_in_one_zone();
+            if is_long && !behind.is_empty() && behind == silent && can_do_without() {
                 warn_of_absence(&silent);
             } else if !behind.is_empty() {
                 wait.pause(&behind)?;

@@ -60,9 +60,7 @@ fn signers_take_their_keys_and_a_new_seed_from_a_command_and_outlast_its_failure
 
 /// While a signer fetches its keys it serves nobody, and all signers do so at once.
 #[test]
-#[ignore = "known bug: helm-1"]
-#[should_panic(expected = "a signer stopped serving to fetch its keys")]
-fn a_signer_takes_a_new_seed_from_its_command_without_a_restart() {
+fn a_signer_fetches_a_new_seed_only_while_it_still_serves() {
     let bank = Bank::start(&[]);
     let (vault, calls) = (bank.dir().join("vault/keys.json"), bank.dir().join("calls"));
     let script = format!("cat {vault:?} | tee -a {calls:?}");

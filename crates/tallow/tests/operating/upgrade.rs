@@ -128,6 +128,40 @@ fn an_upgrade_does_without_stopped_spares_and_nodes_that_were_healed_away() {
     paid.still_stands(&bank.gateways()[..3]);
 }
 
+/// A slow source of keys would keep every signer from serving at once (steward-7).
+#[test]
+fn a_signer_hands_its_keys_to_the_new_program() {
+    let bank = Bank::start(&[]);
+    let (vault, calls) = (bank.dir().join("vault/keys.json"), bank.dir().join("calls"));
+    let script = format!("grep -qa -e --check /proc/$PPID/cmdline || echo start >> {calls:?}; cat {vault:?}");
+    bank.edit_plan(|plan| format!("{plan}\n[keys]\ncommand = ['/bin/sh', '-c', '{script}']\n"));
+    bank.run(&["bundles"]);
+    bank.nodes().iter().filter(|it| it.role == "signer").for_each(|it| bank.end(&it.name, Signal::KILL));
+    bank.await_health();
+    let before = fs::read_to_string(&calls).unwrap();
+    release(&bank, "next", 1);
+    bank.run(&["upgrade", "--patience=2min", "next"]);
+    Paid::new(&bank.client(), bank.issue(1));
+    assert_eq!(fs::read_to_string(&calls).unwrap(), before, "a signer stopped serving to fetch its keys");
+}
+
+/// An autoscaler may stop a spare at any time (helm-5).
+#[test]
+fn an_upgrade_does_without_a_spare_that_stops_during_the_switch() {
+    let bank = Bank::start(&["--no-restart"]);
+    let spare = crate::changes::machine("peak", "c", &["signer"]);
+    bank.edit_plan(|plan| plan + &spare.replace("role =", "spare = true, role ="));
+    bank.apply();
+    release(&bank, "next", 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| {
+            until("the switch", || log_of(&bank, "peak-signer").contains("switching to a new program"));
+            bank.end("peak-signer", Signal::KILL);
+        });
+        bank.run(&["upgrade", "--patience=1min", "next"]);
+    });
+}
+
 /// switch-1: its callers hung up, it took them for gone, and its new program could not finish their requests.
 #[test]
 #[ignore = "needs a quiet machine"]
