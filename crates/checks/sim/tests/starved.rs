@@ -64,10 +64,10 @@ fn clients_that_repeat_each_refusal_cannot_keep_the_bank_collapsed() {
     assert!(report.violation.is_none(), "{:?}, {:?}", report.violation, report.figures);
 }
 
-/// brink-4, famine-1. These seeds have an outage between distant zones, and an overload with stores that answer late.
+/// brink-4, famine-1. These seeds have an outage between distant zones, a large overload with stores that answer late, and a small one with slow syncs.
 #[test]
 fn a_backlog_drains_although_the_bank_has_become_slower_for_good() {
-    for seed in [6, 9] {
+    for seed in [6, 9, 12] {
         let report = Trial::SlowerForGood.run(seed);
         assert!(report.violation.is_none(), "seed {seed}: {:?}, {:?}", report.violation, report.figures);
     }

@@ -10,12 +10,13 @@ use tallow_protocol::Role;
 
 /// Clients wait for as long as a gateway holds a request.
 const PATIENCE: Option<Duration> = Some(millis(60_000));
-/// The backlog is about this many seconds of the bank's work.
-const BACKLOG_SECONDS: u64 = 8;
+/// The backlog is about this many tenths of a second of the bank's work.
+const BACKLOG_TENTHS: u64 = 80;
+const BACKLOG_TENTHS_SMALL: u64 = 25;
 /// It must drain at this share of what new payments leave, from when they are all that arrives until nine tenths of it are gone.
-/// After an overload it gets less, since new payments must then keep their usual speed.
-const DRAIN_PERCENT_MIN: u64 = 60;
-const DRAIN_PERCENT_MIN_AFTER_OVERLOAD: u64 = 40;
+/// After a large overload it gets less, since new payments must have their usual speed long before it is gone.
+const DRAIN_PERCENT_MIN: u64 = 80;
+const DRAIN_PERCENT_MIN_AFTER_LARGE_OVERLOAD: u64 = 40;
 
 /// The bank becomes slower to answer and stays so, though it can do as much as before. An overload or an outage then leaves
 /// a backlog, beside new payments that need a tenth of the bank. The seed chooses each case in turn.
@@ -25,13 +26,17 @@ pub(super) fn slower_for_good(seed: u64, bench: &mut Bench) -> Result<(), Violat
     let steady = Load { steady: best / 10, patience: PATIENCE, ..Load::default() };
     bench.clients.load = steady;
     bench.pass(millis(3000))?;
-    slow_down(seed / 2, bench);
+    // Beside long syncs a backlog has all the room whatever its size, so only the other cases come again with a small one.
+    let small_case = (seed % 16).checked_sub(12).map(|index| [0, 3, 4, 5][index as usize]);
+    let is_small = small_case.is_some();
+    slow_down(small_case.unwrap_or(seed % 16 / 2), bench);
 
     let sequencers = bench.world.ids(|member| member.role == Role::Sequencer);
-    let is_outage = seed.is_multiple_of(2);
+    let is_outage = !is_small && seed.is_multiple_of(2);
     let (paused, times) = if is_outage { (&sequencers[1..], 0) } else { (&[][..], 1) };
     paused.iter().for_each(|id| bench.world.pause(*id));
-    bench.clients.load = Load { steady: times * best + BACKLOG_SECONDS * best / 4, ..steady };
+    let tenths = if is_small { BACKLOG_TENTHS_SMALL } else { BACKLOG_TENTHS };
+    bench.clients.load = Load { steady: times * best + tenths * best / 40, ..steady };
     bench.pass(millis(4000))?;
     paused.iter().for_each(|id| bench.world.resume(*id));
     bench.clients.load = steady;
@@ -51,7 +56,7 @@ pub(super) fn slower_for_good(seed: u64, bench: &mut Bench) -> Result<(), Violat
         "{cause} left {backlog}, which drained at {percent}% of what {best}/s leave; {refusals} 503s"
     ));
     require!(percent >= 25, Collapsed, "the backlog drained at {percent}%");
-    let least = if is_outage { DRAIN_PERCENT_MIN } else { DRAIN_PERCENT_MIN_AFTER_OVERLOAD };
+    let least = if is_outage || is_small { DRAIN_PERCENT_MIN } else { DRAIN_PERCENT_MIN_AFTER_LARGE_OVERLOAD };
     require!(percent >= least, Slow, "the backlog drained at {percent}%");
     require!(refusals == 0, Slow, "{refusals} payments got a 503");
     Ok(())

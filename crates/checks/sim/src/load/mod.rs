@@ -100,7 +100,7 @@ pub enum Trial {
     /// Gateways and signers share cores, which are slow for a few seconds. Clients send again at each 503. 6 seeds cover every case.
     #[value(hide = true)]
     RudeClients,
-    /// The bank becomes slower for good, and an overload or an outage leaves a backlog. 12 seeds cover every case.
+    /// The bank becomes slower for good, and an overload or an outage leaves a backlog. 16 seeds cover every case.
     #[value(hide = true)]
     SlowerForGood,
     /// A gateway has a trickle of payments, and then a burst. Only its test runs it.

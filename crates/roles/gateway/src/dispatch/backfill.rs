@@ -4,6 +4,9 @@
 //! make every new request wait as long, and the overload would outlast its cause. So, like LEDBAT (RFC 6817), a backlog is sent
 //! only as fast as keeps the time at the signers near its *base*, which is the time without the backlog.
 //!
+//! **A small backlog needs no window.** With the signers' whole room it is gone within the time that a bank has to recover. The window
+//! would halve its rate, and keep its clients waiting until they time out and send again.
+//!
 //! **The base is measured again every 1.5 s.** A remembered base that is too low holds a backlog back from an idle bank, and
 //! the bank can become slower at any time, for reasons that no node reports. So, as in BBR's ProbeRTT, the backlog pauses briefly,
 //! and what is sent at the end of the pause is timed. All lanes of all gateways pause together, by the leader's clock, or each would
@@ -27,6 +30,9 @@ const AFTERMATH: Duration = Duration::from_millis(600);
 /// The backlog may make operations take this many times the base, or else this long.
 const HORIZON_BASES: f64 = 1.5;
 const HORIZON_MIN: Duration = Duration::from_millis(20);
+/// A backlog is small if it is less than this much of the bank's time, and it has the whole room for as long. The signers' queues then
+/// have a second to drain before new requests must have their usual speed.
+const SMALL: Duration = Duration::from_secs(4);
 /// Beside syncs and distances that take longer than this, the signers' whole room adds little to a new request's time.
 const FLOOR_LONG: Duration = Duration::from_millis(150);
 
@@ -54,8 +60,9 @@ pub(super) struct Backfill {
     window: Stage,
     /// The time at the signers that the window aims for.
     horizon: Duration,
-    /// Whether the floor is so long that the backlog needs no window.
+    /// Whether the backlog needs no window, since it is small or the floor is long.
     is_unlimited: bool,
+    small_until: Duration,
     phase: Phase,
     /// The mean times of the last two periods, the later one last.
     means: [Duration; 2],
@@ -100,7 +107,11 @@ impl Backfill {
         }
         let base = self.base();
         self.horizon = if is_deserted { HORIZON_MIN / 2 } else { base.mul_f64(HORIZON_BASES).max(HORIZON_MIN) };
-        self.is_unlimited = floor > FLOOR_LONG;
+        let is_small = has_backlog && now < self.small_until && !is_deserted;
+        if is_small {
+            self.disregard_times(now);
+        }
+        self.is_unlimited = is_small || floor > FLOOR_LONG;
         let pause = (PAUSE_BASES * base).clamp(PAUSE.start, PAUSE.end);
         self.phase = match PERIOD - elapsed {
             _ if !has_backlog => Phase::Clear,
@@ -116,12 +127,22 @@ impl Backfill {
     }
 
     /// Takes in that a new request has `waited` long for room. Unless the backlog itself can explain that, there is an overload,
-    /// and recent times show its queue. The first pause after it sets the base alone.
+    /// and recent times show its queue.
     pub(super) fn note_wait(&mut self, waited: Duration, now: Duration) {
         if waited >= 2 * self.horizon {
-            (self.means, self.times_from) = ([self.base(), Duration::MAX], now + AFTERMATH);
-            (self.period.work, self.period.work_seconds) = (0.0, 0.0);
+            self.disregard_times(now);
         }
+    }
+
+    /// Takes in that there is an overload, in which so much `work` waits, and so much is finished in a second.
+    pub(super) fn note_overload(&mut self, work: f64, rate: f64, now: Duration) {
+        self.small_until = if work < rate * SMALL.as_secs_f64() { now + SMALL } else { Duration::ZERO };
+    }
+
+    /// Drops what has been timed while the signers' room was full. The next pause sets the base alone.
+    fn disregard_times(&mut self, now: Duration) {
+        (self.means, self.times_from) = ([self.base(), Duration::MAX], now + AFTERMATH);
+        (self.period.work, self.period.work_seconds) = (0.0, 0.0);
     }
 
     /// Whether an overdue operation of this much work may be sent.

@@ -112,3 +112,17 @@ fn the_backlog_of_an_overload_drains_although_the_bank_has_become_slower_for_goo
         assert!(percent >= 35, "the backlog of {} drained at {percent}%, at a distance of {distance}", kind.0);
     }
 }
+
+/// load-10. The window halved the rate at which the end of a storm cleared, although that was only two seconds of work.
+#[test]
+fn a_small_backlog_of_an_overload_gets_what_new_requests_leave() {
+    for (kind, distance) in [(PAYMENTS, 25), (PAYMENTS, 60), (KINDS[2], 40), (KINDS[3], 40)] {
+        let mut crowd = Crowd::new(kind);
+        crowd.rig.distance = 15;
+        crowd.offer(1, 20, 3000);
+        crowd.rig.distance = distance;
+        let backlog = crowd.offer(2, 1, 3000);
+        let percent = crowd.drain(&backlog);
+        assert!(percent >= 80, "the backlog of {} drained at {percent}%, at a distance of {distance}", kind.0);
+    }
+}
