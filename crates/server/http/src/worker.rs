@@ -110,7 +110,12 @@ impl Worker {
                 tokio::select! {
                     biased;
                     () = tasks.until_ready() => None,
-                    () = self.poller.until_ready() => None,
+                    () = self.poller.until_ready() => {
+                        // Signers' answers that came with these requests go out first, and carry the acknowledgement that
+                        // each read would otherwise send in a packet of its own.
+                        tokio::task::yield_now().await;
+                        None
+                    }
                     Some(accepted) = intake.accepted.recv(), if has_room() => Some(accepted),
                     _ = ticks.tick() => None,
                 }
