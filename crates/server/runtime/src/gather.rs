@@ -12,7 +12,8 @@ use std::rc::Rc;
 use std::task::{Context, Poll, ready};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 
-const BUFFER_BYTES: usize = 16 << 10;
+/// A write costs a packet and its acknowledgement. This is three TLS records, and the TLS library takes under four at once.
+const BUFFER_BYTES: usize = 48 << 10;
 /// A step reads no more once it has this much.
 const STEP_BYTES: usize = 16 << 10;
 
