@@ -11,6 +11,9 @@ const HEAD_BYTES_MAX: usize = 14;
 
 /// What is told of the frames that go one way.
 pub(crate) trait Observer {
+    /// No head is shorter, so this many of its bytes can be taken at once.
+    const HEAD_BYTES_MIN: usize = 1;
+
     /// If these bytes are the whole head of a frame, takes note of it and gives the length of its payload.
     fn head(&mut self, bytes: &[u8]) -> Option<u64>;
 
@@ -50,10 +53,13 @@ impl<O: Observer> Frames<O> {
     }
 
     pub(crate) fn follow(&mut self, mut bytes: &[u8]) {
-        while let Some((&first, rest)) = bytes.split_first() {
+        while !bytes.is_empty() {
             if self.payload_left == 0 {
-                (self.head[self.head_bytes], bytes) = (first, rest);
-                self.head_bytes += 1;
+                let more;
+                let wanted = O::HEAD_BYTES_MIN.saturating_sub(self.head_bytes).max(1);
+                (more, bytes) = bytes.split_at(wanted.min(bytes.len()));
+                self.head[self.head_bytes..][..more.len()].copy_from_slice(more);
+                self.head_bytes += more.len();
                 let Some(length) = self.observer.head(&self.head[..self.head_bytes]) else { continue };
                 (self.head_bytes, self.payload_left) = (0, length);
             }
@@ -111,6 +117,8 @@ mod tests {
     struct Payloads(Vec<u8>);
 
     impl Observer for Payloads {
+        const HEAD_BYTES_MIN: usize = 2;
+
         fn head(&mut self, bytes: &[u8]) -> Option<u64> {
             bytes.get(1).map(|&length| length.into())
         }

@@ -102,6 +102,8 @@ pub(crate) struct Sent {
 }
 
 impl Observer for Sent {
+    const HEAD_BYTES_MIN: usize = HEAD_BYTES;
+
     fn head(&mut self, bytes: &[u8]) -> Option<u64> {
         let (kind, _, length) = parse_head(bytes)?;
         self.resets += usize::from(kind == RST_STREAM);
@@ -135,6 +137,8 @@ impl Received {
 }
 
 impl Observer for Received {
+    const HEAD_BYTES_MIN: usize = HEAD_BYTES;
+
     fn head(&mut self, bytes: &[u8]) -> Option<u64> {
         let (kind, flags, length) = parse_head(bytes)?;
         self.resets += usize::from(kind == RST_STREAM);
