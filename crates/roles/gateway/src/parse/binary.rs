@@ -19,9 +19,7 @@ pub(crate) fn swap(body: &[u8]) -> Result<Parsed, Refusal> {
     count_at_most(swap.inputs.len(), Code::TooManyInputs, "inputs")?;
     for input in &mut swap.inputs {
         at_most(&input.secret, SECRET_BYTES_MAX, "secret")?;
-        if let Some(witness) = input.witness.as_mut().filter(|witness| witness.len() > WITNESS_BYTES_MAX) {
-            *witness = cut_past(witness, WITNESS_BYTES_MAX);
-        }
+        input.witness = input.witness.take().map(|witness| cut_past(witness.into(), WITNESS_BYTES_MAX));
     }
     count_at_most(swap.outputs.len(), Code::TooManyOutputs, "outputs")?;
     Ok(Operation::Swap(swap).into())

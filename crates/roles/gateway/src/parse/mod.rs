@@ -9,7 +9,6 @@ pub(crate) mod treasury;
 mod unquoted;
 
 use serde::de::{self, Deserialize, Deserializer, IgnoredAny, SeqAccess, Visitor};
-use smallvec::SmallVec;
 use std::borrow::Cow;
 use std::fmt;
 use std::marker::PhantomData;
@@ -20,6 +19,8 @@ use tallow_protocol::message::operation::Operation;
 
 /// The JSON library quotes the input in its errors, and the input may be megabytes long.
 const DETAIL_CHARS_MAX: usize = 200;
+/// Most arrays have no more items than this. They are kept on the heap, since the library moves each value several times.
+const ITEMS_USUAL: usize = 7;
 
 /// A request that has been read.
 pub(crate) struct Parsed {
@@ -162,7 +163,7 @@ struct Recoup<'a> {
 }
 
 impl Input<'_> {
-    fn convert(&self) -> Result<Proof, Refusal> {
+    fn convert(self) -> Result<Proof, Refusal> {
         let backing = match (&self.c, &self.note, &self.recoup) {
             (Some(c), None, None) => Backing::Coin(hex(&c.0, "C")?),
             (None, Some(note), None) => Backing::Note(hex(&note.0, "note")?),
@@ -174,7 +175,7 @@ impl Input<'_> {
             amount: self.amount.value()?,
             secret: self.secret.at_most(SECRET_BYTES_MAX, "secret")?,
             backing,
-            witness: self.witness.as_ref().map(|witness| cut_past(&witness.0, WITNESS_BYTES_MAX)),
+            witness: self.witness.map(|witness| cut_past(witness.0, WITNESS_BYTES_MAX)),
         })
     }
 }
@@ -195,7 +196,7 @@ impl<A> Output<'_, A> {
 }
 
 impl Items<Output<'_, Amount>> {
-    fn outputs(&self) -> Result<Vec<BlindedMessage>, Refusal> {
+    fn outputs(self) -> Result<Vec<BlindedMessage>, Refusal> {
         self.convert(Code::TooManyOutputs, "outputs", |output| output.convert(output.amount.value()?))
     }
 }
@@ -208,7 +209,7 @@ struct Name<'a> {
 }
 
 impl Name<'_> {
-    fn convert(&self) -> Result<Sale, Refusal> {
+    fn convert(self) -> Result<Sale, Refusal> {
         Ok(Sale { name: hex(&self.sale.0, "sale")?, expiry: self.sale_expiry })
     }
 }
@@ -219,14 +220,14 @@ impl Name<'_> {
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
 impl Text<'_> {
-    fn at_most(&self, bytes_max: usize, name: &str) -> Result<String, Refusal> {
-        at_most(&self.0, bytes_max, name).map(|()| self.0.as_ref().to_owned())
+    fn at_most(self, bytes_max: usize, name: &str) -> Result<String, Refusal> {
+        at_most(&self.0, bytes_max, name).map(|()| self.0.into_owned())
     }
 }
 
 /// Keeps only as much of a long text as shows the signer that it is too long.
-fn cut_past(text: &str, bytes_max: usize) -> String {
-    text[..text.ceil_char_boundary(bytes_max + 1)].to_owned()
+fn cut_past(text: Cow<str>, bytes_max: usize) -> String {
+    if text.len() <= bytes_max { text.into_owned() } else { text[..text.ceil_char_boundary(bytes_max + 1)].to_owned() }
 }
 
 fn count_at_most(count: usize, code: Code, name: &str) -> Result<(), Refusal> {
@@ -257,15 +258,15 @@ impl Amount {
 
 /// An array of which at most [`ARRAY_ITEMS_MAX`] items are kept.
 struct Items<T> {
-    items: SmallVec<[T; 6]>,
+    items: Vec<T>,
     too_many: bool,
 }
 
 impl<T> Items<T> {
-    fn convert<U>(&self, code: Code, name: &str, each: impl Fn(&T) -> Result<U, Refusal>) -> Result<Vec<U>, Refusal> {
+    fn convert<U>(self, code: Code, name: &str, each: impl Fn(T) -> Result<U, Refusal>) -> Result<Vec<U>, Refusal> {
         count_at_most(self.items.len() + usize::from(self.too_many), code, name)?;
         let mut converted = Vec::with_capacity(self.items.len());
-        for item in &self.items {
+        for item in self.items {
             converted.push(each(item)?);
         }
         Ok(converted)
@@ -284,7 +285,7 @@ impl<'de, T: Deserialize<'de>> Deserialize<'de> for Items<T> {
             }
 
             fn visit_seq<A: SeqAccess<'de>>(self, mut array: A) -> Result<Items<T>, A::Error> {
-                let mut items = SmallVec::new();
+                let mut items = Vec::with_capacity(ITEMS_USUAL);
                 while items.len() < ARRAY_ITEMS_MAX {
                     match array.next_element()? {
                         Some(item) => items.push(item),
