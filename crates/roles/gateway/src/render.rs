@@ -7,7 +7,7 @@ use tallow_cashu::treasury::{Answer, Attested};
 use tallow_cashu::{BlindSignature, Code, Digest, KeysetId, Point, Receipt, Spent, binary};
 use tallow_protocol::message::operation::{Doubt, Operation, Outcome};
 
-/// Room for one signature with its proof, or for the state of a spent coin.
+/// Room for one signature with its proof, or for the state of a spent coin without its witness.
 const ITEM_BYTES: usize = 352;
 /// The state of an unspent coin is far shorter. A body that fills under half of its room is copied when that is given back.
 const UNSPENT_BYTES: usize = 112;
@@ -36,13 +36,7 @@ pub(crate) fn outcome(operation: &Operation, outcome: Outcome, spelling: Option<
         (Outcome::Restored(response), Operation::Restore(_)) => json(&response, 2 * response.signatures.len()),
         (Outcome::Sales(response), Operation::Sales(_)) => json(&response, 1),
         (Outcome::Status(found), Operation::Status(request)) if found.len() == request.ys.len() => {
-            let room = found.iter().map(|spent| if spent.is_some() { ITEM_BYTES } else { UNSPENT_BYTES }).sum();
-            list("states", room, request.ys.iter().zip(&found).enumerate(), |body, (index, (y, spent))| match spelling
-                .map(|ys| &ys[index])
-            {
-                Some(spelled) => write_json(body, &State::new(spelled, spent.as_ref())),
-                None => write_state(body, y, spent.as_ref()),
-            })
+            states(&request.ys, &found, spelling)
         }
         _ => Doubt::Unavailable.into(),
     }
@@ -119,46 +113,68 @@ fn list<T>(name: &str, room: usize, items: impl Iterator<Item = T>, write: impl 
 // The two most frequent items are written by hand, since the JSON library looks for escapes in each hex digit. A test
 // holds them to the library's bytes.
 fn signatures(signatures: &[BlindSignature]) -> Response {
-    list(
-        "signatures",
-        signatures.len() * ITEM_BYTES,
-        signatures.iter(),
-        |body, BlindSignature { id, amount, c, dleq }| {
-            write_hex(body, r#"{"id":""#, id.as_bytes());
-            body.extend_from_slice(br#"","amount":"#);
-            write_json(body, amount);
-            write_hex(body, r#","C_":""#, &c.0);
-            write_hex(body, r#"","dleq":{"e":""#, &dleq.e.0);
-            write_hex(body, r#"","s":""#, &dleq.s.0);
-            body.extend_from_slice(br#""}}"#);
-        },
-    )
+    let room = signatures.len() * ITEM_BYTES;
+    list("signatures", room, signatures.iter(), |body, BlindSignature { id, amount, c, dleq }| {
+        write_keyset(body, r#"{"id":""#, id);
+        body.extend_from_slice(br#"","amount":"#);
+        write_json(body, amount);
+        write_hex(body, r#","C_":""#, &c.0);
+        write_hex(body, r#"","dleq":{"e":""#, &dleq.e.0);
+        write_hex(body, r#"","s":""#, &dleq.s.0);
+        body.extend_from_slice(br#""}}"#);
+    })
 }
 
-fn write_state(body: &mut Vec<u8>, y: &Point, spent: Option<&Spent>) {
-    match spent {
-        None => {
+fn states(ys: &[Point], found: &[Option<Spent>], spelling: Option<&[String]>) -> Response {
+    let spent_room = |spent: &Spent| ITEM_BYTES + spent.witness.as_ref().map_or(0, String::len);
+    let room = found.iter().map(|spent| spent.as_ref().map_or(UNSPENT_BYTES, spent_room)).sum();
+    list("states", room, ys.iter().zip(found).enumerate(), |body, (index, (y, spent))| match (spelling, spent) {
+        (Some(spelled), _) => write_json(body, &State::new(&spelled[index], spent.as_ref())),
+        (None, None) => {
             write_hex(body, r#"{"Y":""#, &y.0);
             body.extend_from_slice(br#"","state":"UNSPENT","witness":null}"#);
         }
-        Some(Spent { keyset: Some(keyset), spent_by: Some(spent_by), witness, receipt: None }) => {
+        (None, Some(Spent { keyset: Some(keyset), spent_by: Some(spent_by), witness, receipt: None })) => {
             write_hex(body, r#"{"Y":""#, &y.0);
             body.extend_from_slice(br#"","state":"SPENT","witness":"#);
-            write_json(body, witness);
-            write_hex(body, r#","keyset":""#, keyset.as_bytes());
+            write_witness(body, witness.as_deref());
+            write_keyset(body, r#","keyset":""#, keyset);
             write_hex(body, r#"","spent_by":""#, &spent_by.0);
             body.extend_from_slice(br#""}"#);
         }
-        spent => write_json(body, &State::new(y, spent)),
+        (None, spent) => write_json(body, &State::new(y, spent.as_ref())),
+    })
+}
+
+/// A witness is JSON, so it has quotes, and seldom anything else to escape. The library would look each byte up in a table.
+fn write_witness(body: &mut Vec<u8>, witness: Option<&str>) {
+    // Without an early exit, the compiler tests many bytes at once.
+    let is_plain = |text: &&str| text.bytes().fold(true, |all, byte| all & (byte >= b' ') & (byte != b'\\'));
+    let Some(text) = witness.filter(is_plain) else { return write_json(body, &witness) };
+    body.push(b'"');
+    let mut written = 0;
+    for quote in memchr::memchr_iter(b'"', text.as_bytes()) {
+        body.extend_from_slice(&text.as_bytes()[written..quote]);
+        body.push(b'\\');
+        written = quote;
+    }
+    body.extend_from_slice(&text.as_bytes()[written..]);
+    body.push(b'"');
+}
+
+#[inline(always)]
+fn write_keyset(body: &mut Vec<u8>, before: &str, id: &KeysetId) {
+    match id {
+        KeysetId::V2(id) => write_hex(body, before, &id.0),
+        KeysetId::V1(id) => write_hex(body, before, &id.0),
     }
 }
 
-#[inline]
-fn write_hex(body: &mut Vec<u8>, before: &str, bytes: &[u8]) {
+/// Once it is inlined both lengths are constants, and neither copy needs a call.
+#[inline(always)]
+fn write_hex<const N: usize>(body: &mut Vec<u8>, before: &str, bytes: &[u8; N]) {
     body.extend_from_slice(before.as_bytes());
-    let start = body.len();
-    body.resize(start + 2 * bytes.len(), 0);
-    const_hex::encode_to_slice(bytes, &mut body[start..]).expect("two digits for each byte");
+    body.extend_from_slice(const_hex::Buffer::<N>::new().format(bytes).as_bytes());
 }
 
 fn write_json(body: &mut Vec<u8>, value: &impl Serialize) {
@@ -175,21 +191,31 @@ pub(crate) fn json(value: &impl Serialize, items: usize) -> Response {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use std::collections::BTreeMap;
     use tallow_cashu::{Dleq, Hex, SwapResponse};
 
     proptest::proptest! {
         #[test]
-        fn what_is_written_by_hand_has_the_librarys_bytes(amounts: Vec<u64>, bytes: [[u8; 32]; 3], witness: Option<String>) {
+        fn what_is_written_by_hand_has_the_librarys_bytes(
+            items: Vec<(u64, [bool; 2], u8)>,
+            bytes: [[u8; 32]; 3],
+            plain in r#"["a-f{}:é\x7f]*"#,
+            other in r#"["a\\\x00-\x20]*"#,
+        ) {
             let [e, s, hash] = bytes.map(Hex);
             let point = |first| Hex(std::array::from_fn(|i| if i == 0 { first } else { hash.0[i - 1] }));
-            let (id, y) = (KeysetId::V2(point(1)), point(2));
-            let signed = Vec::from_iter(amounts.into_iter().map(|amount| BlindSignature { id, amount, c: y, dleq: Dleq { e, s } }));
-            assert_eq!(signatures(&signed), json(&SwapResponse { signatures: signed }, 1));
-            for spent in [None, Some(Spent { keyset: Some(id), spent_by: Some(e), witness, receipt: None })] {
-                let mut body = Vec::new();
-                write_state(&mut body, &y, spent.as_ref());
-                assert_eq!(body, json(&State::new(y, spent.as_ref()), 1).body);
+            let id = |is_old| if is_old { KeysetId::V1(Hex([7; 8])) } else { KeysetId::V2(point(1)) };
+            let witnesses = [None, Some(plain), Some(other)];
+            let (mut signed, mut ys, mut found) = (Vec::new(), Vec::new(), Vec::new());
+            for (amount, [is_old, is_spent], n) in items {
+                let (id, witness) = (id(is_old), witnesses[usize::from(n % 3)].clone());
+                signed.push(BlindSignature { id, amount, c: point(n), dleq: Dleq { e, s } });
+                ys.push(point(n));
+                found.push(is_spent.then_some(Spent { keyset: Some(id), spent_by: Some(Hex([n; 32])), witness, receipt: None }));
             }
+            assert_eq!(signatures(&signed), json(&SwapResponse { signatures: signed }, 1));
+            let listed = Vec::from_iter(ys.iter().zip(&found).map(|(y, spent)| State::new(y, spent.as_ref())));
+            assert_eq!(states(&ys, &found, None), json(&BTreeMap::from([("states", listed)]), 1));
         }
     }
 }
