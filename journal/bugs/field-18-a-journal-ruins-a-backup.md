@@ -6,8 +6,8 @@
 
 **Cause.** After a crash, a SQLite database is its file and its journal. SQLite plays the journal into whichever file has that name.
 
-**Fix.** The file is never changed in place, and has no journal. Each write changes a copy, syncs it, and renames it into place. [The Node wallet's file](../node-wallet-file.md) has the options and the numbers.
+**Fix.** The file is a log to which writes only append, and has no journal. [The Node wallet's file](../node-wallet-file.md) has the options and the numbers, also of a first fix that copied the whole file for each write.
 
-**Cost.** A write takes about 1 ms more for each megabyte of the file, and needs room for a copy. The file cannot be a mount point of its own. A journal that 0.7.0 has left is still played, into whichever file is there.
+**Cost.** The format is new, and a compaction needs room for a copy. The file cannot be a mount point of its own. A journal that 0.7.0 has left is still played, into whichever SQLite file is there.
 
 **Test.** `a copy of the file is whole, whatever is written while it is made` fails without the fix. `after a crash in a write, a new backup and an old one are both sound` guards against what the new way could leave behind.

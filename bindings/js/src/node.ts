@@ -1,8 +1,8 @@
 import { readFile } from "node:fs/promises";
-import { SqliteStorage } from "./sqlite.js";
+import { FileStorage } from "./file_storage.js";
 import { usePlatform } from "./wallet.js";
 
-usePlatform({ source: (url) => readFile(url), storage: (path) => new SqliteStorage(path) });
+usePlatform({ source: (url) => readFile(url), storage: (path) => new FileStorage(path) });
 
 export { type ErrorCode, WalletError } from "./errors.js";
 export type * from "./types.js";

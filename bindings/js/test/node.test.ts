@@ -4,11 +4,10 @@ import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { copyFileSync, existsSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { open } from "node:fs/promises";
-import { DatabaseSync } from "node:sqlite";
 import { after, test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { promisify } from "node:util";
-import { type ErrorCode, type Options, Wallet, WalletError, inspect } from "tallow-wallet";
+import { type ErrorCode, type Options, Wallet, WalletError, type WalletStorage, inspect } from "tallow-wallet";
 import { OLD, contents } from "./old_wallets.ts";
 import { Town, expect } from "./town.ts";
 
@@ -186,21 +185,30 @@ void test("a process that has lost its lock writes nothing over another's paymen
 void test("a copy of the file is whole, whatever is written while it is made", async () => {
   const pia = await funded("pia");
   const [before, file] = [readFileSync(town.path("pia")), await open(town.path("pia"))];
-  expect(await pia.send("1", 21), "sent");
-  assert.ok(before.equals(await file.readFile().finally(() => file.close())), "the file was changed in place");
-  assert.equal(statSync(town.path("pia")).mode & 0o777, 0o600);
+  const { token } = expect(await pia.send("1", 21), "sent");
+  const after = await file.readFile().finally(() => file.close());
+  assert.ok(after.length > before.length && before.equals(after.subarray(0, before.length)), "the file was changed in place");
+  for (let part = 0; part <= 8; part++) {
+    writeFileSync(town.path("pia.copy"), after.subarray(0, before.length + ((after.length - before.length) * part) / 8));
+    const copy = await Wallet.open(town.path("pia.copy"), town.options);
+    assert.equal(expect(await copy.send("1", 21), "sent").token, token);
+    const reopened = await Wallet.open(town.path("pia.copy"), town.options);
+    expect(await reopened.renew(), "renewed");
+    assert.equal(await available(reopened), 977n);
+  }
 });
 
 void test("after a crash in a write, a new backup and an old one are both sound", async () => {
   await (await funded("ray")).close();
   copyFileSync(town.path("ray"), town.path("ray.old"));
-  const die = `const { DatabaseSync } = await import("node:sqlite");
-    const { exec } = DatabaseSync.prototype;
+  const die = `const fs = (await import("node:fs")).default;
     await wallet.send("1", 21);
-    DatabaseSync.prototype.exec = function (sql) {
-      exec.call(this, sql);
-      if (sql === "COMMIT") process.kill(process.pid, "SIGKILL");
+    const { writeSync } = fs;
+    fs.writeSync = (file, bytes) => {
+      writeSync(file, bytes.subarray(0, bytes.length / 2));
+      process.kill(process.pid, "SIGKILL");
     };
+    (await import("node:module")).syncBuiltinESMExports();
     await wallet.invoice("2", 5)`;
   await assert.rejects(elsewhere("ray", "", die), { signal: "SIGKILL" });
   copyFileSync(town.path("ray"), town.path("ray.new"));
@@ -208,47 +216,52 @@ void test("after a crash in a write, a new backup and an old one are both sound"
   for (const name of ["ray.new", "ray"]) {
     const ray = await Wallet.open(town.path(name), town.options);
     expect(await ray.renew(), "renewed");
-    assert.deepEqual([await available(ray), existsSync(town.path(`${name}.tallow-drafts`))], [977n, false]);
+    assert.equal(await available(ray), 977n);
   }
 });
 
 void test("a folder that cannot be synced is no failure, and a disk that fails to sync is one", async () => {
   await (await funded("roy")).close();
-  const invoice = (code: string) => `const handle = await (await import("node:fs/promises")).open(".");
-    const [methods, { sync }] = [Object.getPrototypeOf(handle), handle];
+  const invoice = (code: string, method: string) => `const handle = await (await import("node:fs/promises")).open(".");
+    const [methods, sync] = [Object.getPrototypeOf(handle), handle.${method}];
     await handle.close();
-    methods.sync = async function () {
-      if ((await this.stat()).isDirectory()) throw Object.assign(new Error(), { code: "${code}" });
+    methods.${method} = async function () {
+      if ("${method}" === "datasync" || (await this.stat()).isDirectory()) throw Object.assign(new Error(), { code: "${code}" });
       return sync.call(this);
     };
-    console.log(await wallet.invoice("${code}", 5).then(() => "done", (error) => error.code))`;
-  assert.equal((await elsewhere("roy", "", invoice("EINVAL"))).stdout, "done\n");
-  assert.equal((await elsewhere("roy", "", invoice("EIO"))).stdout, "storage_failed\n");
+    const again = Wallet.open(${JSON.stringify(town.path("roy"))}, ${JSON.stringify(town.options)});
+    console.log(await again.then((it) => it.invoice("${code}", 5)).then(() => "done", (error) => error.code))`;
+  assert.equal((await elsewhere("roy", "", invoice("EINVAL", "sync"))).stdout, "done\n");
+  for (const method of ["sync", "datasync"]) {
+    assert.equal((await elsewhere("roy", "", invoice("EIO", method))).stdout, "storage_failed\n");
+  }
 });
 
 // Each row passes its own checksum (pouch-8).
 void test("a row that is missing or old is noticed", async () => {
-  const rowsOf = (name: string) => {
-    const database = new DatabaseSync(town.path(name));
-    const rows = database.prepare("SELECT key, value FROM tallow_wallet").all() as { key: string; value: string }[];
-    database.close();
-    return rows;
-  };
-  const sam = await funded("sam");
-  const old = rowsOf("sam");
+  const storageOf = (rows: Map<string, string>): WalletStorage => ({
+    exclusive: (work) => work(),
+    revision: () => Promise.resolve(rows.get("revision")),
+    rows: () => Promise.resolve([...rows]),
+    write(_, changes) {
+      for (const [key, value] of changes) {
+        if (value === undefined) rows.delete(key);
+        else rows.set(key, value);
+      }
+      return Promise.resolve(true);
+    },
+  });
+  const present = new Map<string, string>();
+  const sam = await Wallet.create(storageOf(present), town.options);
+  expect(await sam.receive("funds", await town.issue(1001)), "received");
+  const old = [...present];
   expect(await sam.send("1", 21), "sent");
-  const present = rowsOf("sam");
-  const outdated = old.filter((row) => !present.some((it) => it.value === row.value));
-  for (const row of [...outdated, ...present.map(({ key }) => ({ key, value: undefined }))]) {
-    copyFileSync(town.path("sam"), town.path("sam.damaged"));
-    const database = new DatabaseSync(town.path("sam.damaged"));
-    database.exec("PRAGMA synchronous = OFF");
-    database.prepare("DELETE FROM tallow_wallet WHERE key = ?").run(row.key);
-    if (row.value) database.prepare("INSERT INTO tallow_wallet VALUES (?, ?)").run(row.key, row.value);
-    database.close();
-    await fails(Wallet.open(town.path("sam.damaged"), town.options), "storage_damaged");
+  const outdated = old.filter(([key, value]) => present.get(key) !== value);
+  const lacking = [...present.keys()].map((lost) => [...present].filter(([key]) => key !== lost));
+  for (const rows of [...outdated.map((row) => [...present, row]), ...lacking]) {
+    await fails(Wallet.open(storageOf(new Map(rows)), town.options), "storage_damaged");
   }
-  assert.ok(outdated.length > 2 && present.length > 10);
+  assert.ok(outdated.length > 2 && present.size > 10);
 });
 
 // The second payment is ready to begin at the very moment that the first ends (pouch-13).
@@ -318,7 +331,9 @@ void test("a restored wallet does not call a rejected payout withdrawn", async (
   // The first test has made payout 1.
   await town.run("treasury", "--dir", "bank", "reject", "2");
   const restored = await Wallet.restore(town.path("ned-restored"), town.options, await ned.words());
-  await fails(restored.settle("rent"), "invalid_argument");
+  expect(await restored.renew(), "renewed");
+  assert.equal(await available(restored), await ned.renew().then(() => available(ned)));
+  expect(await restored.settle("rent"), "back");
   assert.equal(expect(await restored.withdraw("rent", 40, "NL01"), "back").amount, 40n);
 });
 
@@ -361,7 +376,7 @@ void test("a file that is deleted or damaged is a clear error, and the words res
   const [words, { request }] = [await jon.words(), await town.order("jon", 21)];
   expect(await jon.pay("tea", request), "delivered");
   const left = await available(jon);
-  writeFileSync(town.path("damaged"), readFileSync(town.path("jon")).subarray(0, 6000));
+  writeFileSync(town.path("damaged"), readFileSync(town.path("jon")).subarray(0, 600));
   await fails(Wallet.open(town.path("damaged"), town.options), "storage_damaged");
   writeFileSync(town.path("flipped"), readFileSync(town.path("jon"), "latin1").replaceAll('"unit":"sat"', '"unit":"rat"'), "latin1");
   await fails(Wallet.open(town.path("flipped"), town.options), "storage_damaged");
