@@ -178,6 +178,12 @@ async fn change_gateways(merchant: &Merchant, bank: Point, line: Line) -> Result
 async fn expired(merchant: &Merchant, name: &str) -> Result<Value> {
     let shop = merchant.shop(name).with_context(|| format!("there is no shop named {name}"))?;
     if !merchant.is_online() {
+        // Going online finishes saved orders and renews coins, behind the back of a server that has the original folder.
+        let is_copy = shop.read(|shop| Ok(restores::is_held(shop)?)).await?;
+        ensure!(
+            !is_copy,
+            "this folder is a copy. Use the server's own, or if that is lost, first run `tallow merchant resume`"
+        );
         shop.partition.go_online()?;
     }
     // A server that has since been cut off from the bank still has its last answer.

@@ -45,3 +45,17 @@ fn expired_coins_are_given_with_or_without_a_server_and_only_on_the_banks_word()
     assert_eq!(expired(&market), json!({ "amount": 0, "token": null }));
     assert_eq!(till.get("")["balance"]["expired"], 0);
 }
+
+/// The command would run the backup's shops beside the server that has the original.
+#[test]
+fn a_backup_gives_expired_coins_only_once_it_is_resumed() {
+    let (market, _) = Market::with_shop(&[]);
+    market.merchant(&["backup", "backup"]);
+    let in_backup = |command: &[&str]| market.tallow(&[&["merchant", "--dir=backup"], command].concat());
+    let refused = in_backup(&["expired", "cafe"]);
+    assert_eq!(refused.status.code(), Some(1), "{refused:?}");
+    assert!(String::from_utf8(refused.stderr).unwrap().contains("this folder is a copy"));
+    market.kill();
+    assert!(in_backup(&["resume"]).status.success());
+    until("a verdict", || in_backup(&["expired", "cafe"]).status.success());
+}
