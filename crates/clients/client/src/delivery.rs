@@ -12,7 +12,7 @@ const ATTEMPT_MIN: Duration = Duration::from_secs(2);
 /// What a payee made of a payment. Only the bank can say who has the coins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Delivery {
-    /// It answered with a 2xx other than 202, which promises nothing.
+    /// It answered with a 2xx other than 202, which promises nothing, and with no web page.
     Accepted,
     /// It answered with a 4xx and a JSON object. The reason is a stranger's text.
     Refused(String),
@@ -28,6 +28,9 @@ impl Delivery {
             let limit = patience.saturating_sub(began.elapsed()).clamp(ATTEMPT_MIN, attempt_limit(1));
             let doubt = match link.post_to(payee, body, limit).await {
                 Ok((status @ (202 | 408 | 429 | 500..), _)) => format!("the payee answered with HTTP {status}"),
+                Ok((200..300, reply)) if is_web_page(&reply) => {
+                    return Self::Unknown("the payee's address answered with a web page".into());
+                }
                 Ok((200..300, _)) => return Self::Accepted,
                 Ok((status, reply)) => {
                     let json: serde_json::Value = serde_json::from_slice(&reply).unwrap_or_default();
@@ -50,4 +53,9 @@ impl Delivery {
             link.sleep(pause).await;
         }
     }
+}
+
+/// A captive portal or a site's catch-all route answers any request with 200 and a page.
+fn is_web_page(reply: &[u8]) -> bool {
+    reply.strip_prefix("\u{feff}".as_bytes()).unwrap_or(reply).trim_ascii_start().starts_with(b"<")
 }
