@@ -1,17 +1,22 @@
-# patron-8: a restored shop never hears of a rejected payout that was sent after its backup
+# patron-8: a restored shop never heard of a rejected payout that was sent after its backup
 
-**Found by** a tester of the clients (a model), on real processes of 0.7.0.
+**Fixed.** Found by a tester of the clients (a model), on real processes of 0.7.0.
 
 **How it showed.** A shop withdrew 900 after its backup, and was restored. It put again what it had open, as the manual said, which was nothing. The payout was rejected, and the money stayed at the bank.
 
-**Cause.** A scan rebuilds a withdrawal from its note, which has no room for the destination. The refund's quote needs the destination's hash, so the shop cannot ask about it until the withdrawal is put again.
-The manual for shops named only what was open.
+**Cause.** A scan rebuilds a withdrawal from its note, which has no room for the destination. Only the destination leads to the payout's quote.
 
-**What was done.** The manual now has the shop put again every withdrawal that may be newer than the backup, and says that a `withdrawn` event without an id shows one that is missing. A shop that does so gets the money back.
+**Fix.** The melt spells the destination out in its inputs' witnesses, which the bank keeps. A copy reads it when it finds the token spent, derives the quote, and believes it only once the bank calls that quote paid.
+From there it is a withdrawal like any other, in wallets too. A copy that is given the wrong destination now also watches the true payout.
 
-**What was not tried.** The server could do without that step for future withdrawals. The melt could seal the destination's hash in the mark of one of its inputs, as a swap seals its note, and a scan could read it there.
-The shop would then ask about the refund's quote under a dummy password, since a refund's request does not cover the password. That needs a new kind of payout in the wallet's rows, and would serve wallets too.
+| Option | Verdict |
+|---|---|
+| Tell the shop to put finished withdrawals again. | That was the first answer, and it fails in silence. |
+| Seal the destination's hash, and ask about the refund under a dummy password. | The bank never calls a refund with a wrong password paid, and the true one must stay out of URLs. It also needs a second kind of payout. |
+| Encrypt the destination. | One coin would hold 68 bytes, not 96. Only the wallet and the bank know those coins, and the bank has the destination anyway. |
 
-**Test.** `a_withdrawal_is_paid_out_once_and_comes_back_if_it_is_rejected` follows the manual's steps. `a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms` leaves them out, and is expected to fail.
+**Cost.** A melt's record grows by one witness of about 100 bytes, or two. A restore makes about four more requests for each past withdrawal. One in a retired keyset counts as old at once, so that `balance` does not ask about years of them.
 
-**No test yet** shows what is left.
+**What it cannot reach.** Melts of 0.7.0 and earlier, archived keysets, and a destination of over 96 bytes whose token is a single coin. Those need the withdrawal to be repeated, as before.
+
+**Tests.** `a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms`, and the two after it.

@@ -98,7 +98,7 @@ fn a_withdrawal_whose_result_cannot_be_printed_gives_4_and_is_made_once() {
 fn the_command_that_finishes_a_withdrawal_shows_its_refund_quote() {
     let town = Town::start(&[]);
     let quote = &town.refund_quote("ann");
-    assert_eq!(town.restored("ann").ok(&["deposit", "--quote", quote]), "cleared: 80 sat");
+    assert_eq!(town.user("heir").ok(&["deposit", "--quote", quote]), "cleared: 80 sat");
 }
 
 /// pocket-38

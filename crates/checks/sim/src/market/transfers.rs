@@ -9,7 +9,7 @@ use crate::{Call, Dice, Violation, World};
 use std::time::Duration;
 use tallow_cashu::treasury::{Deposit, DepositRequest, MeltQuote, PayoutPage, PayoutQuery, Rejection};
 use tallow_cashu::{Digest, Hex};
-use tallow_wallet::orders::{Ending, Error, Key, Reason, Shop, Standing};
+use tallow_wallet::orders::{Ending, Error, Key, Payment, Reason, Shop, Standing, Task};
 
 /// What a user asks for, under a name, until the money has gone in or out.
 #[derive(Clone, Copy, Debug)]
@@ -142,6 +142,27 @@ impl Market {
             }
         }
         Ok(())
+    }
+
+    /// Checks a withdrawal that a wallet calls melted, and whose terms it has found by itself.
+    pub(super) fn hear_of_found_withdrawal(
+        &mut self,
+        user: usize,
+        key: Key,
+        world: &mut World,
+    ) -> Result<(), Violation> {
+        let task = self.read(user, |shop| shop.order(key))?.map(|order| order.task);
+        let quote = if let Some(Task::Pay(Payment { payout: Some(it), .. })) = task { Some(it.quote) } else { None };
+        let is_it = |it: &&Transfer| {
+            it.user == user
+                && quote
+                    .as_ref()
+                    .is_some_and(|quote| (quote.amount, &quote.destination) == (it.terms.amount, &it.terms.name()))
+        };
+        let terms = self.transfers.iter().find(is_it).map(|it| it.terms);
+        let terms =
+            terms.ok_or_else(|| crate::Breach::WrongAnswer.because(format!("user {user} never withdrew {quote:?}")))?;
+        self.hear_of_transfer(terms, &Standing::Melted, true, world)
     }
 
     pub(super) fn call_as_core_system(&mut self, number: usize, world: &mut World) {

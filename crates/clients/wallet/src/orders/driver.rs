@@ -5,7 +5,7 @@ use super::patience::{Attempt, Patience};
 use super::{Batch, Error, Key, MAIN, Request, Shop, Standing, Subject, Task, Wallet, unchecked};
 use crate::{Answer, Call, Link, Outcome, backoff, seeded, unix_now};
 use std::time::Duration;
-use web_time::Instant;
+use web_time::{Instant, SystemTime};
 
 /// How long it goes on before it asks for the keysets and the time again, to learn of freezes and of archived keysets.
 const FACTS_LAST: Duration = Duration::from_secs(3);
@@ -48,7 +48,8 @@ pub struct Driver<L> {
     requests: Vec<Request>,
     /// Why the last request that went unanswered did.
     doubt: String,
-    informed_at: Instant,
+    /// By the wall clock, since a monotonic one may stand still while a phone sleeps.
+    informed_at: SystemTime,
 }
 
 impl<L: Link + Save> Driver<L> {
@@ -61,7 +62,7 @@ impl<L: Link + Save> Driver<L> {
             is_one_command: false,
             requests: Vec::new(),
             doubt: String::new(),
-            informed_at: Instant::now(),
+            informed_at: SystemTime::now(),
         }
     }
 
@@ -132,6 +133,11 @@ impl<L: Link + Save> Driver<L> {
 
     /// Takes the scan one request further. Returns `false` if there is no scan, or the bank has failed to answer.
     pub async fn advance_scan(&mut self) -> Result<bool, Error> {
+        // Its caller may have paused for any time since the last step.
+        self.patience.renew();
+        if self.are_facts_old() {
+            self.ask_bank_again()?;
+        }
         while self.doubt.is_empty()
             && self.shop(|shop| Ok(shop.scan_gap().is_some()))?
             && let Some(request) = self.next_request(Aim::Everything)?
@@ -153,7 +159,7 @@ impl<L: Link + Save> Driver<L> {
         self.requests.clear();
         self.doubt.clear();
         self.patience.renew();
-        self.informed_at = Instant::now();
+        self.informed_at = SystemTime::now();
     }
 
     /// Closes the wallet, and gives back the link, which knows the gateways that have failed.
@@ -275,11 +281,15 @@ impl<L: Link + Save> Driver<L> {
     }
 
     fn ask_bank_again(&mut self) -> Result<(), Error> {
-        self.informed_at = Instant::now();
+        self.informed_at = SystemTime::now();
         self.tell(|shop| {
             shop.ask_bank_again();
             shop.upkeep();
         })
+    }
+
+    fn are_facts_old(&self) -> bool {
+        !self.informed_at.elapsed().is_ok_and(|age| age <= FACTS_LAST)
     }
 
     fn tell(&mut self, work: impl FnOnce(&mut Shop)) -> Result<(), Error> {
@@ -307,10 +317,7 @@ impl<L: Link + Save> Driver<L> {
     ) -> Result<(), Error> {
         while !self.shop(&mut has_enough)? {
             let Some(request) = self.next_request(aim)? else { break };
-            if self.informed_at.elapsed() > FACTS_LAST
-                && !self.patience.is_over()
-                && !request.ticket.subject.is_of_bank()
-            {
+            if self.are_facts_old() && !self.patience.is_over() && !request.ticket.subject.is_of_bank() {
                 self.ask_bank_again()?;
             }
             self.attempt(&request).await?;
@@ -369,9 +376,24 @@ impl<L: Link + Save> Driver<L> {
         // A swap that was sent and not saved could never be repeated, so its coins would be lost with the reply.
         self.save().await?;
         let attempt = self.patience.begin(request, &self.link).await;
-        let batch = Batch::from(request.clone());
-        let (_, outcome) = batch.split(batch.call().attempt(&self.link, attempt.limit).await).remove(0);
+        let batch = self.batch_for(request);
+        let mut outcomes = batch.split(batch.call().attempt(&self.link, attempt.limit).await);
+        let (_, outcome) = outcomes.remove(0);
+        // The others count as unsent if it fails, and any doubt about one comes up again in its own attempt.
+        outcomes.retain(|(_, outcome)| matches!(outcome, Outcome::Cleared(_)));
+        if !outcomes.is_empty() {
+            self.wallet
+                .turn(|turn| outcomes.into_iter().try_for_each(|(ticket, it)| turn.answer(ticket, it).map(drop)))?;
+        }
         Ok((attempt, outcome))
+    }
+
+    /// A request goes alone, so that the bank cannot link two orders. But a scan has linked the payments that it rebuilds, and may
+    /// find hundreds.
+    fn batch_for(&self, request: &Request) -> Batch {
+        let may_share = request.is_of_rebuild && self.patience.failures(request) == 0;
+        let others = self.requests.iter().filter(|it| may_share && it.is_of_rebuild && it.ticket != request.ticket);
+        Batch::of([request].into_iter().chain(others).cloned().collect()).remove(0)
     }
 
     fn take(&mut self, request: &Request, attempt: &Attempt, outcome: Outcome<Answer>) -> Result<(), Error> {

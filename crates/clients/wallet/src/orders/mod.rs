@@ -20,6 +20,7 @@ mod counters;
 mod database;
 mod delivering;
 mod deposits;
+mod destination;
 mod door;
 mod driver;
 mod error;

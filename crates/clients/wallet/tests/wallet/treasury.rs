@@ -147,16 +147,91 @@ fn a_rescan_takes_back_a_payout_that_is_rejected_very_late() {
     );
 }
 
+/// patron-8
 #[test]
-#[ignore = "known bug: patron-8"]
-#[should_panic(expected = "the rejected payout stayed at the bank")]
 fn a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms() {
+    let [short, whole_witness, longest] = [4, 96, 140].map(|bytes| &*"é".repeat(bytes / 2).leak());
+    for (amount, destination, is_old) in
+        [(900, short, false), (900, short, true), (512, whole_witness, false), (900, longest, false)]
+    {
+        let (mut bank, mut lost, _) = world(0);
+        lost.order(&mut bank, withdraw(amount, destination)).unwrap();
+        if is_old {
+            bank.now += 1;
+            bank.rotate();
+        }
+        let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
+        assert_eq!(restored.available(), u128::from(1000 - amount));
+        assert_eq!(restored.wallet.unsettled().is_empty(), is_old);
+        bank.reject(0);
+        restored.wallet.shop(|shop| shop.check_paid_out(None)).unwrap();
+        assert!(check_all(&mut restored, &mut bank).unwrap() == 1000, "the rejected payout stayed at the bank");
+        let kinds = Vec::from_iter(restored.wallet.history().into_iter().map(|event| event.0));
+        assert_eq!(kinds, [EventKind::Withdrawn, EventKind::Returned]);
+    }
+}
+
+#[test]
+fn a_backup_that_is_given_another_destination_watches_the_true_payout() {
     let (mut bank, mut lost, _) = world(0);
+    let mut backup = lost.copy(&mut bank);
     lost.order(&mut bank, withdraw(900, "here")).unwrap();
-    let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
-    assert_eq!(restored.available(), 100);
+    let standing = backup.order(&mut bank, withdraw(900, "there")).unwrap();
+    assert_eq!(standing, Standing::Ended(Ending::Refused(Reason::OtherTerms)));
     bank.reject(0);
-    assert!(check_all(&mut restored, &mut bank).unwrap() == 1000, "the rejected payout stayed at the bank");
+    assert_eq!((check_all(&mut backup, &mut bank).unwrap(), bank.payouts.len()), (1000, 1));
+}
+
+#[test]
+fn a_destination_that_a_carrier_has_written_into_a_melt_is_not_believed() {
+    let (mut bank, mut lost, mut other) = world(0);
+    other.fund(&mut bank, 900);
+    let [mut melt, forged] = [(&mut lost, "here"), (&mut other, "thief")].map(|(user, destination)| {
+        user.wallet.shop(withdraw(900, destination)).unwrap();
+        let Call::Melt(melt) = user.answer_until(&mut bank, |call| matches!(call, Call::Melt(_))).call else {
+            panic!()
+        };
+        melt
+    });
+    melt.inputs[0].witness.clone_from(&forged.inputs[0].witness);
+    assert!(matches!(bank.answer(&Call::Melt(melt)), Outcome::Cleared(_)));
+    let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
+    assert!(restored.wallet.unsettled().is_empty());
+    assert_eq!(restored.order(&mut bank, withdraw(900, "here")).unwrap(), Standing::Melted);
+}
+
+/// A backup that is given the wrong terms guesses the token before its scan has found the note (tinker-5).
+#[test]
+fn a_send_under_a_withdrawals_id_does_not_keep_the_withdrawal_out() {
+    // The note is on one of the withdrawal's two coins, by the order of their secrets, and the `send` looks only at the smaller.
+    for seed in 10..18 {
+        let mut bank = Bank::new(0);
+        let mut lost = User::create(&mut bank, seed);
+        lost.fund(&mut bank, 200);
+        let mut backup = lost.copy(&mut bank);
+        lost.order(&mut bank, withdraw(21, "here")).unwrap();
+        let key = backup.wallet.shop(|shop| shop.send(Some(&name("w")), 5)).unwrap();
+        // A command asks about its own order first.
+        let is_own = |request: &Request| request.ticket.subject == Subject::Order(key);
+        while let Some(Request { ticket, call, .. }) = backup.wallet.requests().unwrap().into_iter().find(is_own) {
+            backup.wallet.handle(ticket, bank.answer(&call)).unwrap();
+        }
+        let sent = backup.finish(&mut bank, key).unwrap();
+        assert_eq!(sent, Standing::Ended(Ending::Refused(Reason::OtherTerms)), "{seed}");
+        assert_eq!(backup.order(&mut bank, withdraw(21, "here")).unwrap(), Standing::Melted, "{seed}");
+    }
+}
+
+#[test]
+fn a_send_under_the_id_of_an_archived_withdrawal_does_not_keep_that_out() {
+    let (mut bank, mut lost, _) = world(0);
+    lost.order(&mut bank, withdraw(21, "here")).unwrap();
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    bank.rotate();
+    let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
+    let sent = restored.order(&mut bank, |shop| shop.send(Some(&name("w")), 5)).unwrap();
+    assert_eq!(sent, Standing::Ended(Ending::MadeByCopy));
+    assert_eq!(restored.order(&mut bank, withdraw(21, "here")).unwrap(), Standing::Melted);
 }
 
 /// basket-6
