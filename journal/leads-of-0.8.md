@@ -51,11 +51,8 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 
 **Clients**
 
-- The library measures freshness by a clock that stops while a phone sleeps.
-- Any 2xx page, such as a captive portal's, counts as a payee's acceptance.
 - A JavaScript call whose storage never answers keeps the lock of every tab.
 - Four background requests that are never answered would hold all of a server's places.
-- `merchant expired` on a backup's folder goes online beside the live server.
 - Copying a busy Node wallet's folder can fail with ENOENT. Two users on one Node wallet were not tried.
 - A tab of 0.7.0 that is still open gets `storage_damaged` once this release has opened its wallet.
 - One open order whose `PUT` gets a lasting 409 stops `examples/shop.py` from reading its feed.

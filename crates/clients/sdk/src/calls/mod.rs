@@ -28,6 +28,8 @@ pub struct AsyncWallet<B: Backend> {
     options: Options,
     /// Tells this wallet from one that has since been made in the same storage.
     seed: Seed,
+    /// Whether the driver's last call was a step of a restore that has more steps.
+    is_between_steps: bool,
 }
 
 impl<B: Backend> AsyncWallet<B> {
@@ -97,7 +99,7 @@ impl<B: Backend> AsyncWallet<B> {
 
     fn new(backend: B, options: &Options, mut wallet: Wallet) -> Result<Self> {
         let (seed, link) = (wallet.peek(MAIN, |shop| Ok(shop.settings().seed.clone()))?, backend.link(options)?);
-        let mut this = Self { driver: None, backend, options: options.clone(), seed };
+        let mut this = Self { driver: None, backend, options: options.clone(), seed, is_between_steps: false };
         this.driver = Some(this.drive(wallet, link)?);
         Ok(this)
     }
@@ -120,16 +122,22 @@ impl<B: Backend> AsyncWallet<B> {
             },
             None => self.backend.link(&self.options)?,
         };
+        self.is_between_steps = false;
         let wallet = self.backend.load(&self.options).await?.ok_or_else(WalletError::lost)?;
         self.drive(wallet, link)
     }
 
     /// Does some work, as a wallet that has just been opened would.
     async fn call<T>(&mut self, work: impl AsyncFnOnce(&mut Driver<B::Link>) -> Result<T>) -> Result<T> {
+        self.is_between_steps = false;
         let mut driver = self.current_driver().await?;
         driver.begin_call();
         put_payments_first(&mut driver, true)?;
         let result = work(&mut driver).await;
+        self.end_call(driver, result).await
+    }
+
+    async fn end_call<T>(&mut self, mut driver: Driver<B::Link>, result: Result<T>) -> Result<T> {
         if result.as_ref().is_err_and(WalletError::is_of_storage) {
             return result;
         }
@@ -142,11 +150,14 @@ impl<B: Backend> AsyncWallet<B> {
     /// Takes a restore one request further, and returns whether to call this again. [`Self::renew`] does all of it at once, which may
     /// take minutes on a slow line. An app that calls this first can make payments between the steps.
     pub async fn continue_restore(&mut self) -> Result<bool> {
-        self.call(async |driver| {
-            put_payments_first(driver, false)?;
-            Ok(driver.advance_scan().await?)
-        })
-        .await
+        let mut driver = self.current_driver().await?;
+        // Steps with no other call between them are one call. Each would otherwise blind thousands of outputs again.
+        if !std::mem::take(&mut self.is_between_steps) {
+            driver.begin_call();
+        }
+        let result = driver.advance_scan().await.map_err(WalletError::from);
+        self.is_between_steps = self.end_call(driver, result).await?;
+        Ok(self.is_between_steps)
     }
 
     /// Brings the wallet up to date. It finishes open orders and a restore, mints paid deposits, swaps old coins for new ones,

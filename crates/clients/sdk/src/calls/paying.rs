@@ -169,6 +169,11 @@ async fn make_token(driver: &mut Driver<impl Link + Save>, key: Key) -> Result<O
     let standing = or_return!(unless_stuck(driver, key, standing)?);
     let (task, token) = driver.shop(|shop| Ok((shop.order(key)?.map(|order| order.task), shop.token(key)?)))?;
     match (standing, task, token) {
+        (Standing::Ended(Ending::Taken { .. }), ..) if driver.shop(|shop| shop.has_received_own(key))? => {
+            let reason = "this wallet has itself received the token, which is now void. Only you can tell whether it \
+                          came from its payee";
+            Ok(Outcome { state: State::Untraced, ..Outcome::pending(reason.into()) })
+        }
         // That the wallet has seen it collected must not change what a repeated call gives.
         (
             Standing::Handed(_) | Standing::Ended(Ending::Taken { back: 0, .. }),

@@ -80,3 +80,19 @@ fn a_request_that_does_not_say_that_it_is_for_single_use_is_paid_once_for_each_i
         assert_eq!(available(&mut app), 40);
     }
 }
+
+/// Only the app knows whether it took the token back, or its payee paid with it (pouch-12).
+#[test]
+fn a_token_that_its_own_wallet_has_received_is_not_handed_out_again() {
+    for has_invoice in [false, true] {
+        let world = World::new(0);
+        let mut app = world.app(100);
+        let token = block_on(app.send("gift", 30)).unwrap().token.unwrap();
+        let invoice = has_invoice.then(|| block_on(app.invoice("1", 30, None, None)).unwrap());
+        done(block_on(app.receive("1", &token, invoice.as_deref())));
+        let again = block_on(app.send("gift", 30)).unwrap();
+        let expected = if has_invoice { (State::Sent, Some(token)) } else { (State::Untraced, None) };
+        assert_eq!((again.state, again.token), expected);
+        assert_eq!(available(&mut app), 100);
+    }
+}

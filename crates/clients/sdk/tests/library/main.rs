@@ -11,5 +11,6 @@ mod http;
 mod ids;
 mod old_money;
 mod requests;
+mod restoring;
 mod staying_open;
 mod world;

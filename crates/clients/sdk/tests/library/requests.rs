@@ -66,3 +66,15 @@ fn a_payment_is_listed_as_pending_until_its_payee_has_accepted_it() {
     done(block_on(payer.pay("tea", &request)));
     assert_eq!(block_on(payer.balance()).unwrap().open[0].state, State::Delivered);
 }
+
+#[test]
+fn a_captive_portals_page_is_no_acceptance() {
+    let world = World::new(0);
+    let mut payer = world.app(100);
+    let request = pay_unanswered(&world, &mut payer);
+    world.payees_status.set(Some(200));
+    for (body, state) in [("\u{feff}\n<!DOCTYPE html><title>Log in</title>", State::Pending), ("", State::Delivered)] {
+        world.payees_body.set(Some(body));
+        assert_eq!(block_on(payer.pay("tea", &request)).unwrap().state, state);
+    }
+}

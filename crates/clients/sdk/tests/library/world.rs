@@ -32,6 +32,10 @@ pub struct World {
     pub line: Cell<Line>,
     /// The status with which the payee answers. It gives none until a test sets this.
     pub payees_status: Cell<Option<u16>>,
+    /// What comes with that status, in place of a refusal in JSON.
+    pub payees_body: Cell<Option<&'static str>>,
+    /// The path of each request that has reached the bank.
+    pub paths: RefCell<Vec<String>>,
     /// The last body that was posted to the payee.
     pub posted: RefCell<Vec<u8>>,
 }
@@ -50,8 +54,8 @@ fn options() -> Options {
 
 impl World {
     pub fn new(fee_ppk: u64) -> Rc<Self> {
-        let (line, payees_status, posted) = Default::default();
-        Rc::new(Self { bank: Bank::new(fee_ppk).into(), line, payees_status, posted })
+        let (line, payees_status, payees_body, paths, posted) = Default::default();
+        Rc::new(Self { bank: Bank::new(fee_ppk).into(), line, payees_status, payees_body, paths, posted })
     }
 
     pub fn bank(&self) -> RefMut<'_, Bank> {
@@ -136,13 +140,15 @@ impl Host for Phone {
         if url == PAYEE {
             world.posted.replace(body.unwrap().into());
             let status = world.payees_status.get().ok_or_else(lost)?;
-            return Ok(Reply { status, body: br#"{"detail": "Token already spent"}"#.into(), retry_after: None });
+            let body = world.payees_body.get().unwrap_or(r#"{"detail": "Token already spent"}"#);
+            return Ok(Reply { status, body: body.into(), retry_after: None });
         }
         let path = url.strip_prefix(BANK).ok_or_else(lost)?.trim_end_matches("?bank");
         let line = world.line.get();
         if line == Line::Down || matches!(line, Line::LosesRequests(lost) if lost == path) {
             return Err(lost());
         }
+        world.paths.borrow_mut().push(path.into());
         let (status, body) = http::serve(&mut world.bank(), path, body);
         if matches!(line, Line::LosesReplies(lost) if lost == path) {
             return Err(lost());

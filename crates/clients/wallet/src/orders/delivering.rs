@@ -1,6 +1,6 @@
 //! Posting a token to the payee of a payment request (NUT-18), and what follows from its answer.
 
-use super::{Driver, Error, Key, OrderId, Save, Shop, Standing, payment_id};
+use super::{Driver, Error, Key, OrderId, Payment, Receive, Save, Shop, Standing, Task, payment_id};
 use crate::{Delivery, Invoice, Link, quoted};
 use tallow_cashu::request::{PaymentPayload, PaymentRequest};
 use tallow_cashu::token::Token;
@@ -74,6 +74,16 @@ impl Shop<'_> {
     /// Whether a payment's payee has said that it has the money.
     pub fn was_accepted(&mut self, key: Key) -> Result<bool, Error> {
         Ok(self.remark(&delivered_row(key))? == Some(()))
+    }
+
+    /// Whether the shop has itself received a payment's token, and for no invoice. Its owner may have meant to take the token back,
+    /// or its payee may have paid with it.
+    pub fn has_received_own(&mut self, key: Key) -> Result<bool, Error> {
+        let Some(Payment { token, .. }) = self.payment(key)? else { return Ok(false) };
+        let holder = self.order_with_coins(Receive { coins: token, ..Receive::default() }.bare_key())?;
+        let order = holder.map(|holder| self.order(holder)).transpose()?.flatten();
+        let Some(Task::Receive(receive)) = order.map(|order| order.task) else { return Ok(false) };
+        Ok(self.sale(receive.invoice)?.is_none())
     }
 
     /// Who has the coins of a payment that has ended as [taken](super::Ending::Taken).
