@@ -201,3 +201,30 @@ fn a_snapshot_that_is_noticed_only_after_it_has_heard_of_the_loss_goes_to_the_fl
     assert!(copy.wallet.was_surprised());
     assert_keeps_what_it_earns(&mut bank, &mut copy, "");
 }
+
+#[test]
+#[ignore = "known bug: ebb-10"]
+#[should_panic(expected = "a confirmed receipt cannot be spent")]
+fn a_snapshot_that_is_never_noticed_uses_no_counter_whose_output_the_bank_has_lost() {
+    let (mut bank, _, mut lost) = world(0);
+    let (disk, before) = (lost.copy_of_disk(), bank.signed.clone());
+    lost.fund(&mut bank, 255);
+    // The lost copy spends without change before it hears of the loss, so it leaves no signed counter.
+    lost.order(&mut bank, |shop| shop.withdraw(Some(&name("all")), 255, "account")).unwrap();
+    (bank.signed, bank.generation) = (before, 1);
+    let mut snapshot = User::open(&mut bank, disk);
+    snapshot.fund(&mut bank, 255);
+    let standing = snapshot.order(&mut bank, |shop| shop.withdraw(Some(&name("more")), 255, "account"));
+    assert!(standing.unwrap() == Standing::Melted, "a confirmed receipt cannot be spent");
+}
+
+#[test]
+#[ignore = "known bug: basket-1"]
+#[should_panic(expected = "the words miss the coins of lost outputs")]
+fn the_words_find_the_coins_whose_outputs_the_bank_has_lost() {
+    let (mut bank, _, mut user) = world(0);
+    lose(&mut bank, &mut user, 2);
+    user.catch_up(&mut bank);
+    assert_eq!(user.available(), 2 * u128::from(WIDE));
+    assert!(by_words(&mut bank) == user.available(), "the words miss the coins of lost outputs");
+}
