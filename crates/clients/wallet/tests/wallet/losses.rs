@@ -223,8 +223,8 @@ fn a_snapshot_that_is_never_noticed_uses_no_counter_whose_output_the_bank_has_lo
 #[should_panic(expected = "the words miss the coins of lost outputs")]
 fn the_words_find_the_coins_whose_outputs_the_bank_has_lost() {
     let (mut bank, _, mut user) = world(0);
-    lose(&mut bank, &mut user, 2);
+    lose(&mut bank, &mut user, 1);
     user.catch_up(&mut bank);
-    assert_eq!(user.available(), 2 * u128::from(WIDE));
+    assert_eq!(user.available(), u128::from(WIDE));
     assert!(by_words(&mut bank) == user.available(), "the words miss the coins of lost outputs");
 }
