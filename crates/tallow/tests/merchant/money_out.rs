@@ -119,7 +119,8 @@ fn a_restored_feed_has_each_refund_and_withdrawal_with_its_id_and_its_end() {
     let told = story();
     market.restore("before");
     assert_eq!(till.balance(), 90);
-    until("the scan's events", || summary(&till).len() == 3);
+    // The return is among them, though nobody has put the withdrawal again (patron-8).
+    until("the scan's events", || summary(&till).len() == 4);
     give_orders();
     assert_eq!(story(), told);
 }
