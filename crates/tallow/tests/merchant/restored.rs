@@ -82,8 +82,10 @@ fn a_rejected_withdrawal_is_not_called_sent() {
     market.restore("backup");
     assert_eq!(till.balance(), 70);
     market.run(&["treasury", "--dir=bank", "reject", "1"]);
-    is_lost(&till, "GET", "withdrawals/a", Value::Null);
-    until("its return", || till.ok("PUT", "withdrawals/a", withdrawal(30))["state"] == "returned");
+    // Nobody puts it again, or asks about it (patron-8).
+    until("its money", || till.balance() == 100);
+    assert_eq!(till.get("withdrawals/a")["state"], "returned");
+    assert_eq!(till.ok("PUT", "withdrawals/a", withdrawal(30))["state"], "returned");
     assert_eq!(till.balance(), 100);
 }
 
