@@ -104,7 +104,7 @@ impl Status {
         (!points.is_empty()).then_some(Need::Decode(points))
     }
 
-    /// Reads the coins' records, and then any witnesses that those only refer to and that none of them holds.
+    /// Reads the coins' records, and then any witnesses that those only refer to.
     fn read(&mut self, progress: Progress, count: usize) -> Option<Need> {
         let Some((keys, holders)) = &mut self.holders else {
             if let Some(need) = self.survey.advance(progress) {
@@ -115,7 +115,6 @@ impl Status {
                     self.survey.answers[index] = redeemed;
                 }
             }
-            witnesses::resolve_among(&mut self.survey.answers);
             let found = self.survey.answers.iter().filter_map(|answer| match answer {
                 Answer::Found(record) => Some((record.epoch, witnesses::holder(record)?)),
                 _ => None,

@@ -76,12 +76,6 @@ fn a_sig_all_witness_is_stored_once_and_given_for_every_coin() {
         assert!(schnorr::verify(&rig.view.charter.receipt_key.0, &receipt.digest().0, &receipt.signature.0));
     }
 
-    // A query that asks about the holder too, wherever in its list, takes one read.
-    let ys = secrets.iter().rev().map(|secret| Hex(wallet::hash_to_curve(secret.as_bytes()))).collect();
-    let (mut task, read) = rig.start(Operation::Status(StatusRequest { ys, keyset: None, receipts: false }));
-    let Need::Reply(Outcome::Status(states)) = rig.give(&mut task, rig.read(&read, &[])) else { panic!() };
-    assert_eq!(Vec::from_iter(states.into_iter().map(|it| it.unwrap().witness)), vec![witness.clone(); 4]);
-
     // The store that has the witness lags, which calls for another read and not for the leader.
     let (mut task, read) = rig.start(status(&secrets[1], false));
     let holder = rig.give(&mut task, rig.read(&read, &[]));
