@@ -48,7 +48,7 @@ mod slots;
 mod witnesses;
 
 pub use config::Config;
-pub use copy::{Chunk, Cursor, Excerpt, Import, Scratch, Snapshot, TableNumber, Tally, Tombstone};
+pub use copy::{Chunk, Cursor, Excerpt, Import, Scratch, Snapshot, TableNumber, Tables, Tally, Tombstone};
 pub use engine::{
     ColdAnswer, ColdRead, ColdReader, Done, Engine, Findings, Origin, Probe, Room, SALES_FILTERED_DIVISOR, Search,
     TOMBSTONES_FILTERED_DIVISOR, Task, Usage,

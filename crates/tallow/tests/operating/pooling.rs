@@ -251,32 +251,51 @@ fn keys_without(folder: &Path, file: &str) -> BTreeSet<(Key, EpochTable)> {
     }
 }
 
-/// Deletes a run that has some records, none of which are among those `lost` already. Returns their keys.
-fn lose_a_run(folder: &Path, lost: &BTreeSet<(Key, EpochTable)>) -> BTreeSet<(Key, EpochTable)> {
+/// Deletes the runs of some of a store's tables, which are given by their places in its list.
+fn lose_tables(folder: &Path, lost: &[usize]) {
     let (all, names) = (keys_without(folder, "no file"), fs::read_dir(folder).unwrap());
+    let tables = Vec::from_iter(BTreeSet::from_iter(all.iter().map(|(_, table)| *table)));
     let runs = names.map(|it| it.unwrap().file_name().into_string().unwrap()).filter(|name| name.ends_with(".run"));
-    let mut losses = runs.map(|name| (&all - &keys_without(folder, &name), name));
-    let (keys, name) =
-        losses.find(|(keys, _)| !keys.is_empty() && keys.is_disjoint(lost)).expect("epoch tables have their own runs");
-    fs::remove_file(folder.join(name)).unwrap();
-    keys
+    let is_lost = |(_, table): &(Key, EpochTable)| lost.iter().any(|at| tables[*at] == *table);
+    let doomed = Vec::from_iter(runs.filter(|name| (&all - &keys_without(folder, name)).iter().any(is_lost)));
+    assert!(doomed.len() >= lost.len());
+    doomed.iter().for_each(|name| fs::remove_file(folder.join(name)).unwrap());
 }
 
-/// shelf-4
-#[test]
-fn damaged_stores_that_have_every_record_between_them_are_recovered_with_no_loss() {
+/// A bank whose three stores have lost these tables of a payment's records, to which its logs do not reach back.
+fn with_damaged_stores(lost: [&[usize]; 3]) -> (Rig, Paid) {
     let mut rig = Rig::new(&[]);
     let paid = Paid::new(&rig.client(), rig.issue(255));
+    // Each keyset has two tables.
+    rig.run(&["rotate", "seed"]);
+    until("the new keyset", || rig.issue(1)[0].id != paid.coins[0].id);
     rig.run(&["audit"]);
-    // This leaves logs that do not reach back to the payment.
     rig.erase("sequencer");
     rig.start("sequencer");
     recover(&rig, &[]);
     rig.run(&["audit"]);
     rig.end("store", Signal::TERM);
-    let lost = lose_a_run(&rig.node("a-store").data_dir, &BTreeSet::new());
-    ["b-store", "c-store"].into_iter().for_each(|store| _ = lose_a_run(&rig.node(store).data_dir, &lost));
+    for (store, lost) in ["a-store", "b-store", "c-store"].into_iter().zip(lost) {
+        lose_tables(&rig.node(store).data_dir, lost);
+    }
     rig.start("store");
+    (rig, paid)
+}
+
+/// shelf-4
+#[test]
+fn stores_that_are_all_damaged_in_different_tables_need_no_operator() {
+    let (rig, paid) = with_damaged_stores([&[0], &[1], &[1]]);
+    assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend is lost");
+    paid.still_stands(&rig.gateways());
+    rig.await_health();
+    rig.run(&["audit", "--recount"]);
+}
+
+/// No store has all that another lacks, so they cannot mend each other (shelf-4).
+#[test]
+fn damaged_stores_that_have_every_record_between_them_are_recovered_with_no_loss() {
+    let (rig, paid) = with_damaged_stores([&[0, 1], &[1, 2], &[2, 0]]);
     let report: Value = rig.run(&["recover", "--json"]).parse().unwrap();
     assert_eq!([&report["ending"], &report["loss"]], ["recovered", "nothing"]);
     assert_eq!(verdict(&rig.client(), &paid.spent, PATIENCE), Some(400), "a spend is lost");

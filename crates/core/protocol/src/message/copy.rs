@@ -12,10 +12,12 @@ use bytes::Bytes;
 pub struct Fetch {
     /// Comes back in the answer.
     pub id: u64,
-    /// The keys being copied. The peer must hold them completely, unless the asker takes its `remains`.
+    /// The keys being copied. The peer must hold all that is wanted of them, unless the asker takes its `remains`.
     pub slots: Slots,
     /// The entries whose records are wanted. Others may come too.
     pub written: Positions,
+    /// The tables whose records are wanted, in the storage engine's encoding. The peer may have damage in any others.
+    pub tables: Bytes,
     /// The chunk must be read in this generation.
     pub generation: Generation,
     /// The chunk must be read at or after this position.

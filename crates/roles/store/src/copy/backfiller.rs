@@ -220,6 +220,7 @@ impl Backfiller {
                     id,
                     slots,
                     written: Positions::ALL,
+                    tables: encode(&tallow_runs::Tables::default()),
                     generation,
                     position_min,
                     cursor,

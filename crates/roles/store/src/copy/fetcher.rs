@@ -8,14 +8,14 @@ use super::stride::Stride;
 use super::{Peers, encode};
 use crate::directory::Directory;
 use crate::job::Work;
-use crate::replica::{HASHES_MAX, Replica};
+use crate::replica::{HASHES_MAX, Replica, Wanted};
 use crate::{Config, Context};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 use tallow_protocol::message::copy::{Fetch, FetchReply};
-use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, Positions, SlotSet, Slots};
-use tallow_runs::{Chunk, Cursor, Error, Import};
+use tallow_protocol::{EpochState, Mark, Metrics, NodeId, Position, SlotSet, Slots};
+use tallow_runs::{Chunk, Cursor, Error, Import, Tables};
 
 /// How many pieces are copied at one time.
 const PIECES_MAX: usize = 8;
@@ -23,8 +23,8 @@ const PIECES_MAX: usize = 8;
 /// Some slots that are being copied, with one chunk on its way while another is written.
 struct Piece {
     slots: Slots,
-    /// The entries whose records it brings. The store has those of all others.
-    written: Positions,
+    /// The records that it brings. The store has all others.
+    wanted: Wanted,
     /// The store's position when the piece was begun, and then that of its last chunk. The next may not be older.
     position: Position,
     /// The entries at which its chunks were read, until the store has applied them itself.
@@ -145,7 +145,7 @@ impl Fetcher {
             tracing::warn!(slots = %piece.slots, "a copy was not read on this store's history, and begins again");
         }
         self.abandon(is_foreign, cx);
-        self.abandon(|it| it.written != Positions::ALL && replica.lacking(it.slots) != (it.written, it.slots), cx);
+        self.abandon(|it| it.wanted != Wanted::all() && replica.lacking(it.slots) != (it.wanted.clone(), it.slots), cx);
         for piece in self.pieces.extract_if(.., |piece| piece.is_fetched() && piece.position <= position) {
             replica.adopt(piece.slots, *piece.import.expect("a fetched piece has its import"));
             tracing::info!(slots = %piece.slots, position, left = replica.gaps().count(), "copied slots from a peer");
@@ -162,12 +162,12 @@ impl Fetcher {
         self.abandon(torn, cx);
 
         while let Some(slots) = self.next_piece(config, replica, peers) {
-            let (written, slots) = replica.lacking(slots);
+            let (wanted, slots) = replica.lacking(slots);
             let import = Some(Box::new(replica.engine.begin_import(slots)));
             let (id, choose_at) = (cx.random.u64(..), cx.now + 2 * Peers::POLL);
             self.pieces.push(Piece {
                 slots,
-                written,
+                wanted,
                 position,
                 unconfirmed: Vec::new(),
                 id,
@@ -218,12 +218,13 @@ impl Fetcher {
         piece.position = piece.position.max(position.saturating_sub(HASHES_MAX as Position / 2));
         let piece = &self.pieces[index];
         let Some(peer) = piece.peer.or_else(|| self.best_peer(piece, peers, directory)) else { return };
-        let Piece { id, slots, written, position: position_min, .. } = *piece;
+        let Piece { id, slots, wanted: Wanted { written, ref tables }, position: position_min, .. } = *piece;
+        let tables = encode(tables);
         let (generation, cursor) = (peers.generation, encode(&cursor));
         let stride = self.strides.entry(peer).or_insert_with(|| Stride::new(config));
         let (bytes, until) = (stride.bytes, cx.now + stride.patience(config));
         let bytes_max = bytes as u32;
-        cx.send(peer, Fetch { id, slots, written, generation, position_min, cursor, bytes_max, remains: None });
+        cx.send(peer, Fetch { id, slots, written, tables, generation, position_min, cursor, bytes_max, remains: None });
         let piece = &mut self.pieces[index];
         (piece.peer, piece.asked) = (Some(peer), Some((cx.now, bytes, until)));
     }
@@ -232,14 +233,13 @@ impl Fetcher {
     fn best_peer(&self, piece: &Piece, peers: &Peers, directory: &Directory) -> Option<NodeId> {
         let load = |peer| self.pieces.iter().filter(|other| other.peer == Some(peer)).count();
         let able = peers.at(piece.position).filter(|(_, complete)| complete.covers(piece.slots));
-        able.map(|(peer, _)| peer).min_by_key(|&peer| {
-            (
-                piece.failed == Some(peer),
-                peers.sends_more_than(peer, piece.written),
-                !directory.is_near(peer),
-                load(peer),
-            )
-        })
+        let rank = |&peer: &NodeId| {
+            let sends_more = peers.sends_more_than(peer, piece.wanted.written);
+            (piece.failed == Some(peer), sends_more, !directory.is_near(peer), load(peer))
+        };
+        let damaged = peers.damaged_at(piece.position).filter(|(_, held)| held.covers(piece.slots));
+        let damaged = damaged.filter(|_| piece.wanted.tables != Tables::default());
+        able.map(|(peer, _)| peer).min_by_key(rank).or_else(|| damaged.map(|(peer, _)| peer).min_by_key(rank))
     }
 
     /// Some missing slots that one peer holds.
@@ -248,8 +248,12 @@ impl Fetcher {
             return None;
         }
         let open = replica.fillable().without(&self.pieces.iter().map(|piece| piece.slots).collect());
-        let offers = peers.at(0).filter_map(|(_, complete)| open.intersection(complete).stretches().first().copied());
-        let Slots { first, last } = offers.min()?;
+        let first_of = |open: &SlotSet, offer: &SlotSet| open.intersection(offer).stretches().first().copied();
+        let offer = peers.at(0).filter_map(|(_, complete)| first_of(&open, complete)).min();
+        // A damaged peer may lack other records than this store does. But it may lack the same, and such a piece never ends.
+        let repairable = open.intersection(&replica.repairable());
+        let doubtful = peers.damaged_at(0).filter_map(|(_, damaged)| first_of(&repairable, damaged));
+        let Slots { first, last } = offer.or_else(|| doubtful.min().filter(|_| self.pieces.len() < PIECES_MAX / 2))?;
         let size = replica.followed().count().div_ceil(config.copy_pieces.max(1));
         let epoch_tables =
             2 * replica.view().epochs.iter().filter(|epoch| epoch.state != EpochState::Archived).count() as u64;

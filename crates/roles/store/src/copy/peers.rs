@@ -48,10 +48,17 @@ impl Peers {
 
     /// The peers that have reached `position`, and their complete slots.
     pub(crate) fn at(&self, position: Position) -> impl Iterator<Item = (NodeId, &SlotSet)> {
-        let has_reached =
-            move |status: &StoreStatus| status.generation == self.generation && status.position >= position;
-        let current = self.answers.iter().filter(move |(_, (status, _))| has_reached(status));
-        current.map(|(id, (status, _))| (*id, &status.complete))
+        self.having_reached(position).map(|(id, status)| (id, &status.complete))
+    }
+
+    /// The same peers, and their damaged slots.
+    pub(crate) fn damaged_at(&self, position: Position) -> impl Iterator<Item = (NodeId, &SlotSet)> {
+        self.having_reached(position).map(|(id, status)| (id, &status.damaged))
+    }
+
+    fn having_reached(&self, position: Position) -> impl Iterator<Item = (NodeId, &StoreStatus)> {
+        let all = self.answers.iter().map(|(id, (status, _))| (*id, status));
+        all.filter(move |(_, status)| status.generation == self.generation && status.position >= position)
     }
 
     /// Whether a peer cannot tell the records of these entries from those that it has copied.

@@ -2,7 +2,7 @@
 
 use crate::Context;
 use crate::job::{Scan, Work};
-use crate::replica::{Frozen, Replica};
+use crate::replica::{Frozen, Replica, Wanted};
 use bytes::Bytes;
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -35,7 +35,8 @@ impl Server {
         cx: &mut Context,
     ) -> Option<FetchReply> {
         let Fetch { id, slots, written, generation, position_min, .. } = *fetch;
-        let takes_remains = fetch.remains.is_some();
+        let Ok(tables) = borsh::from_slice(&fetch.tables) else { return Some(FetchReply { id, chunk: None }) };
+        let (wanted, takes_remains) = (Wanted { written, tables }, fetch.remains.is_some());
         let is_enough = |complete: &SlotSet| {
             fetch.remains.as_ref().map_or_else(|| complete.covers(slots), |it| it.without(complete).is_empty())
         };
@@ -47,13 +48,14 @@ impl Server {
         let has_slots = if takes_remains {
             replica.is_saved() && !replica.doubts_damage() && is_enough(replica.intact())
         } else {
-            replica.complete().covers(slots)
+            replica.complete().covers(slots) || replica.has_all(slots, &wanted)
         };
         let able = has_reached && slots.count() > 0 && has_slots;
         let cursor = borsh::from_slice(&fetch.cursor).ok().filter(|_| able && self.exports.len() < EXPORTS_MAX);
         let Some(cursor) = cursor else { return Some(FetchReply { id, chunk: None }) };
 
         let mut frozen = self.frozen.remove(&(written, takes_remains));
+        // A snapshot that was taken while the slots were damaged is not used again, since `has_all` speaks of the present files.
         frozen.take_if(|(frozen, _)| frozen.head.position < position_min || !is_enough(&frozen.complete));
         // A merge job starts on all that this store has by now, which may have grown without its position.
         frozen.take_if(|_| takes_remains && cursor == Cursor::START);
@@ -61,7 +63,7 @@ impl Server {
         let frozen = frozen.unwrap_or_else(|| (freeze(), cx.now + SNAPSHOT_LIFE));
         let (frozen, _) = self.frozen.entry((written, takes_remains)).or_insert(frozen);
         let bytes_max = bytes_max.min(fetch.bytes_max as usize);
-        let scan = Scan { snapshot: frozen.snapshot.clone(), slots, cursor, bytes_max };
+        let scan = Scan { snapshot: frozen.snapshot.only(wanted.tables), slots, cursor, bytes_max };
         self.exports.push((from, id));
         cx.spawn(Work::Export { to: from, id, head: frozen.head, scan }.into());
         None

@@ -1,9 +1,23 @@
-//! Both sides of an absence that outlasts the log: what the store that returns lacks, and what its peers keep for it.
+//! What a store lacks after damage, or after an absence that outlasts the log, and what its peers have for it.
 
 use super::Replica;
 use std::collections::BTreeSet;
 use tallow_protocol::message::copy::{Bookmark, Descent};
 use tallow_protocol::{NodeId, Positions, SlotSet, Slots, Summary};
+use tallow_runs::Tables;
+
+/// Which records of some slots a copy is to bring.
+#[derive(Clone, PartialEq)]
+pub(crate) struct Wanted {
+    pub(crate) written: Positions,
+    pub(crate) tables: Tables,
+}
+
+impl Wanted {
+    pub(crate) fn all() -> Self {
+        Self { written: Positions::ALL, tables: Tables::default() }
+    }
+}
 
 impl Replica {
     /// Passes entries that can no longer be had, and that are known to follow its last. All of its records stay in use.
@@ -23,17 +37,35 @@ impl Replica {
         self.note.missed.iter().flat_map(|(_, slots)| slots.stretches()).copied().collect()
     }
 
-    /// The entries whose records it needs for the first of these slots, and how many of the slots need just those.
-    pub(crate) fn lacking(&self, slots: Slots) -> (Positions, Slots) {
+    /// The slots of which it lacks only what damage has taken.
+    pub(crate) fn repairable(&self) -> SlotSet {
+        self.damaged.intersection(&self.note.held).without(&self.engine.discarding())
+    }
+
+    /// The records that it needs for the first of these slots, and how many of the slots need just those.
+    pub(crate) fn lacking(&self, slots: Slots) -> (Wanted, Slots) {
+        let start = |alike: &SlotSet| {
+            alike.intersection(&slots.into()).stretches().first().copied().filter(|it| it.first == slots.first)
+        };
+        let repairable = self.repairable();
+        if let Some(stretch) = start(&repairable) {
+            let Some((tables, written)) = self.engine.damaged_records(stretch) else { return (Wanted::all(), stretch) };
+            // After a recovery, one record can have different ages on two stores.
+            let written = if self.generation().number == 0 { written } else { Positions::ALL };
+            return (Wanted { written, tables }, stretch);
+        }
         // An import repairs the damage that is known when it begins, which may be to records of any age.
         let damaged = self.engine.damaged().into_iter().collect();
         let sound = self.note.missed.iter().map(|(entries, slots)| (*entries, slots.without(&damaged)));
-        let rest = SlotSet::from(slots).without(&self.behind().without(&damaged));
-        let start = |(entries, alike): (_, SlotSet)| {
-            let stretch = *alike.intersection(&slots.into()).stretches().first()?;
-            (stretch.first == slots.first).then_some((entries, stretch))
-        };
-        sound.chain([(Positions::ALL, rest)]).find_map(start).expect("every slot is of one kind")
+        let rest = SlotSet::from(slots).without(&self.behind().without(&damaged)).without(&repairable);
+        let mut kinds = sound.chain([(Positions::ALL, rest)]);
+        let wanted = |(written, alike)| Some((Wanted { written, ..Wanted::all() }, start(&alike)?));
+        kinds.find_map(wanted).expect("every slot is of one kind")
+    }
+
+    /// Whether it has every record that is wanted of these slots, though it may have damage in others.
+    pub(crate) fn has_all(&self, slots: Slots, Wanted { written, tables }: &Wanted) -> bool {
+        self.answerable.covers(slots) && self.engine.is_sound_in(slots, tables, *written)
     }
 
     /// Stops counting on the old records of these slots.

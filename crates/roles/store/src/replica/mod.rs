@@ -7,6 +7,8 @@ mod trail;
 
 pub(crate) use trail::Trail;
 
+pub(crate) use absence::Wanted;
+
 use crate::Config;
 use crate::note::{Note, OpenError};
 use crate::summaries::Summaries;

@@ -410,12 +410,13 @@ fn an_input_copy_gives_nothing_while_it_lacks_what_it_is_counted_on_for() {
 }
 
 #[test]
-#[ignore = "known bug: shelf-4"]
-#[should_panic(expected = "the stores do not mend each other")]
 fn stores_that_lack_different_runs_mend_each_other() {
     let (mut rig, spends, _) = damaged(|rig, store, old, new| remove(rig, store, if store == 10 { new } else { old }));
     rig.run(20_000);
-    assert!(finds_all(&mut rig, 10, &spends), "the stores do not mend each other");
+    for store in 10..=12 {
+        assert!(finds_all(&mut rig, store, &spends), "the stores do not mend each other");
+        assert_eq!(rig.store(store).status().complete, Slots::ALL.into());
+    }
 }
 
 /// A run that every replica has lost hides only its own records, and none of those is called absent (kb-40).

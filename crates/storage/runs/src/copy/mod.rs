@@ -5,6 +5,7 @@ mod excerpt;
 mod import;
 mod snapshot;
 mod sound;
+mod tables;
 mod tally;
 
 pub use chunk::{Chunk, Cursor, Tombstone};
@@ -14,4 +15,5 @@ pub(crate) use import::Imported;
 pub use snapshot::Snapshot;
 pub(crate) use snapshot::{Extent, Extents};
 pub(crate) use sound::Sound;
+pub use tables::Tables;
 pub use tally::{Scratch, Tally};

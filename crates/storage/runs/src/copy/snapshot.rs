@@ -1,7 +1,7 @@
 //! The engine's contents at one instant.
 
 use super::chunk::Batch;
-use super::{Chunk, Cursor, Tally};
+use super::{Chunk, Cursor, Tables, Tally};
 use crate::Damage;
 use crate::epochs::Stages;
 use crate::format::{CHUNK_VERSION, Run};
@@ -23,7 +23,7 @@ const COUNT_CHUNK_BYTES: usize = 1 << 20;
 ///
 /// Its methods block. While it lives, the files that it reads are not deleted.
 #[derive(Clone, Debug)]
-pub struct Snapshot(Arc<Contents>);
+pub struct Snapshot(Arc<Contents>, Tables);
 
 #[derive(Debug)]
 struct Contents {
@@ -53,7 +53,12 @@ impl Snapshot {
         written: Positions,
         segments: Vec<Arc<Segment>>,
     ) -> Self {
-        Self(Arc::new(Contents { stages, places, written, segments, sorted: OnceLock::new() }))
+        Self(Arc::new(Contents { stages, places, written, segments, sorted: OnceLock::new() }), Tables::default())
+    }
+
+    /// The same, but it exports and counts only these tables.
+    pub fn only(&self, tables: Tables) -> Self {
+        Self(self.0.clone(), tables)
     }
 
     fn extents(&self, is_wanted: impl Fn(Place) -> bool) -> impl Iterator<Item = &Extent> {
@@ -68,7 +73,10 @@ impl Snapshot {
     /// Where its rows belong.
     pub(super) fn places(&self) -> BTreeSet<Place> {
         let filed = self.0.places.iter().map(|(place, _)| *place).chain(self.in_memory().iter().map(|rows| rows.place));
-        filed.filter_map(|place| self.0.stages.destiny(place)).collect()
+        filed
+            .filter(|place| self.1.include(*place, &self.0.stages))
+            .filter_map(|place| self.0.stages.destiny(place))
+            .collect()
     }
 
     /// About `bytes_max` of the rows in `slots`, starting at `from`. A chunk that is not the last is never empty.

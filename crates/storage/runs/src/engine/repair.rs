@@ -4,19 +4,40 @@
 //! checkpoint that also saves its replacement.
 
 use super::Engine;
+use super::part::Part;
 use super::removal::Kind;
 use crate::copy::{Imported, Sound};
 use crate::format::RunId;
 use crate::rows::Place;
 use crate::slots::Stretch;
-use crate::{Damage, Import};
+use crate::{Damage, Import, Tables};
 use std::sync::Arc;
-use tallow_protocol::{EpochState, EpochTable, SlotSet, Slots};
+use tallow_protocol::{EpochState, EpochTable, Positions, SlotSet, Slots};
 
 impl Engine {
     /// The slots in which damage has been found, and for which no import has been adopted since.
     pub fn damaged(&self) -> Vec<Slots> {
         self.damage.iter().flat_map(|damage| self.live_slots(*damage)).collect::<SlotSet>().stretches().to_vec()
+    }
+
+    /// The tables in which these slots are [damaged](Self::damaged), and the entries that wrote the records in doubt.
+    pub fn damaged_records(&self, slots: Slots) -> Option<(Tables, Positions)> {
+        let parts = || self.damage.iter().flat_map(move |damage| self.parts_hit(*damage, slots));
+        let written = parts().map(|part| part.written).reduce(Positions::join)?;
+        Some((Tables(Some(parts().map(|part| part.run.summary.place).collect())), written))
+    }
+
+    /// Whether no known damage touches what these entries wrote in these tables and slots.
+    pub fn is_sound_in(&self, slots: Slots, tables: &Tables, written: Positions) -> bool {
+        let mut parts = self.known_damage().flat_map(|damage| self.parts_hit(*damage, slots));
+        !parts.any(|part| part.written.meets(written) && tables.include(part.run.summary.place, &self.current.stages))
+    }
+
+    fn parts_hit(&self, damage: Damage, within: Slots) -> impl Iterator<Item = &Part> {
+        let slots = damage.slots.overlap(within);
+        self.epoch_tables
+            .parts_of(damage.run)
+            .filter(move |part| slots.is_some_and(|it| it.overlap(part.slots).is_some()))
     }
 
     /// All damage that is known, in use or withdrawn, and that no import has replaced.
@@ -68,7 +89,7 @@ impl Engine {
 
     /// Starts a copy of `slots`, which also repairs the damage known in them so far.
     ///
-    /// Every chunk must come from a store that holds all that this one should by now. A repair relies on the sound
+    /// Every chunk must come from a store that holds all that this one lacks by now. A repair relies on the sound
     /// records that are here, so it must be dropped if any of its slots are given up or removed meanwhile.
     pub fn begin_import(&mut self, slots: Slots) -> Import {
         self.upkeep.is_stale = true;
