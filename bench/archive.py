@@ -199,9 +199,9 @@ def cost(options: argparse.Namespace, port: int) -> None:
                 add_archive(options.tallow, Path(name), far, "" if at_risk == "unset" else f"at_risk = {at_risk}")
             for rate in options.rates:
                 # The default is too few for payments that take over 30 ms.
-                connections = f"--connections={min(rate // 3, 8000)}"
+                connections = f"--connections={min(max(rate // 3, 32), 8000)}"
                 link.shared[CREATES] = link.shared[PEAK] = 0
-                report = pay(options.tallow, Path(name), rate, options.seconds, connections)
+                report = pay(options.tallow, Path(name), rate, options.seconds, connections, f"--shape={options.shape}")
                 median = report["tally"]["latency"]["payment"]["p50_ms"]
                 cleared, objects = round(report["cleared_per_second"]), round(link.shared[PEAK])
                 row(setting, rate, cleared, f"{median:.1f}", f"{report['p99_ms']:.1f}", objects)
@@ -337,6 +337,7 @@ def main() -> None:
     parser.add_argument("tallow", help="the program, built with --release")
     parser.add_argument("--settings", nargs="+", default=SETTINGS, help="`none`, or AT_RISK@MS; AT_RISK may be `unset`")
     parser.add_argument("--rates", nargs="+", type=int, default=[20_000, 200_000], help="payments a second")
+    parser.add_argument("--shape", default="one-coin", help="that of the payments, as for `tallow load`")
     parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=10)
     parser.add_argument(
