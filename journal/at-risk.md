@@ -43,7 +43,7 @@ These seeds ran with `--at-risk`, before the first version was merged.
 Archiving changed the rate by -2.7%, +1.4% and +1.2%. The host was busy in the first and third runs, and p99 is too noisy to show that archiving costs nothing there.
 
 An object takes three calls in a row: a look at the one before, the write, and that look again. One object is written at a time, so at 0 a payment waits for
-three to six calls. Dropping the first look when objects follow each other closely, or writing several at once, was not tried.
+three to six calls. That was [halved later](at-risk-zero.md).
 
 On real processes, a payment cleared 1.2 to 1.4 s after all nodes were started without their markers. With `at_risk = 0`, a region that was destroyed under load lost none of 813 swaps.
 
