@@ -63,8 +63,8 @@ and the creates had slowed to 27 a second on the quiet machine, with objects of 
 
 - **That a leader may withdraw any object of its own whose predecessor is gone.** In the model, stores pruned up to a paused leader's last two objects, and it then removed the whole log. It now spares them if a base is past the hole.
 - **That only the first failed write can be past a hole.** The model found a second.
-- **That release 0.7.0's fence had no gap.** In the model a resumed image creates an old object again, byte for byte, after it was pruned. That then vouches for a second writer that was paused just after it. This is narrower now, and not closed:
-  the second writer must also come while a store is half way through its eight objects.
+- **That release 0.7.0's fence had no gap.** In the model a resumed image creates an old object again, byte for byte, after it was pruned. That then vouches for a second writer that was paused just after it. By reasoning, that is narrower now, and not closed:
+  the second writer must also come while a store is half way through its eight objects. The searches of the built rules with three writers did not finish. Those with two, of up to 37 million states, did.
 
 ## Costs
 
