@@ -23,6 +23,10 @@ longer than a restore crosses, it carries on from counter generation × 2^40, an
 **What is left.** Stock wallets know no generations, so their own words have the same hole. `tallow rotate seed` after the recovery gives them a keyset without one, and
 `tallow wallet restore --gap` crosses it. At its first run after the upgrade a wallet looks back 30,000 counters, so an older hole needs `--gap` too. A recovery whose number is
 no higher than one that the wallet has met is not noticed. That takes a restore from disks and an archive that both predate an earlier recovery, and its fix belongs in `recover`, which chooses the number.
-The words also miss the lost outputs' own coins until they are spent: [swapping them at once](../counters-after-a-loss.md) was weighed again, and lost again. These are open, with **No test yet**.
+The words also miss the lost outputs' own coins until they are spent. `the_words_find_the_coins_whose_outputs_the_bank_has_lost` is expected to fail.
+
+**An attempt at that.** No restore can find those coins, since the bank signs again only what it has on record. So the wallet must swap them, and we [built that](../../experiments/after-a-loss/README.md). The marked test passed.
+On a real bank whose accepted loss was too small, the books held the swap, and a `receive` of other, good money then waited for its whole patience and exited with 4. Every affected wallet would do so at once, just after a disaster, so we did not keep it.
+It needs a swap that no command waits for, and whose coins and counters hold up no other. The wallet has no such swap, and its way of noticing snapshots rests on that.
 
 **Tests.** `the_words_find_what_was_earned_after_the_bank_lost_many_outputs` on a real bank, and the wallet's `losses.rs`.

@@ -31,6 +31,7 @@ The load generator does not send the name, so its figures leave this out.
 
 **What it cannot reach.** A stock wallet, or a wallet or bank older than 0.8.0, leaves no such record, and for those swaps the two states really are the same but for names that a payer can forge.
 Nor does a swap that already has six names. That takes a restored wallet which receives a token for both an order and a lost invoice, or the upgrade of payments from before 0.6.0.
+`an_unheard_swap_that_left_no_lasting_record_keeps_its_money_once_it_is_archived` is expected to fail.
 
 **Tests.** `a_swap_that_cleared_unheard_keeps_its_money_once_the_keyset_of_its_outputs_is_archived`, `of_two_unheard_swaps_of_archived_coins_only_the_one_that_cleared_has_the_money`,
 and the signer's `only_the_spend_that_left_a_lasting_record_is_a_retry_once_its_inputs_are_archived`, which tries the forgeries and a lagging store.

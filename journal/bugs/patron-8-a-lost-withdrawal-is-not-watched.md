@@ -18,5 +18,6 @@ From there it is a withdrawal like any other, in wallets too. A copy that is giv
 **Cost.** A melt's record grows by one witness of about 100 bytes, or two. A restore makes about four more requests for each past withdrawal. One in a retired keyset counts as old at once, so that `balance` does not ask about years of them.
 
 **What it cannot reach.** Melts of 0.7.0 and earlier, archived keysets, and a destination of over 96 bytes whose token is a single coin. Those need the withdrawal to be repeated, as before.
+The last would need a token of two coins, which a copy could no longer derive from its amount. `a_restored_wallet_takes_back_a_payout_of_one_coin_to_a_long_destination` is expected to fail.
 
 **Tests.** `a_restored_wallet_takes_back_a_rejected_payout_without_being_given_its_terms`, and the two after it.

@@ -209,3 +209,18 @@ fn of_two_unheard_swaps_of_archived_coins_only_the_one_that_cleared_has_the_mone
         assert_eq!(expired, if payee_wins { [979, 21] } else { [1000, 0] });
     }
 }
+
+#[test]
+#[ignore = "known bug: ebb-12"]
+#[should_panic(expected = "the money of a swap that cleared is nowhere")]
+fn an_unheard_swap_that_left_no_lasting_record_keeps_its_money_once_it_is_archived() {
+    let (mut bank, _, mut payee, _, token) = paid(None);
+    bank.keeps_spends = false;
+    payee.wallet.receive(&token).unwrap();
+    let swap = payee.next_swap(&mut bank);
+    assert!(matches!(bank.answer(&swap.call), Outcome::Cleared(_)));
+    (bank.now, bank.archived) = (LIFE + 2, 1);
+    bank.rotate();
+    payee.restart(&mut bank);
+    assert!(payee.wallet.balance().expired == 21, "the money of a swap that cleared is nowhere");
+}

@@ -88,3 +88,14 @@ proptest::proptest! {
         }
     }
 }
+
+#[test]
+#[ignore = "known bug: patron-7"]
+#[should_panic(expected = "a coin that buys nothing counts as available")]
+fn a_coin_that_is_worth_less_than_its_fee_is_not_available() {
+    let mut bank = Bank::new(2000);
+    let mut user = User::create(&mut bank, 1);
+    user.fund(&mut bank, 5);
+    assert_eq!(Vec::from_iter(user.wallet.coins().iter().map(|coin| coin.amount)), [1]);
+    assert!(user.available() == 0, "a coin that buys nothing counts as available");
+}

@@ -200,6 +200,17 @@ fn a_destination_that_a_carrier_has_written_into_a_melt_is_not_believed() {
     assert_eq!(restored.order(&mut bank, withdraw(900, "here")).unwrap(), Standing::Melted);
 }
 
+#[test]
+#[ignore = "known bug: patron-8"]
+#[should_panic(expected = "the rejected payout stayed at the bank")]
+fn a_restored_wallet_takes_back_a_payout_of_one_coin_to_a_long_destination() {
+    let (mut bank, mut lost, _) = world(0);
+    lost.order(&mut bank, withdraw(512, &"x".repeat(97))).unwrap();
+    let mut restored = User::restore(&mut bank, 1, tallow_wallet::Origin::Current, 300);
+    bank.reject(0);
+    assert!(check_all(&mut restored, &mut bank).unwrap() == 1000, "the rejected payout stayed at the bank");
+}
+
 /// A backup that is given the wrong terms guesses the token before its scan has found the note (tinker-5).
 #[test]
 fn a_send_under_a_withdrawals_id_does_not_keep_the_withdrawal_out() {
