@@ -13,4 +13,3 @@ A model read the journal of 0.7.0 for faults that it admits and that the known i
 | gusset-2 | `recover` can wait for a removed store, or for a log that it cannot read. | Its own file, and kb-38's |
 | plumb-2 | `resume-mints` does not end while the core system keeps cancelling deposits. | Its own file |
 | api-11 | In an outage, one address can fill a gateway's thread with held requests. | Its own file |
-| screen-42 | The status page of a bank whose nodes have all lost their folders shows 0 outstanding. An old report shows no age, and a zone can be green while the active keyset is frozen (screen-43). | A tester, a model, saw these in Chromium. |

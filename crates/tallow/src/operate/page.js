@@ -44,10 +44,11 @@ function drawNode(node) {
   return element("div", "node", element("span", "", node.name), health, element("small", "", detail.join(", ")));
 }
 
-function drawZone(zone, nodes) {
-  const loss = zone.survives_loss
-    ? element("p", "up", "The other zones have all that a payment needs.")
-    : element("p", "down", `Without it: ${zone.lacking.join("; ")}.`);
+function drawZone(zone, { nodes, stoppages }) {
+  const spare = stoppages.length
+    ? element("p", "", "No payment could clear, with this zone or without it.")
+    : element("p", "up", "The other zones have all that a payment needs.");
+  const loss = zone.survives_loss ? spare : element("p", "down", `Without it: ${zone.lacking.join("; ")}.`);
   const own = nodes.filter((node) => node.zone === zone.name);
   return element("section", "", element("h2", "", `Zone ${zone.name}`), loss, ...own.map(drawNode));
 }
@@ -92,8 +93,10 @@ function drawPlot({ field, name, unit = "", isBad }, points) {
 const failures = ({ in_turn, at_once }) => (at_once < in_turn ? `${in_turn} in turn, ${at_once} at once` : `${in_turn}`);
 
 function draw(report) {
+  // Without a leader the books may be any sequencer's, even one that has lost its folder.
+  const hasBooks = report.unit && report.leader;
   const figures = {
-    Outstanding: report.unit ? `${money(report.outstanding, report)} ${report.unit}` : "not known yet",
+    Outstanding: hasBooks ? `${money(report.outstanding, report)} ${report.unit}` : "not known yet",
     ...(report.payouts_owed ? { "To be paid out": `${money(report.payouts_owed, report)} ${report.unit}` } : {}),
     Leader: report.leader ?? "none",
     ...(report.margin ? { "Failures it can take": failures(report.margin) } : {}),
@@ -108,17 +111,27 @@ function draw(report) {
   const [totals, ...notices] = report.books;
   notices.push(...report.warnings.map((it) => `Warning: ${it}.`), ...report.healing.map((it) => `Healing: ${it}.`));
   byId("notices").replaceChildren(...notices.map((notice) => element("li", "", notice)));
-  byId("totals").textContent = `The books: ${totals}.`;
+  byId("totals").textContent = `The books${report.leader ? "" : ", which no leader has confirmed"}: ${totals}.`;
   byId("figures").replaceChildren(...Object.entries(figures).map(drawFigure));
   const plots = PLOTS.filter((plot) => report.archive || !plot.needsArchive);
   byId("plots").replaceChildren(...plots.map((plot) => drawPlot(plot, report.traffic)));
-  byId("zones").replaceChildren(...report.zones.map((zone) => drawZone(zone, report.nodes)));
+  byId("zones").replaceChildren(...report.zones.map((zone) => drawZone(zone, report)));
   byId("epochs").replaceChildren(...report.epochs.map((epoch) => drawEpoch(epoch, report)));
 }
 
 function announce([className, text], isStale) {
   if (byId("verdict").textContent !== text) Object.assign(byId("verdict"), { className, textContent: text });
   byId("report").className = isStale ? "stale" : "";
+}
+
+/** The server gives its last report while it waits for the next, which takes long when the bank hangs. */
+const OLD_SECONDS = 4;
+let latest = {};
+
+function ageOf(report) {
+  const { seconds } = report.traffic.at(-1);
+  if (seconds !== latest.seconds) latest = { seconds, since: performance.now() };
+  return Math.floor((performance.now() - latest.since) / 1000);
 }
 
 async function refresh() {
@@ -128,7 +141,9 @@ async function refresh() {
     if (reply.ok) {
       const report = JSON.parse(text, exact);
       draw(report);
-      announce(verdict(report), false);
+      const [age, [className, words]] = [ageOf(report), verdict(report)];
+      if (age < OLD_SECONDS) announce([className, words], false);
+      else announce([className === "up" ? "degraded" : className, `The bank is slow to answer. ${age} s ago: ${words}`], true);
     } else if (reply.status === 503) announce(["down", `No answer: ${text}`], true);
     else throw new Error(text);
   } catch (error) {

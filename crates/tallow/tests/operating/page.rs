@@ -104,3 +104,26 @@ fn the_page_names_frozen_money_and_a_pause_whatever_else_is_wrong() {
     browser.shows("The bank has paused deposits");
     browser.save_picture("status-restricted");
 }
+
+/// screen-42, screen-43
+#[test]
+#[ignore = "needs Chromium"]
+fn the_page_calls_no_zone_sound_in_a_stopped_bank_and_shows_no_old_or_leaderless_report_as_current() {
+    let bank = Bank::start(&["--no-restart"]);
+    bank.issue(700);
+    let (_server, url) = serve(&bank);
+    let mut browser = Browser::open(&url);
+    browser.shows("The other zones have all that a payment needs");
+    bank.run(&["freeze", "1"]);
+    browser.shows("with this zone or without it");
+
+    // The page gets one report again and again, as from a server that waits for a bank which hangs.
+    browser.evaluate(
+        "{ const real = fetch; let kept; window.fetch = async (...terms) => { \
+             const reply = await real(...terms); \
+             if (reply.ok) kept ??= JSON.stringify({ ...await reply.json(), leader: null }); \
+             return kept ? new Response(kept) : reply }; 0 }",
+    );
+    browser.shows("The bank is slow to answer");
+    assert_eq!(browser.evaluate("document.querySelector('#figures dd').innerText"), "not known yet");
+}
