@@ -462,6 +462,7 @@ components:
         reference: { type: string, description: "What the transfer must cite, while it is `waiting`. A refund has none." }
         token: { type: string, description: Once it is `ready`. }
         collected: { const: true, description: It is there once the token is spent. }
+        partly_spent: { const: true, description: "It is there while some of its coins are spent, and not all." }
         expired: { const: true, description: It is there once the token's coins have expired. The bank's operator can still redeem them. }
         qr: { type: [string, "null"], description: "The token as an SVG picture, if it fits one." }
 

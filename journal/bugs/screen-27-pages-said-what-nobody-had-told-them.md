@@ -14,10 +14,20 @@
 A tester of these fixes, a model, found that the list then said "not ordered" of a click that was still on its way (porter-6). It now says that the bank still may take the token, which screen-30's test checks.
 An expired token is no longer called ready. That has no test in a browser.
 
-## Still open: screen-33
+## The smaller faults: screen-33
 
-These are small, and none gives a wrong verdict on money. **No test yet.**
+None gave a wrong verdict on money.
 
-- Checkout: a pending token that is refused after a restart gives an empty form with no reason. A frozen token disables the button for any other. A price of 12.50 asks for 12.62 and never names the fee.
-  An order past its time invites payment while the bank is away. A refusal drops the keyboard's focus.
-- Teller: a top-up that a freeze holds does not name the freeze. A partly spent token stays "ready". A double tap makes two top-ups. "Start again" empties the form. Four pages have no link back.
+| Page | Fault | Now |
+|---|---|---|
+| Checkout | A price of 12.50 asked for 12.62, and never named the fee. | The label says that the sum covers the bank's fee. |
+| | A frozen token disabled the button for any other. | Changing the token ends its retries. |
+| | A refusal dropped the keyboard's focus. | The button gets it back. |
+| | A token that was refused after a restart gave an empty form. | The page says that it was not taken. The server has lost the reason. |
+| | An order past its time invited payment while the bank was away. | The page warns by the device's clock, and leaves the verdict to the bank. |
+| Teller | A freeze that held a top-up was not named, and a partly spent token stayed "ready". | The server says both. |
+| | A double tap made two top-ups. | The form stays disabled until its link has loaded. |
+| | "Start again" emptied the form, and four pages had no link back. | It fills the form in again, and they have one. |
+
+The tests are `the_checkout_names_the_fee_keeps_the_focus_and_takes_another_token_in_place_of_a_frozen_one` and `the_teller_makes_one_link_for_two_taps_gives_the_form_back_and_names_a_freeze_and_a_partly_spent_token`.
+They do not cover the restart or the device's clock.

@@ -3,7 +3,10 @@
 import { SENTENCES, ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./page.js";
 
 const UNCHECKED = "No payment has come yet. The bank is slow to answer, so paying may take a while.";
+const LATE = "By this device's clock the order's time is up, so a payment may be refused. The bank has yet to say.";
 let order;
+// Whether the server has said that it was confirming a token. It forgets the reason for a refusal when it restarts.
+let hadToken = false;
 // The token that this tab is sending, and the `cause` if the server cannot take it yet.
 let sending;
 // The token that its payer has agreed to give, though it is worth more than the price.
@@ -17,13 +20,17 @@ function display(news = order) {
   // Only the server can say that the shop has a token. A payer who is told so may leave.
   const progress = isOpen && (order.stage === "confirming" ? "confirming" : sending && !sending.cause && "sending");
   const expiry = new Date(1000 * order.expires_at).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
-  const refused = order.refused && !element("refusal").textContent && `The last token was not taken. ${SENTENCES[order.refused] ?? ""}`;
+  hadToken ||= order.stage === "confirming";
+  const wasRefused = order.refused || (hadToken && !["confirming", "unchecked"].includes(order.stage));
+  const refused = wasRefused && !element("refusal").textContent && `The last token was not taken. ${SENTENCES[order.refused] ?? ""}`;
+  const isLate = order.expires_at && 1000 * order.expires_at < Date.now();
   write({
     shop: order.shop,
     price: order.price,
     due: order.due,
+    fee: order.due === order.price ? "" : ", which covers the bank's fee",
     memo: order.memo,
-    status: order.stage === "unchecked" && !progress ? UNCHECKED : "",
+    status: !isOpen || progress ? "" : isLate ? LATE : order.stage === "unchecked" ? UNCHECKED : "",
     notice: sending ? sending.cause && `${sending.cause} This page keeps trying.` : refused || "",
     expiry: order.expires_at && `Valid until ${expiry}.`,
   });
@@ -48,6 +55,8 @@ async function pay(token) {
   display();
   const onDoubt = (cause) => {
     sending.cause = cause ?? sending.cause;
+    // The payer has turned to another token. The bank lets only one pay the order.
+    if (cause && element("token").value !== token) throw new Error("");
     display();
   };
   return ask("", { token, exact: token !== overpaying }, onDoubt).finally(() => {

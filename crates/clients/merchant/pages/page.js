@@ -59,9 +59,12 @@ export function onSubmit(id, work) {
   const [button, alert] = [form.querySelector("button"), form.querySelector("[role=alert]")];
   form.addEventListener("submit", async (event) => {
     event.preventDefault();
+    const hadFocus = form.contains(document.activeElement);
     [button.disabled, alert.textContent] = [true, ""];
     await work().catch((error) => (alert.textContent = error.message));
     button.disabled = false;
+    // A button that is disabled or hidden loses the keyboard's focus.
+    if (hadFocus && !form.contains(document.activeElement)) button.focus({ preventScroll: true });
   });
 }
 

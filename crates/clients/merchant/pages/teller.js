@@ -5,6 +5,7 @@ import { ask, element, onCopy, onSubmit, show, sleep, stored, write } from "./pa
 
 const WAITING = "Waiting for the bank. Keep this page open.";
 const RECEIVE_NOW = "Receive this token in your wallet now. Until then, whoever sees it can spend it.";
+const PARTLY_SPENT = "Some of this token's coins are already spent, so a wallet may refuse it. Only the rest is still money.";
 // How the list of links words each state, for a top-up and for a payout.
 const STATES = {
   waiting: ["waiting for your transfer", "ordered"],
@@ -101,7 +102,7 @@ async function follow(claim, waiting) {
     keep(`${claim.refund ? "Payout" : "Top-up"} of ${news.price}`);
     const [arrival, advice] = hasExpired(news)
       ? ["This token has expired", "Ask the bank to redeem it, and show it to nobody else."]
-      : [claim.refund ? "The payout came back" : "✓ Your token is ready", RECEIVE_NOW];
+      : [claim.refund ? "The payout came back" : "✓ Your token is ready", news.partly_spent ? PARTLY_SPENT : RECEIVE_NOW];
     element("arrival").classList.toggle("good", !hasExpired(news));
     write({ status: "", advice, price: news.price, reference: news.reference, minted: news.token, arrival });
     element("qr").hidden = !news.qr;
@@ -156,7 +157,8 @@ async function payOut(claim) {
 }
 
 // The ticket comes last, so that a link that is cut short cannot pass for another.
-const goTo = (claim, ticket) => (location.hash = linkTo({ ...claim, ticket }));
+// It never returns, so a form stays disabled until the page has reloaded, and a second tap makes no second link.
+const goTo = (claim, ticket) => new Promise(() => (location.hash = linkTo({ ...claim, ticket })));
 onCopy("copy-reference", () => element("reference").textContent);
 onCopy("copy-token", () => element("minted").value);
 onSubmit("top-up", async () => goTo({ amount: parseAmount(element("amount").value) }, newTicket()));
@@ -164,11 +166,14 @@ onSubmit("payout", async () => {
   const [token, destination] = [element("token").value, element("destination").value.trim()];
   if (!destination) throw new Error("Write the account to pay.");
   // The same ticket makes this the same payout, in case an earlier click has ordered that.
-  goTo({ token, destination }, linksOf(token).map((href) => read(href).ticket).find(Boolean) ?? newTicket());
+  await goTo({ token, destination }, linksOf(token).map((href) => read(href).ticket).find(Boolean) ?? newTicket());
 });
 
 if (link) {
   const claim = read(link);
+  const amount = claim.amount && (claim.amount / 10 ** terms.decimals).toFixed(terms.decimals);
+  const draft = { amount, token: claim.token, destination: claim.destination };
+  for (const again of document.querySelectorAll(".again")) again.onclick = () => void stored("sessionStorage", { draft });
   onDoubt();
   // Anybody can write a refund, so only a token shows that a payout was ordered.
   await (claim.token ? payOut(claim) : follow(claim, claim.refund ? "unreturned" : "waiting")).catch((refusal) => {
@@ -176,6 +181,9 @@ if (link) {
     show("refused");
   });
 } else {
+  // "Start again" gives the form back as it was filled in, once.
+  for (const [id, value] of Object.entries(stored("sessionStorage").draft ?? {})) element(id).value = value;
+  stored("sessionStorage", { draft: undefined });
   show("start");
   await listClaims();
 }

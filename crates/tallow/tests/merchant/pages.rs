@@ -814,3 +814,61 @@ fn the_pages_work_behind_a_proxy_with_tls_and_a_path_prefix() {
     until("nginx", || std::net::TcpStream::connect(front).is_ok());
     use_both_pages(&market, &till);
 }
+
+/// screen-33
+#[test]
+#[ignore = "needs Chromium"]
+fn the_checkout_names_the_fee_keeps_the_focus_and_takes_another_token_in_place_of_a_frozen_one() {
+    let (market, till) = Market::with_shop(&["--fee-ppk=100"]);
+    let frozen = market.issue(22).to_string();
+    market.run(&["freeze", "--dir=bank", "1"]);
+    until("the freeze", || market.client.keysets().into_result().unwrap().iter().any(|it| it.frozen));
+    market.serve();
+    let mut screen = Screen::open(text(&till.order("1", 21)["checkout_url"]), SCREENS[1]);
+    screen.browser.shows("which covers the bank's fee");
+    screen.submit("paste", &[("token", "no token")]);
+    until("the refusal", || screen.read("refusal") != "");
+    until("the focus", || screen.browser.evaluate("document.activeElement.form?.id ?? ''") == "paste");
+
+    screen.submit("paste", &[("token", &frozen)]);
+    screen.browser.shows("frozen");
+    screen.browser.evaluate("document.getElementById('token').value = 'another'");
+    until("the button", || screen.browser.evaluate("document.querySelector('#paste button').disabled") == false);
+}
+
+/// screen-33
+#[test]
+#[ignore = "needs Chromium"]
+fn the_teller_makes_one_link_for_two_taps_gives_the_form_back_and_names_a_freeze_and_a_partly_spent_token() {
+    let (market, teller) = with_teller();
+    let mut screen = preview(&teller, &market.issue(64).to_string());
+    screen.click("#confirm a");
+    screen.browser.shows("Cash out");
+    assert_eq!(screen.browser.evaluate("document.getElementById('destination').value"), "account 7");
+
+    let history = |screen: &mut Screen| screen.browser.evaluate("navigation.currentEntry.index").as_u64().unwrap();
+    let before = history(&mut screen);
+    screen.browser.evaluate(
+        "{ document.getElementById('amount').value = 21; const button = document.querySelector('#top-up button'); \
+           button.click(); (async () => { for (let tick = 0; tick < 20; tick++) await null; button.click() })(); 0 }",
+    );
+    screen.browser.shows("With this reference");
+    assert_eq!(history(&mut screen), before + 1);
+
+    let (link, reference) = (screen.url(), screen.read("reference"));
+    screen.go("about:blank");
+    market.run(&["freeze", "--dir=bank", "1"]);
+    market.run(&["treasury", "--dir=bank", "deposit", text(&reference), "1"]);
+    screen.go(&link);
+    screen.browser.shows("The bank has your transfer. The bank has frozen new coins");
+    market.run(&["unfreeze", "--dir=bank", "1"]);
+    screen.browser.shows("Your token is ready");
+
+    let mut part = read_token(&market, &screen.read("minted"));
+    let mut rest = part.clone();
+    rest.coins = part.coins.split_off(1);
+    assert!(market.take_back(&part));
+    screen.browser.shows("Some of this token's coins are already spent");
+    assert!(market.take_back(&rest));
+    screen.browser.shows("Back to the teller");
+}

@@ -84,6 +84,9 @@ enum Progress {
         /// All of its coins are spent.
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         collected: bool,
+        /// Some of them are, and not all.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        partly_spent: bool,
         /// Its coins have expired, so only the bank's treasury can turn it into money.
         #[serde(skip_serializing_if = "std::ops::Not::not")]
         expired: bool,
@@ -214,15 +217,19 @@ impl Teller {
                 // No limit holds up a mint, so this asks about the least amount, and hears only of a pause.
                 let pause = self.restriction(Service::Deposits, 1);
                 let why = pause.as_ref().and_then(|it| it.message.clone());
+                let is_frozen = || self.keysets().is_ok_and(|all| all.iter().any(|it| it.active && it.frozen));
+                let why = why.or_else(|| is_frozen().then(|| "The bank has frozen new coins for now.".into()));
                 let why = why.unwrap_or_else(|| "The bank cannot make your token yet.".into());
                 pause.unwrap_or(doubt).saying(format!("{news} {why}"))
             })?,
         };
-        let collected = !self.are_spent(secrets(&coins), None)?.contains(&false);
+        let spent = self.are_spent(secrets(&coins), None)?;
+        let collected = !spent.contains(&false);
+        let partly_spent = !collected && spent.contains(&true);
         let token =
             Token { mint: self.client.gateways()[0].clone(), unit: self.unit.clone(), memo: None, coins }.to_string();
         // The picture keeps the proofs too: without their blinding factors, the coins would not survive a revocation.
-        Ok(Progress::Ready { qr: pages::qr(&token), token, collected, expired })
+        Ok(Progress::Ready { qr: pages::qr(&token), token, collected, partly_spent, expired })
     }
 
     /// The money is owed whatever the bank says of one mint, so a refusal only leaves it to the next call. But after a
