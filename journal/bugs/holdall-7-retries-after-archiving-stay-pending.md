@@ -28,7 +28,7 @@ signed them, so the 36 that went into that swap can be neither restored nor rede
 
 ## Smaller points from the same test
 
-These are open. A repeated payment request under a second id is called an id with other terms. A lock's time is shown in
-seconds since 1970. A restored payee says that a token which it took for another order went to "a spend that no invoice names". Python takes `True` for an amount of 1.
+A lock's time was shown in seconds since 1970, and is now a date (`a_locks_time_is_shown_as_a_date`).
 
-**No test yet** for these.
+These are open, and no fix was tried. A repeated payment request under a second id is called an id with other terms: `a_request_that_another_id_has_paid_is_not_blamed_on_the_new_id` is expected to fail.
+A restored payee says that a token which it took for another order went to "a spend that no invoice names". Python takes `True` for an amount of 1. **No test yet** for those two.

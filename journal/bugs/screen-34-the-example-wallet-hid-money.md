@@ -14,9 +14,11 @@ The tests are in `bindings/js/test/example.test.ts`.
 The same changes cover most of the smaller finds, which have no tests of their own. A request for one use that was settled now says to ask for a new one (screen-38). The history has fees, and calls money that came in "received" (screen-39).
 The wallet is drawn before it is renewed, and a payment says that it is under way (screen-40). A form keeps its text after an error, a notice scrolls into view, and a comma may stand for the point (screen-41).
 
-## Still open: the rest of screen-38 and screen-41
+A locktime is now a date, a cancelled top-up is announced, and a web page at the bank's address is called that. The last two have tests in the same file.
 
-Settling a locked payment early prints its locktime as a bare number. A cancelled top-up vanishes without a word. A request in another unit is confirmed in the wallet's own before it is refused. A wrong address prints raw HTML. **No test yet.**
+## Still open: the rest of screen-41
+
+A request in another unit is confirmed in the wallet's own before it is refused, since `inspect` gives no unit. `inspecting_a_request_tells_its_unit` is expected to fail.
 
 ## What those fixes bred: porter-5
 

@@ -10,6 +10,7 @@ let [unit, decimals] = ["", 0];
 const element = (id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
 /** @param {string} bank */
 const options = (bank) => ({ urls: [bank], patience: 20 });
+const WORKING = "Working…";
 /** The parts of a balance that cannot be spent now. */
 const HELD = /** @type {const} */ ([
   ["tiedUp", "waits for the bank's answer"],
@@ -32,7 +33,7 @@ function say(notice = "", text = "") {
 /** Runs what the user asked for, and then draws the wallet. @param {() => Promise<unknown>} action */
 async function act(action) {
   element("page").disabled = true;
-  say("Working…");
+  say(WORKING);
   for (const step of [action, draw]) {
     await step().catch((/** @type {unknown} */ error) => {
       if (error instanceof WalletError && ["no_wallet", "storage_lost"].includes(error.code)) wallet = undefined;
@@ -126,14 +127,26 @@ async function settle(own, id) {
   say(outcome.status === "done" ? verdicts[outcome.state] : outcome.reason);
 }
 
+/** Renews the wallet, and tells of a top-up that the bank has cancelled, which leaves no other trace. @param {Wallet} own */
+async function renewAndTell(own) {
+  const awaited = async () => (await own.balance()).open.filter(({ state }) => state === "requested");
+  const [before, outcome, after] = [await awaited(), await own.renew(), await awaited()];
+  for (const { id, amount } of before.filter(({ id }) => after.every((it) => it.id !== id))) {
+    const ended = await own.deposit(id, amount);
+    if (ended.status === "refused") say(`The top-up of ${show(amount)} will not arrive: ${ended.reason}`);
+  }
+  return outcome;
+}
+
 async function renew() {
-  const outcome = await wallet?.renew();
-  say(outcome?.status === "unknown" ? outcome.reason : "");
+  const outcome = wallet && (await renewAndTell(wallet));
+  if (outcome?.status === "unknown") say(outcome.reason);
+  else if (element("notice").textContent === WORKING) say();
 }
 
 /** The user can pay meanwhile. If it fails, the user's next action meets the same trouble and shows it. */
 function renewQuietly() {
-  wallet?.renew().then(draw).catch(console.error);
+  if (wallet) renewAndTell(wallet).then(draw).catch(console.error);
 }
 
 /** @param {string} id @param {(text: string) => Promise<unknown>} action */

@@ -74,6 +74,27 @@ void test("a restored wallet that finds a paid top-up asks for no second transfe
   await sees(page, "Transfer 50 sat");
 });
 
+// screen-41
+void test("a top-up that the bank cancels does not vanish without a word", async () => {
+  const page = await tab();
+  await click(page, "Create a wallet");
+  await enter(page, "Amount", "50", "Top up");
+  await sees(page, "citing this");
+  const request = await page.locator("#text").innerText();
+  await town.transfer(request);
+  await town.run("treasury", "--dir", "bank", "cancel", request);
+  await click(page, "Refresh");
+  await sees(page, "The top-up of 50 sat will not arrive");
+});
+
+// screen-41
+void test("a web page at the bank's address is not shown as text", async () => {
+  const page = await tab();
+  await page.route(`${site.url}/v1/**`, (route) => route.fulfill({ status: 404, body: "<html>Not found</html>" }));
+  await enter(page, "The bank", site.url, "Create a wallet");
+  await page.getByText("a web page").waitFor({ timeout: 120_000 });
+});
+
 // screen-36
 void test("a token that its payee accepted and never collected can be taken back", async () => {
   const page = await funded(await tab());

@@ -56,6 +56,6 @@ impl Delivery {
 }
 
 /// A captive portal or a site's catch-all route answers any request with 200 and a page.
-fn is_web_page(reply: &[u8]) -> bool {
+pub(crate) fn is_web_page(reply: &[u8]) -> bool {
     reply.strip_prefix("\u{feff}".as_bytes()).unwrap_or(reply).trim_ascii_start().starts_with(b"<")
 }

@@ -1,5 +1,6 @@
 //! What a client may conclude from a reply, or from the lack of one.
 
+use crate::delivery::is_web_page;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tallow_cashu::{Code, Reason, Refusal, Unanswered};
@@ -85,6 +86,7 @@ impl<T: DeserializeOwned> Outcome<T> {
             Ok(refused) if status == 400 && is_final(refused.code) => Self::Refused(refused),
             _ if let Some(why) = restriction(status, body) => Self::Unknown(why),
             _ if is_archived(status, body) => Self::Unknown(TOO_OLD.into()),
+            _ if is_web_page(body) => Self::Unknown(format!("HTTP {status}, with a web page")),
             _ => Self::Unknown(format!("HTTP {status}: {:?}", String::from_utf8_lossy(&body[..body.len().min(200)]))),
         }
     }

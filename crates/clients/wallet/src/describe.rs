@@ -133,3 +133,8 @@ pub fn lapsed(id: Id, back: u128, unit: &str) -> String {
         ),
     }
 }
+
+/// A time of the bank's clock. A lock's may lie beyond any date.
+pub fn bank_time(seconds: u64) -> String {
+    format!("{} by the bank's clock", tallow_time::format(seconds).unwrap_or_else(|| format!("second {seconds}")))
+}

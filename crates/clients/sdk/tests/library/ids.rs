@@ -96,3 +96,14 @@ fn a_token_that_its_own_wallet_has_received_is_not_handed_out_again() {
         assert_eq!(available(&mut app), 100);
     }
 }
+
+#[test]
+#[ignore = "known bug: holdall-7"]
+#[should_panic(expected = "a new id is called used")]
+fn a_request_that_another_id_has_paid_is_not_blamed_on_the_new_id() {
+    let mut app = World::new(0).app(100);
+    let once = PaymentRequest { id: Some("1".into()), single_use: Some(true), ..reusable_request().parse().unwrap() };
+    done(block_on(app.pay("first", &once.to_string())));
+    let error = block_on(app.pay("second", &once.to_string())).unwrap_err();
+    assert!(!error.to_string().contains("id has been used"), "a new id is called used");
+}

@@ -78,3 +78,22 @@ fn a_captive_portals_page_is_no_acceptance() {
         assert_eq!(block_on(payer.pay("tea", &request)).unwrap().state, state);
     }
 }
+
+/// holdall-7
+#[test]
+fn a_locks_time_is_shown_as_a_date() {
+    let world = World::new(0);
+    let (mut payer, mut payee) = (world.app(100), world.phone().create());
+    done(block_on(payer.pay("tea", &block_on(payee.invoice("1", 21, None, Some(60))).unwrap())));
+    let said = block_on(payer.settle("tea", None)).unwrap().reason.unwrap();
+    assert!(said.contains("1970-01-01T00:01:0"), "{said}");
+}
+
+#[test]
+#[ignore = "known bug: screen-41"]
+#[should_panic(expected = "an app cannot show the request's unit")]
+fn inspecting_a_request_tells_its_unit() {
+    let request = PaymentRequest { amount: Some(2100), unit: Some("usd".into()), ..PaymentRequest::default() };
+    let inspection = tallow_sdk::inspect(&request.to_string()).unwrap();
+    assert!(format!("{inspection:?}").contains("usd"), "an app cannot show the request's unit");
+}
