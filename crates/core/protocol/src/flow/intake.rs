@@ -11,6 +11,9 @@ pub const THREADS_HORIZON: Duration = Duration::from_millis(20);
 const THREADS_LEAST: u32 = 32;
 /// The threads' spare room lasts about this long. A gateway that is farther needs more of it to be on its way.
 const THREADS_ROUND_TRIP: Duration = Duration::from_millis(5);
+/// A new signer assumes that each thread has been finishing this much everyday work in a second, which is far less than the slowest
+/// arithmetic does. Otherwise its first burst would wait at the gateways while its room doubled with each commit.
+const ASSUMED_RATE: f64 = 5000.0;
 /// Room doubles once in each floor or two, which is quick enough if that is no longer than this.
 const FLOOR_SHORT: Duration = Duration::from_millis(100);
 /// For each second beyond that a lane takes this many times its least on trust, until its work meets a queue. That is
@@ -50,7 +53,12 @@ impl Lane {
         if self == Self::Payment { Class::Payment } else { Class::Bulk }
     }
 
-    /// What a signer takes on before it has finished anything.
+    /// Whether it carries the traffic that a bank is sized for.
+    fn is_everyday(self) -> bool {
+        matches!(self, Self::Payment | Self::Status)
+    }
+
+    /// What a signer takes on however little it has finished.
     fn least(self) -> u32 {
         if self == Self::Payment { 256 } else { 64 }
     }
@@ -134,7 +142,14 @@ type Spare = [f64; 2];
 impl Intake {
     /// For a signer with so many computing threads.
     pub fn new(threads: usize) -> Self {
-        Self { more_threads: threads.saturating_sub(1) as u32, ..Self::default() }
+        let after = |horizon: Duration| Stage::after(ASSUMED_RATE * threads as f64 * horizon.as_secs_f64());
+        let lanes = Lane::ALL.map(|lane| match lane.is_everyday() {
+            true => {
+                Stages { whole: after(horizon(Duration::ZERO)), threads: after(THREADS_HORIZON), ..Stages::default() }
+            }
+            false => Stages::default(),
+        });
+        Self { lanes, more_threads: threads.saturating_sub(1) as u32, ..Self::default() }
     }
 
     /// Counts an operation that begins.
@@ -217,8 +232,8 @@ impl Intake {
     fn spare(&self, lane: Lane, now: Duration) -> Spare {
         let stages = &self.lanes[lane as usize];
         let (least, horizon) = (f64::from(lane.least()), horizon(self.floor));
-        // A signer starts warm: before it has finished anything, each of its threads has the least room for everyday traffic.
-        let more_threads = if matches!(lane, Lane::Payment | Lane::Status) { self.more_threads } else { 0 };
+        // Each thread has the least room for everyday traffic, so that a quiet signer can take a burst.
+        let more_threads = if lane.is_everyday() { self.more_threads } else { 0 };
         let whole = if has_queued(stages.took, self.floor) {
             stages.whole.steady_spare((least * QUEUED_LEAST_SHARE) as u32, horizon, horizon.max(QUEUED_SPAN), now)
         } else {
@@ -319,7 +334,7 @@ mod tests {
 
     /// A payment takes a millisecond at the threads, and ten in all.
     #[test]
-    fn a_signer_with_many_threads_takes_ten_thousand_payments_a_second_from_a_cold_start() {
+    fn a_signer_with_many_threads_takes_thirty_thousand_payments_a_second_from_a_cold_start() {
         let longest_queued_millis = |threads| {
             let (mut intake, gateway) = (Intake::new(threads), Peer::dialled(NodeId(7)));
             let (mut waiting, mut sent, mut longest) = (VecDeque::new(), VecDeque::new(), 0);
@@ -331,7 +346,7 @@ mod tests {
                 while sent.pop_front_if(|at| *at + 10 == millis).is_some() {
                     intake.release(gateway, PAYMENT, Some(Duration::from_millis(10)), now);
                 }
-                waiting.extend([millis; 10]);
+                waiting.extend([millis; 30]);
                 let room = intake.rooms(gateway, now).work[0];
                 while let Some(since) = waiting.pop_front_if(|_| sent.len() as u32 * PAYMENT.work < room) {
                     intake.admit(gateway, PAYMENT, now);
@@ -342,7 +357,7 @@ mod tests {
             }
             longest
         };
-        assert!(longest_queued_millis(1) > 10 && longest_queued_millis(5) == 0);
+        assert!(longest_queued_millis(1) > 1 && longest_queued_millis(5) == 0);
     }
 
     #[test]

@@ -32,6 +32,11 @@ pub struct Stage {
 }
 
 impl Stage {
+    /// One that counts as having just finished so much work. Like any other work, that is forgotten after a horizon.
+    pub fn after(finished: f64) -> Self {
+        Self { finished, history: [(Duration::ZERO, 0.0)].into(), ..Self::default() }
+    }
+
     /// The work that is in it.
     pub fn held(&self) -> u64 {
         self.held
