@@ -68,10 +68,51 @@ with a larger batch, so the backlog raises the floor that limits it. **Pause** k
 | More leeway for a base over 70 ms | It gained about five points between distant zones. But stores that lagged after a minute's overload raised the base, and p99 was 452 ms. |
 | 1.15 or 1.0 times the base for a backlog whose clients are leaving | Any added load doubles a starved disk's sync. p99 was 107 to 215 ms against bounds near 130. Such a backlog now gets 10 ms, and only while more clients leave than arrive. |
 
+## A small backlog needs no window
+
+On many machines, a storm's last 130,000 to 190,000 payments drained at about half of what was spare, beside idle cores. The storm took 22.1 s with the window and 18.8 s without, against a target of 20.
+That backlog was under 2 s of work. The window kept new payments quick for a few seconds in which no promise asks for that, and kept the backlog's clients waiting nearly until they timed out.
+
+So at each sign of overload, a queue compares what waits with what it has lately finished. **Under 4 s of work gets all the room, for 4 s,** unless its clients are leaving for good. New payments must have their usual p99 after 5 s,
+and the window is back by then whatever has happened. The rate is that of a full bank, and is used once, so it cannot stick.
+
+| A backlog of 2.5 to 3 s, in percent of what new payments leave | With the window | Now |
+|---|--:|--:|
+| Syncs of 30 ms | 52 | 98 |
+| Zones 60 ms apart | 42 | 97 |
+| Stores that answer 40 ms late | 47 | 91 |
+| Signers that send 20 ms late | 46 | 82 |
+
+The trial now has those four cases, and demands 80% of them and of every outage. Syncs of 200 ms gave 96%, and syncs of 1 s only 70%. Neither has a window, before or after, so the trial leaves them out.
+With syncs of 1 s the backlog is gone within a few commits, and we think that the time in which rooms grow is what is lost.
+
+| We tried | What happened |
+|---|---|
+| Asking in each turn whether the backlog will be gone in time | One slow tick brought the window back, the window lowered the rate, and the answer stayed no. Two of the four cases got 52 and 63%. |
+| All the room for a fixed time, whatever the size | Not run. A large overload must be over for new payments within 2 s, so the time would be too short for a storm. |
+
+## A large backlog
+
+These are the same four cases with 8 s of work, one seed each. [The patch](../experiments/backlogs/README.md) has the paced window. The plain one was given the same settings.
+
+| Window | Syncs | Zones | Stores | Signers |
+|---|--:|--:|--:|--:|
+| **As it is** | 58 | 57 | 49 | 52 |
+| A horizon of twice the base | 62 | 59 | 60 | 59 |
+| And a quarter of the pauses, once two agree | 69 | 68 | 66 | 63 |
+| Counted explicitly, as in FAST TCP | 49 | 46 | 43 | 37 |
+| And paced | 54 | 54 | 51 | 44 |
+| And with that horizon and those pauses | 69 | 73 | 65 | 63 |
+
+**Pacing, which we had expected most from, only wins back what the explicit window loses.** The other two gain about 12 points together. We kept neither: they still miss 80%, rarer pauses are one more case,
+and twice the base is all that the bound on p99 allows, with nothing for the spread of the waits. We did not run them against the lasting overloads.
+
 ## What is left
 
-- **After an overload of a quick bank, the backlog gets about half of what is left, and not 80%.** A bank that has just slowed waits up to 2.3 s for its first pause. Pauses take 8 to 27% of the time. And the window sends in bursts,
-  which queue behind themselves: in the gateway's tests it gets 37% of a signer that is 100 ms away. Pacing the window is the next thing to try. Where a starved stage needs its long queue, the two aims cannot both be met.
-- **It is not smaller.** The dispatcher has as many constants as before, and about 140 more lines.
-- **On real processes only the finders' scripts ran,** on five cores of a busy machine. [Their figures](bugs/brink-4-an-idle-bank-sits-on-its-backlog.md) are single runs or pairs. The storm of lost replies at 50,000 payments a second,
-  `bench/starve.py` and the storm on many machines have not been run with this queue.
+- **A backlog of over 4 s gets about half of what is left, and not 80%.** A bank that has just slowed waits up to 2.3 s for its first pause, pauses take 8 to 27% of the time, and between them it gets 60 to 70%.
+  Where a stage's wait grows as 1 / (1 − load), the two aims cannot both be met: twice the wait of a bank at a tenth of its load is reached at 55%, which is half of what is spare.
+  Sending the backlog as bulk work would meet both when signers or stores are the limit, since payments pass it there. That was not built.
+- **Seeds 2 and 5 of `rude-clients` miss their bound,** with a p99 of 268 and 201 ms. Both offer 70% of the bank in payments, and queries besides. In seed 2 the bank then clears about 800 a second against 670 new ones.
+  So its backlog of 2,200 outlasts the clients' 10 s, and those send again, which is a second overload just when p99 is taken.
+- **`overload-in-batches` is near its bound of 90%.** Seed 3 now clears 95%, and seed 15 91 to 92%. Any change of a message redraws their cases, so seed 3 is not known to be mended.
+- **It is not smaller.** The dispatcher has one constant more than before the redesign, and about 160 more lines.
