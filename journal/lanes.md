@@ -7,6 +7,8 @@ which we called a *lane*, had cleared about 1.3 times as many on eight cores. We
 
 **They gained nothing there, so they are in [experiments/lanes](../experiments/lanes/README.md).** All figures are from `fast` builds, which inflate the cost of logic beside arithmetic.
 
+Ordinary tasks [later came to take their steps on the computing threads](steps-on-the-computing-threads.md), with no second path.
+
 ## Kept: one function decides a spend
 
 A second path must not have a second copy of the rules. `Spend` had twenty fields, and flags told its stage. It is now an `Offer`, then a `Draft` with a typed stage, and `verdict::decide` is a pure function
