@@ -26,8 +26,18 @@ On real processes the longest gaps were then 7.0, 4.9 and 10.5 s.
 
 The tester's remedy was to double the limit after each such term. It was not built, since each doubling would cost an election of several stalls.
 
-**What is left.** The first silence still costs one election, since a leader cannot yet tell it from a cut. With stalls of 1.5 s that can take over 15 s.
+**A fourth cause.** With one follower dead and the other starved, the tester's script still met a gap of 29.3 s on a busy machine. A candidate gives up on an election after a while, and asks for pre-votes again.
+The Raft library then ignores the votes of that election. And the slow voter's pre-vote, which needs no sync, overtook its real vote and began another term. So each election failed until the candidate's patience had outgrown the voter.
+
+A late vote now resumes the election that it belongs to, and a voter gives its candidate no pre-vote while a write is under way.
+
+| Longest gap, s | Before | After |
+|---|---|---|
+| The script on real processes, side by side | 14.5, 9.3, 15.2 | 6.0, 8.9, 6.1 |
+| The rig, one voter dead and stalls of 1.5 s, twelve seeds, with the late vote alone | 6 to 14 | 6 to 8 |
+
+**What is left.** The first silence still costs one election, since a leader cannot yet tell it from a cut. Of five voters, a resumed election has forgotten the votes that came in time.
 
 **Cost.** For a few minutes after such a silence, a leader that is cut off keeps its signers' claims for up to 10 s, unless they hear of its successor.
 
-**Test.** `starved_followers_slow_the_commits_and_do_not_stop_them`.
+**Tests.** `starved_followers_slow_the_commits_and_do_not_stop_them` and `a_vote_that_comes_after_the_next_pre_vote_has_begun_still_elects`.

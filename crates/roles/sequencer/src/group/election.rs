@@ -91,6 +91,10 @@ impl Group {
             Step::RequestVote { invited: false, .. } if self.is_elected() || self.trusts_leader() && !has_resigned => {
                 false
             }
+            // A pre-vote needs no sync, so it would overtake the real vote that is on its way, and begin another term.
+            Step::RequestVote { trial: true, .. } if self.node.vote() == u64::from(from.0) && self.is_syncing() => {
+                false
+            }
             Step::RequestVote { trial: true, last, .. } if term == self.term() + 1 => self.yields_to(from, last, cx),
             Step::TimeoutNow => self.may_stand(),
             _ => true,

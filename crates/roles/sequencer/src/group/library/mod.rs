@@ -21,7 +21,10 @@ use tallow_protocol::{NodeId, Position};
 const APPEND_BYTES_MAX: u64 = 256 << 10;
 
 /// The tests give it the library's own storage.
-pub(super) struct RaftNode<S: raft::Storage = Storage>(RawNode<S>, Option<CommitLimit>);
+pub(super) struct RaftNode<S: raft::Storage = Storage>(RawNode<S>, Option<CommitLimit>, HasStood);
+
+/// Whether a pre-candidate has come straight from a real election in its term, which a late vote may still decide.
+struct HasStood(bool);
 
 /// Keeps a leader's commit position back, which the library has no means for.
 #[derive(Clone, Copy)]
@@ -64,7 +67,7 @@ impl<S: raft::Storage> RaftNode<S> {
             ..Default::default()
         };
         let logger = slog::Logger::root(slog::Discard, slog::o!());
-        Self(RawNode::new(&config, storage, &logger).expect("the configuration is valid"), None)
+        Self(RawNode::new(&config, storage, &logger).expect("the configuration is valid"), None, HasStood(false))
     }
 
     pub fn term(&self) -> u64 {
@@ -118,6 +121,10 @@ impl<S: raft::Storage> RaftNode<S> {
 impl<S: raft::Storage> RaftNode<S> {
     /// A heartbeat's reply must not come here: the library would answer it with an append, past a full window.
     pub fn step(&mut self, message: Message) {
+        let is_own_vote = message.msg_type == MessageType::MsgRequestVoteResponse && message.term == self.term();
+        if is_own_vote && !message.reject && self.role() == StateRole::PreCandidate && self.2.0 {
+            self.resume_election();
+        }
         // The only error is for an answer from a node that is no longer a replica.
         self.0.step(message).ok();
         self.enforce_limit();
@@ -179,7 +186,18 @@ impl<S: raft::Storage> RaftNode<S> {
 
     /// Starts a pre-vote, and then an election if that succeeds.
     pub fn campaign(&mut self) {
+        self.2.0 = self.role() == StateRole::Candidate || self.role() == StateRole::PreCandidate && self.2.0;
         self.0.campaign().expect("a pre-vote cannot fail to start");
+    }
+
+    /// Goes back to the election that a pre-vote has interrupted, which changed neither the term nor the vote. The library would
+    /// ignore the votes of that election, and a voter that is slower than the wait for it could then never elect anyone.
+    fn resume_election(&mut self) {
+        let raft = &mut self.0.raft;
+        let id = raft.id;
+        raft.state = StateRole::Candidate;
+        raft.mut_prs().reset_votes();
+        raft.mut_prs().record_vote(id, true);
     }
 
     /// Counts a node for the pre-vote that it has just begun.

@@ -252,3 +252,25 @@ fn a_commit_past_the_limit_shows_nowhere_until_the_limit_rises() {
     node.step_down();
     assert_eq!((node.committed(), node.replicated(), node.commit_limit()), (7, 7, None));
 }
+
+/// famine-3
+#[test]
+fn a_vote_that_comes_after_the_next_pre_vote_has_begun_still_elects() {
+    let role_after = |interlude: fn(&mut Node)| {
+        let mut node = follower();
+        node.campaign();
+        node.step(from_peer(Type::MsgRequestPreVoteResponse, 2, 0));
+        interlude(&mut node);
+        (0..2).for_each(|_| node.campaign());
+        node.step(from_peer(Type::MsgRequestVoteResponse, 2, 0));
+        (node.role(), node.term())
+    };
+    assert_eq!(role_after(|_| ()), (StateRole::Leader, 2));
+    assert_eq!(role_after(Node::step_down), (StateRole::PreCandidate, 2));
+    // A copy of the vote must not give a term its leader twice.
+    let leads_and_resigns = |node: &mut Node| {
+        node.step(from_peer(Type::MsgRequestVoteResponse, 2, 0));
+        node.step_down();
+    };
+    assert_eq!(role_after(leads_and_resigns), (StateRole::PreCandidate, 2));
+}
