@@ -39,9 +39,8 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 
 **The bank**
 
-- After an interrupted `recover --drill`, a plain `recover` advises a command without `--drill`. In a drill, `resume payments` reports success.
+- After an interrupted `recover --drill`, a plain `recover` advises a command without `--drill`.
 - An operator whose removal was lost can run `resume payments`. After any accepted loss, `again` passes the cap on redemptions for ever.
-- `recover`'s report lists what to send again, and omits issues and rejections.
 - An `apply` that is refused leaves `archive-former.json` in the vault.
 - `recover --without archive` at `at_risk = 0` with an unreadable last object. At `"unlimited"` it gives up the unread chain for good.
 - In a bank with `unrecorded` above 0, a forged tag may turn an ordinary spend into a repair, which is not counted.

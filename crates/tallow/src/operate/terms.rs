@@ -138,6 +138,9 @@ pub fn pause(PauseOptions { bank, what }: PauseOptions, paused: bool) -> Result<
         operator.run(Change::Pause { service, paused })?;
         done.push(format!("The bank has {} {}.", if paused { "paused" } else { "resumed" }, service.name()));
     }
+    if !paused && operator.quietly(ReadView)?.is_drill() {
+        done = vec!["This bank is a restore drill, so it still records nothing.".into()];
+    }
     // Every change comes first, so that neither the archive nor a closed output can stop one.
     print(done.join("\n"))?;
     if awaits_archive { operator.await_archive() } else { Ok(()) }

@@ -32,7 +32,7 @@ fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
     let real_marks = marks(&rig);
     assert!(rig.run(&drill).contains("restore drill"));
     rig.run(&["apply"]);
-    rig.run(&["resume", "payments"]);
+    assert!(rig.run(&["resume", "payments"]).contains("still records nothing"));
     assert_eq!(crate::bank::answer(&rig.client(), old.as_bytes()), first);
     until("the drill to turn a new swap away", || {
         let (status, body) = rig.client().attempt("/v1/swap", Some(new.as_bytes()), PATIENCE).unwrap();

@@ -6,8 +6,8 @@ use crate::recover::plan::{Exposure, LostKeyset};
 use std::fmt;
 use tallow_cashu::amount::show;
 
-const SEND_AGAIN: &str = "Have your core system send again each recent cancellation that got a 200, with `treasury cancel --again` \
-                          or `\"again\": true`, and only then each recent deposit and redemption that got one. \
+const SEND_AGAIN: &str = "Have your core system send again each recent cancellation and rejection that got a 200, with `--again` \
+                          or `\"again\": true`, and only then each recent deposit, issue and redemption that got one. \
                           No deposit can be minted until you then run `tallow resume-mints`.";
 const PAUSED: &str = "Payments are paused, since the loss may have undone a freeze, a revocation or a new key. Follow \"After \
     `recover`\" in docs/recovery.md, which repeats those and then runs `tallow resume payments`. In a drill, do not resume: \
