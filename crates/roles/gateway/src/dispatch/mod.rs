@@ -62,7 +62,7 @@ pub(crate) struct Dispatcher {
     now: Duration,
     /// When some signer is last known to have been able to commit.
     able_at: Duration,
-    /// Whether there was an outage at the last tick.
+    /// Whether there was an outage at the last tick, or an operation has been made to wait for one since.
     was_outage: bool,
     /// The last tick at which there was one.
     outage_at: Duration,
@@ -380,6 +380,8 @@ impl Dispatcher {
         flight.rebuffs += 1;
         let queue = &mut self.queues[flight.lane as usize];
         if must_wait {
+            // The outage may end before the next tick, and its end is what cuts this rest short.
+            self.was_outage = true;
             flight.rest(id, now + PAUSE_MAX * flight.rebuffs, &mut self.signers, queue, now);
         } else if flight.rebuffs <= QUICK_TRIES {
             self.again[flight.lane as usize].insert(id);

@@ -97,3 +97,21 @@ fn in_an_outage_a_client_that_fills_the_lane_keeps_no_retry_out() {
     rig.run(300);
     assert!(retry(&mut rig, 1).0 == 200, "one client kept the whole lane");
 }
+
+/// A signer hands its spends back once a stall counts as an outage. That outage may begin and end between two of the gateway's ticks.
+#[test]
+fn a_payment_is_sent_again_as_soon_as_even_the_briefest_outage_ends() {
+    for (phase, millis) in (0..100).step_by(20).flat_map(|phase| (1000..1100).step_by(20).map(move |it| (phase, it))) {
+        let mut rig = Rig::new();
+        rig.signers.iter_mut().for_each(|signer| signer.items_per_step = 0);
+        let ticket = rig.start("/v1/swap", payment(1));
+        rig.run(200 + phase);
+        rig.signers.iter_mut().for_each(|signer| (signer.ready, signer.items_per_step) = (false, 100));
+        rig.run(millis);
+        rig.signers.iter_mut().for_each(|signer| signer.ready = true);
+        let ended_at = rig.now();
+        assert_eq!(rig.wait(Answer::Later(ticket)).status, 200);
+        let wait = rig.now() - ended_at;
+        assert!(wait < 300, "a payment waited {wait} ms after a stall of {millis} ms");
+    }
+}
