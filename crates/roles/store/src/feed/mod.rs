@@ -229,12 +229,16 @@ impl Feed {
             }
         }
 
-        let best = self.sources.best(position, directory, now);
-        let better = |stream: &Stream, best: NodeId| {
-            self.sources.distance(best, directory, now) < self.sources.distance(stream.source, directory, now)
-                && self.sources.is_sound(best, position, now)
+        let distance = self.stream.as_ref().map(|stream| self.sources.distance(stream.source, directory, now));
+        let is_better = |best: &NodeId| {
+            distance.is_none_or(|distance| {
+                self.sources.distance(*best, directory, now) < distance && self.sources.is_sound(*best, position, now)
+            })
         };
-        if let Some(best) = best.filter(|best| self.stream.as_ref().is_none_or(|stream| better(stream, *best))) {
+        // Nearly every turn finds a source that none could better, and is spared ranking them all.
+        if distance != Some(Sources::NEAREST)
+            && let Some(best) = self.sources.best(position, directory, now).filter(is_better)
+        {
             tracing::debug!(source = %best, position, "following the log");
             let mut stream = Stream::new(best, cx.random.u64(..), replica, now);
             if self.sources.all_lack(position, now) {

@@ -92,6 +92,9 @@ struct Challenge {
 }
 
 impl Sources {
+    /// The least [distance](Self::distance).
+    pub(super) const NEAREST: (bool, bool, bool) = (false, false, false);
+
     /// Has the next probe go out at once.
     pub(super) fn prompt(&mut self) {
         self.probed_at = None;
