@@ -63,6 +63,7 @@ On a quiet machine without IFMA, with all of these reverted and not, three times
 | Median at 300 wallet payments a second | 3.0, 3.1, 3.5 | 3.5, 2.7, 3.1 |
 
 Stores gain nothing there, and may lose a little. Read indexes are quick on that machine, and six seconds at that rate write few files.
+At full size on many machines, stores took 61 µs against 0.7.0's 70, with all of this release's changes together.
 
 ## Lost
 
