@@ -11,6 +11,8 @@ That age now goes by the wall clock, since a monotonic one may stand still while
 
 We did not send all four walks' requests in each step. Each answer plans the next request, so half of the blinding would still be wasted, and other calls would wait four times as long.
 
+The tester's case now takes 8.3 s and 67 requests, in one run on a busy machine.
+
 **Cost.** An app that calls `balance` between every two steps still pays the old price.
 
 **Test.** `a_restore_in_steps_asks_what_it_would_ask_in_one_call`.

@@ -124,6 +124,6 @@ fn the_page_calls_no_zone_sound_in_a_stopped_bank_and_shows_no_old_or_leaderless
              if (reply.ok) kept ??= JSON.stringify({ ...await reply.json(), leader: null }); \
              return kept ? new Response(kept) : reply }; 0 }",
     );
+    until("no total", || browser.evaluate("document.querySelector('#figures dd').innerText") == "not known yet");
     browser.shows("The bank is slow to answer");
-    assert_eq!(browser.evaluate("document.querySelector('#figures dd').innerText"), "not known yet");
 }
