@@ -62,7 +62,10 @@ A permanently larger room would also let four times as much pile up before a sta
 | Four times as much in all | 0.9, 1.1, 0.8 |
 | Both | 0.0, 1.4, 0.5 |
 
-Later bursts waited 0.1 ms at most. Starting the computing threads, with their first page faults, took about a millisecond for each.
+On the quiet machine, at 10,000 a second and by turns, the first second's p99 was 42, 53, 52 and 45 ms before, and 43, 43, 43 and 49 after. Its longest wait was 50, 63, 67 and 54 ms, and then 51, 49, 56 and 55.
+The ranges overlap. Later seconds had 39 to 49 ms either way.
+
+Later bursts waited 0.1 ms at most in that queue. Starting the computing threads, with their first page faults, took about a millisecond for each.
 
 ## Settings
 

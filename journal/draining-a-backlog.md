@@ -107,6 +107,35 @@ These are the same four cases with 8 s of work, one seed each. [The patch](../ex
 **Pacing, which we had expected most from, only wins back what the explicit window loses.** The other two gain about 12 points together. We kept neither: they still miss 80%, rarer pauses are one more case,
 and twice the base is all that the bound on p99 allows, with nothing for the spread of the waits. We did not run them against the lasting overloads.
 
+## On real processes
+
+These are `fast` builds with the rule for small backlogs, on a quiet 32-core machine without IFMA.
+
+**Lost replies.** The bank had 16 cores, and took 50,000 one-coin payments a second over HTTP/2. For 4 s every reply was lost, and each of those requests was then sent twice more, which tripled the load.
+Both banks had the same generator. An earlier check had found a p99 of about 3 s. We do not have its command, so this is our reading of it.
+
+| By turns | p99 of the payments due after the loss, ms | The retries had cleared after, s |
+|---|---|---|
+| 0.6.0 | 105, 103, 100 | 4.2, 4.3, 4.4 |
+| Now | 92, 93, 60 | 4.1, 4.1, 4.0 |
+
+The bank was near its ceiling, and kept up. So this does not show what happens when retries overload it.
+
+**Starved parts.** `bench/starve.py` ran once for each part, with three or four banks side by side. [The manual](../docs/storms.md#starved-parts) has the table. The earlier figures are from longer overloads, so they do not compare well.
+
+| Percent of the best rate, at 3 and 10 times | Now, for 6 s | Earlier builds | For, s |
+|---|---|---|--:|
+| Signers | 100, 98 | 99, 100 | 60 |
+| Links | 99, 96 | 98, 98; two of five short runs at 10 times had 89 and 77 | 60 |
+| The log's disks | 98, 97 | 85, 44 | 14 |
+| Sequencers | 87, 100 | 43, 49, on a busy machine, with a pause of 4.5 s | 8 |
+| Stores' disks | 99, 63 | 100, 49 | 14 |
+| Stores | 80, 75 | 70, 69 | 14 |
+| Gateways | 61, 52 | 66, 63 | 14 |
+
+Four parts miss 90%, and we traced none of them. **Links and disks took 6 s or more to recover,** where links once took 1. We suspected the rule for small backlogs, and ran the links on a busy machine with and without it, once each.
+While the backlog drained at 70 to 90% of what was spare, each second's p99 was 31 to 76 ms with the rule and 36 to 65 without. So the likely cause is the window, which keeps p99 near the bound of 50 ms, and single seconds exceed that. The disks were not run again.
+
 ## What is left
 
 - **A backlog of over 4 s gets about half of what is left, and not 80%.** A bank that has just slowed waits up to 2.3 s for its first pause, pauses take 8 to 27% of the time, and between them it gets 60 to 70%.
