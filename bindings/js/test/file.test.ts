@@ -92,6 +92,24 @@ void test("a crash before a rewrite's rename loses nothing", async () => {
   assert.ok(statSync(path).size < 200);
 });
 
+void test("a rewrite is not confirmed unless its rename has been synced", async () => {
+  const path = join(folder, "unsynced");
+  const fail = `const handle = await fs.promises.open(".");
+    const [methods, { sync }, { renameSync }] = [Object.getPrototypeOf(handle), handle, fs];
+    await handle.close();
+    fs.renameSync = (from, to) => {
+      renameSync(from, to);
+      methods.sync = async function () {
+        if ((await this.stat()).isDirectory()) throw Object.assign(new Error(), { code: "EIO" });
+        return sync.call(this);
+      };
+    };
+    (await import("node:module")).syncBuiltinESMExports();
+    const written = storage.exclusive(async () => storage.write(await storage.revision(), [["revision", "r"]]), turn);
+    console.log(await written.then(() => "confirmed", () => (fs.existsSync(path) ? "failed after the rename" : "failed")))`;
+  assert.equal((await elsewhere(path, fail)).stdout, "failed after the rename\n");
+});
+
 // Reading the lock's file ends the lock (pouch-11).
 void test("a write to a file that another process has just replaced is not confirmed", async () => {
   const path = join(folder, "overtaken");

@@ -199,7 +199,7 @@ mod tests {
         fn what_is_written_by_hand_has_the_librarys_bytes(
             items: Vec<(u64, [bool; 2], u8)>,
             bytes: [[u8; 32]; 3],
-            plain in r#"["a-f{}:é\x7f]*"#,
+            plain in r#"["a-f{}:é€𝄞\x7f]*"#,
             other in r#"["a\\\x00-\x20]*"#,
         ) {
             let [e, s, hash] = bytes.map(Hex);

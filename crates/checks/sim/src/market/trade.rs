@@ -35,7 +35,9 @@ impl Market {
             (Job::Hoard(_), Done) => world.coverage.hit("market: hundreds of invoices abandoned"),
             (Job::Pay(_), Done) | (Job::SettleListed(_), Reached(_, Ended(_))) => {}
             // A restored wallet lists a withdrawal as a payment until it has seen the melt.
-            (Job::SettleListed(_), Reached(key, Melted)) => self.hear_of_found_withdrawal(user, key, world)?,
+            (Job::SettleListed(_), Reached(key, Melted)) if self.users[user].has_forgotten() => {
+                self.hear_of_found_withdrawal(user, key, world)?
+            }
             // A wallet that has taken the place of the one which listed it may never have heard of it.
             (Job::SettleListed(_), Rejected(Error::NoSuchPayment(_))) if self.users[user].has_forgotten() => {}
             (Job::Transfer(terms), Reached(_, standing)) => self.hear_of_transfer(*terms, &standing, false, world)?,
