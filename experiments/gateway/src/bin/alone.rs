@@ -56,7 +56,9 @@ impl Machine for Signer {
             Event::Message(peer, Message::Requests(requests)) => {
                 cx.reply(
                     peer,
-                    Replies::from_iter(requests.start.iter().map(|(id, _, operation)| (*id, outcome(operation)))),
+                    Replies::from_iter(
+                        requests.start.iter().filter_map(|(id, _, posted)| Some((*id, outcome(&*posted.decode()?)))),
+                    ),
                 );
             }
             _ => {}
