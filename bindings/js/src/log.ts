@@ -12,6 +12,8 @@ import type { Change } from "./types.js";
 const HEADER = Buffer.from("tallow-wallet 1\n");
 /** No field is a full stop, so only a record that was written to its end has this. */
 const END = Buffer.from("\t.");
+/** What a power cut leaves of a sector inside a record. One changed bit can make a single zero, of a space. */
+const HOLE = Buffer.alloc(2);
 const CHECKSUM_BYTES = 8;
 const NEWLINE = 10;
 /** A base's record has so many rows, so that no string nears the longest that Node allows. */
@@ -58,8 +60,12 @@ export function apply(changes: readonly Change[], rows: Map<string, string>): vo
 function parse(line: Buffer): { parent: string; changes: Change[] } | undefined {
   const body = line.subarray(CHECKSUM_BYTES, -END.length);
   if (line.toString("latin1", 0, CHECKSUM_BYTES) !== checksum(body) || body.length === 0) {
-    if (line.includes(END) && !line.includes(0)) throw damaged("has a record that fails its checksum");
-    return undefined;
+    if (!line.includes(END) || line.includes(HOLE)) return undefined;
+    const zero = line.indexOf(0);
+    if (zero < 0) throw damaged("has a record that fails its checksum");
+    // A lost sector leaves a single zero only in place of a record's first or last newline.
+    const [before, after] = [parse(line.subarray(0, zero)), parse(line.subarray(zero + 1))];
+    return before ?? after;
   }
   const [parent = "", ...fields] = body.toString().split("\t");
   const change = (field: string): Change => {

@@ -79,6 +79,26 @@ void test("a file that is cut short has its earlier writes, and a changed bit or
   await assert.rejects(rowsOf(copy), isDamaged);
 });
 
+// purse-1
+void test("the zeros that a power cut leaves are passed over, and a space that has become a zero is noticed", async () => {
+  const [path, copy] = [join(folder, "zeroed"), join(folder, "zeroed.copy")];
+  await write(new FileStorage(path), [["0", "a"]]);
+  const start = statSync(path).size;
+  await write(new FileStorage(path), [["0", "x".repeat(2000)]]);
+  const whole = readFileSync(path);
+  const lengthAfterZeros = async (from: number, to: number) => {
+    writeFileSync(copy, Buffer.from(whole).fill(0, from, to));
+    return (await rowsOf(copy)).get("0")?.length;
+  };
+  for (const space of [whole.indexOf(" ", start), whole.lastIndexOf(" ")]) {
+    await assert.rejects(lengthAfterZeros(space, space + 1), isDamaged);
+  }
+  const losses = [[start, start + 2], [start, 512], [512, 1024], [whole.length - 2, whole.length]] as const;
+  for (const [from, to] of losses) assert.equal(await lengthAfterZeros(from, to), 1);
+  // These sectors held only a newline of the record.
+  for (const at of [start, whole.length - 1]) assert.equal(await lengthAfterZeros(at, at + 1), 2000);
+});
+
 void test("a crash before a rewrite's rename loses nothing", async () => {
   const path = join(folder, "crashed");
   await write(new FileStorage(path), [["0", "a"]]);
