@@ -86,7 +86,7 @@ Real phones do not share one link either, so the remedy is to spread them over m
 
 ## Wrong guesses
 
-- **That accepting was slow.** No gateway's queue of connections overflowed on the machines that we looked at. In the busiest 2.5 s of handshakes, the accepting thread took 1% of a machine and the gateways 26%, of which 2% was new pages.
+- **That accepting was slow.** With six hosts of clients, no gateway's queue of connections overflowed on the machines that we looked at. In the busiest 2.5 s of handshakes, the accepting thread took 1% of a machine and the gateways 26%, of which 2% was new pages.
   The largest part of a handshake is X25519. We changed nothing there.
 - **That a gateway could save packets.** Delaying the acknowledgement of a hello saves one packet of a new connection's nine. Tried together with CUBIC in place of BBR, it gave 19.0 s against 18.8. Linux delays an
   acknowledgement by 40 ms at most on such a path, and a socket can lower its least time-out but not raise it.
@@ -97,3 +97,26 @@ Real phones do not share one link either, so the remedy is to spread them over m
 ## Twelve hosts of clients
 
 That leaves one question: does the bank meet its target when no host's own path is full? It needs the same bank, and twice as many hosts for the same clients.
+
+These are 27 other machines, and the clients' have 6 cores each. Banks of 4d2c5ab9 and 0.6.0 took turns under the new generator. No answer was wrong, and no host of clients in the table sent 3% of its segments again.
+
+| Bank | `net.core.somaxconn` | The last host's backlog cleared, s | The median host's | Dials that were reset | 503s |
+|---|--:|---|---|---|---|
+| New | 4,096 | 26.8, 25.1, 26.4 | 24.8, 23.3, 25.4 | 13,000 to 17,000 | 0 |
+| 0.6.0 | 4,096 | 32.4, 32.6, 36.4 | 30.7, 29.8, 34.5 | 11,000 to 16,000 | 0.7 to 1.2 million |
+| New | 65,535 | 23.3, 22.5 | 20.7, 21.5 | 0 | 0 |
+
+In one more pair, with the long queue, one host lost 10% of what it sent and another was held to 150 Mbit/s. They took 27.6 and 40.5 s with the new bank, and 33.0 and 42.8 with 0.6.0. The other ten took 22 to 26 s, and 27 to 31.
+
+**The bank misses 20 s here, and its own machines' packets are the limit.** The clients' hosts now lost next to nothing, so the whole crowd reached the bank. Each large signing machine then dropped 40,000 to 100,000 packets
+at its tunnel, which passed about 65,000 a second. Its queue of half-open connections overflowed too, so it sent SYN cookies, and thousands of those connections were reset. A longer queue removed those resets and 3 s.
+We raised `net.ipv4.tcp_max_syn_backlog` with it.
+
+## What stands in the way
+
+- **The first six seconds clear 90,000 payments a second, and not 143,000.** That is 3.4 s of the backlog. The machines have about one idle core in eight then, and handshakes take gateways' time and the tunnels' packets.
+- **After that the bank clears 143,000 a second,** which alone would take 16 s. So the bulk ends at 19 to 21 s, and there is no slack.
+- **The last payments have lost packets,** and end 1 to 4 s after the bulk, or 7 s with the short queue.
+- **A host whose own path is full takes about 40 s with either release.**
+
+All of this took about 130 core-hours.

@@ -1,6 +1,6 @@
 # load-10: the retry storm has stragglers
 
-**Found by** two runs of `bench/storm.py` on 28 machines, which took 28.6 and 53.7 s against a target of 20. No answer was wrong. **Two regressions are fixed, and it is still open:** [the last runs](#after-the-fixes-on-many-machines) took 52 to 70 s, against 47 to 57 for 0.6.0.
+**Found by** two runs of `bench/storm.py` on 28 machines, which took 28.6 and 53.7 s against a target of 20. No answer was wrong. **It is much shorter, and still open:** [the last runs](../storm-on-many-machines.md#twelve-hosts-of-clients) took 23 to 27 s, against 32 to 36 for 0.6.0.
 
 ## Against 0.6.0, on the same hosts
 
@@ -75,12 +75,19 @@ Each cell gives one generator's host: the seconds until its backlog cleared, and
 The fixes hold where the network does: two hosts met the 20 s. **But on a host that loses many packets, 0.7.0 is still the slower.** It has four to six times the dials that time out, and its worst host sends more again.
 So its generator probably dials harder into a path that is already full. We did not run one generator against both banks, which would tell the generator's share from the bank's.
 
+## One generator against both banks
+
+[Those runs](../storm-on-many-machines.md) found a share on each side, and both are fixed. The gateway's first fix above had by then been replaced by [a window whose base is measured again](../draining-a-backlog.md).
+
+| Cause | Fix | Test |
+|---|---|---|
+| That window held the last 130,000 payments back from an idle bank. | A small backlog gets all the room. | See [draining a backlog](../draining-a-backlog.md). |
+| A generator's thread made all its handshakes before any payment. | Dials take turns with requests. | `dials_begin_a_few_at_a_time_whether_or_not_any_ends` |
+| The backlog lost its turns whenever that thread was late. | They lapse only while no link is free. | `a_storms_backlog_makes_up_for_the_generators_own_pause_and_not_for_the_banks` |
+| A brief silence sent connections to another gateway, and back. | The gateway is asked first, and a first dial stays with it. | `a_connection_leaves_its_gateway_for_a_failed_dial_or_a_long_silence_and_not_for_a_brief_one`, for the dial only |
+
 ## What is open
 
-The gateway's fix above has been replaced by [a window whose base is measured again](../draining-a-backlog.md), and clients that time out and send again no longer pass for clients that leave. The storm has not been run on many machines since.
-
-- **The bulk alone took 23 s** on those 22 machines, which cleared 105,000 to 120,000 payments a second. To finish in 20 s takes 125,000 from the first second.
-- **A lossy path has stragglers of its own.** TCP doubles its wait at each loss, and a client tries again only after 10 s.
-- **Some requests time out in the middle of a storm,** and each costs a handshake. That was about 2% of them.
+Handshakes fill the gateways' network for the first six seconds, and a host of clients whose own path is full takes about 40 s. [The journal](../storm-on-many-machines.md#what-stands-in-the-way) has the measurements.
 
 **No sure test** of the target, since it needs many machines.
