@@ -10,7 +10,7 @@ import { wrong } from "./checks.js";
 import { WalletError, busy, storageTrouble } from "./errors.js";
 import { takeTurn } from "./file_lock.js";
 import * as log from "./log.js";
-import { replaceFile, syncIfPossible } from "./replace_file.js";
+import { isMountPoint, replaceFile, syncIfPossible } from "./replace_file.js";
 import { revisionOfSqlite, rowsOfSqlite } from "./sqlite.js";
 import type { Change, WalletStorage } from "./types.js";
 
@@ -116,7 +116,8 @@ export class FileStorage implements WalletStorage {
       if (before.revision !== expected) return "lost";
       if (before.isSealed) return "rewrite";
       const isLong = fstatSync(handle.fd).size > 2 * before.baseBytes + GROWTH_BYTES_MIN;
-      const record = log.record(expected, isLong ? [] : changes);
+      // A file that is sealed and cannot be replaced would never take another write.
+      const record = log.record(expected, isLong && !isMountPoint(file) ? [] : changes);
       // A second call could let another process's record into the middle of this one.
       if (writeSync(handle.fd, record) < record.length) throw storageTrouble("storage_full", "a write was cut short");
       // Only the file tells whether another process has appended first.

@@ -1,9 +1,10 @@
 // Puts a new file in the place of another, so that the name leads to one or the other, whole, at every moment.
 
 import { randomUUID } from "node:crypto";
-import { readdirSync, renameSync, rmSync, statSync } from "node:fs";
+import { readFileSync, readdirSync, renameSync, rmSync, statSync } from "node:fs";
 import { mkdir, open, rm, writeFile } from "node:fs/promises";
 import { basename, dirname, join } from "node:path";
+import { storageTrouble } from "./errors.js";
 
 /** This folder is deleted whole, so it must not have a name that an app might use. */
 const draftsOf = (file: string) => `${file}.tallow-drafts`;
@@ -24,9 +25,22 @@ export async function replaceFile(file: string, parts: Iterable<Buffer>, isAsExp
     renameSync(draft, file);
     await syncIfPossible(dirname(file));
     return true;
+  } catch (error) {
+    if ((error as { code?: string }).code !== "EBUSY" || !isMountPoint(file)) throw error;
+    throw storageTrouble("storage_failed", "the wallet's file is a mount point, and this write must replace it: mount its folder");
   } finally {
     // Whatever this leaves, the next replacement removes.
     await rm(dirname(draft), { recursive: true, force: true }).catch(() => undefined);
+  }
+}
+
+/** Linux can mount a single file, as into a container, and no rename replaces that. Its device may be the same as its folder's. */
+export function isMountPoint(file: string): boolean {
+  const escaped = file.replace(/[ \t\n\\]/g, (letter) => `\\${letter.charCodeAt(0).toString(8).padStart(3, "0")}`);
+  try {
+    return readFileSync("/proc/self/mountinfo", "utf8").split("\n").some((line) => line.split(" ")[4] === escaped);
+  } catch {
+    return false;
   }
 }
 

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { chmodSync, existsSync, mkdtempSync, readFileSync, rmSync, statSync, writeFileSync } from "node:fs";
+import { chmodSync, existsSync, mkdtempSync, readFileSync, realpathSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, test } from "node:test";
@@ -128,6 +128,24 @@ void test("a rewrite is not confirmed unless its rename has been synced", async 
     const written = storage.exclusive(async () => storage.write(await storage.revision(), [["revision", "r"]]), turn);
     console.log(await written.then(() => "confirmed", () => (fs.existsSync(path) ? "failed after the rename" : "failed")))`;
   assert.equal((await elsewhere(path, fail)).stdout, "failed after the rename\n");
+});
+
+// purse-2. Only root may mount a file, so this plays Linux's part.
+void test("a file that is a mount point takes writes without a rewrite, and a write that needs one says why it fails", async () => {
+  const [path, empty] = [join(realpathSync(folder), "bind mounted"), join(realpathSync(folder), "mounted empty")];
+  await write(new FileStorage(path), [["0", "a"]]);
+  writeFileSync(empty, "");
+  const mounted = `const { readFileSync } = fs, line = "90 80 8:1 /host " + path.replaceAll(" ", "\\\\040") + " rw - ext4 /dev/sda1 rw\\n";
+    fs.readFileSync = (name, ...rest) => (name === "/proc/self/mountinfo" ? line : readFileSync(name, ...rest));
+    fs.renameSync = () => { throw Object.assign(new Error("busy"), { code: "EBUSY" }); };
+    (await import("node:module")).syncBuiltinESMExports();
+    for (const key of ["1", "2", "3"]) {
+      const changes = [[key, "x".repeat(300_000)], ["revision", key]];
+      await storage.exclusive(async () => storage.write(await storage.revision(), changes), turn);
+    }`;
+  await elsewhere(path, mounted);
+  assert.deepEqual([...(await rowsOf(path)).keys()].sort(), ["0", "1", "2", "3", "revision"]);
+  await assert.rejects(elsewhere(empty, mounted), { stderr: /is a mount point/ });
 });
 
 // Reading the lock's file ends the lock (pouch-11).
