@@ -8,7 +8,7 @@
 //! takes the word of objects that may be the writer's own. `experiments/append` has a model of these rules.
 
 use crate::log::{LogObject, Tip, TipState, name};
-use crate::{Archive, Catalogue, Error, seal};
+use crate::{Archive, Error, seal};
 use bytes::Bytes;
 use tallow_protocol::Summary;
 use tallow_protocol::message::peer::LogEntry;
@@ -16,6 +16,16 @@ use tallow_protocol::message::peer::LogEntry;
 /// Pruning frees a name only once the log's first object is gone, and the one so many before that name. It removes those between
 /// side by side, since one at a time it could not keep up with a leader that writes an object in each round trip.
 pub(crate) const STRIDE: u64 = 8;
+
+/// The most objects that a writer may have begun to create and not yet confirmed.
+///
+/// If the bucket loses its last objects, the first that is created afterwards is never confirmed. So a writer takes a chain no further
+/// than this past the hole, and a recovery that [chases](Archive::close) it adds one object. Any other writer begins with [`Archive::tip`].
+pub const UNCONFIRMED_MAX: usize = 3;
+
+/// **No chain goes on for more objects than this past the loss of the log's end.** So [`Archive::tip`] checks so many links, and pruning
+/// keeps the objects that they lead to. Nothing removes the objects past a hole, since a removal may land after the name's next use.
+pub(crate) const LINKS_CHECKED: u64 = UNCONFIRMED_MAX as u64 + 1;
 
 /// What came of appending an object.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -64,7 +74,7 @@ impl Archive {
         self.create_after(tip, state, entries, summary)?.map_or(Ok(Appended::Taken), |object| self.confirm(&object))
     }
 
-    /// Creates the object after `tip`, unless its number is taken. It does not look first, so it may have to [withdraw](Self::withdraw).
+    /// Creates the object after `tip`, unless its number is taken. It does not look first, so it may leave a [hole](UNCONFIRMED_MAX).
     pub fn create_after(
         &self,
         tip: &Tip,
@@ -110,24 +120,5 @@ impl Archive {
     fn headers(&self, numbers: impl Iterator<Item = u64>) -> Result<Vec<Bytes>, Error> {
         let found = self.read_raw(&Vec::from_iter(numbers.map(name)), Some(seal::HEADER_BYTES))?;
         Ok(found.into_iter().map_while(|header| header.ok().flatten()).collect())
-    }
-
-    /// Removes a writer's own objects in a row, none of which was confirmed, if they end the log and stand past a hole in it.
-    ///
-    /// A writer that does not look before it creates leaves such objects in a bucket that has lost its last ones. With them gone,
-    /// it can write the lost entries again. Otherwise the archive would be incomplete until the stores had written new bases.
-    pub fn withdraw(&self, objects: &[Unconfirmed]) -> Result<(), Error> {
-        let Some(Unconfirmed { follows, .. }) = objects.first() else { return Ok(()) };
-        for Unconfirmed { tip, .. } in objects.iter().rev() {
-            if follows.number == 0 || self.header(follows.number)?.is_some() {
-                break;
-            }
-            // Another writer's object on top may be a recovery's fence. And if a base is past the hole, pruning may have made that.
-            let Catalogue { tip: end, bases, .. } = self.catalogue()?;
-            if end.is_at(tip) && bases.iter().all(|base| base.object <= follows.number) {
-                self.bucket.remove(&self.path(&name(tip.number)))?;
-            }
-        }
-        Ok(())
     }
 }

@@ -26,9 +26,11 @@ impl Archive {
             if appended != Appended::Taken {
                 break;
             }
-            let Some((last, may_be_end)) = self.read_on(&tip)?.filter(|(it, _)| it.state.fence < generation) else {
+            let (last, may_be_end) = self.read_on(&tip)?;
+            // Another recovery's object may be the last that can stand past a hole, so the end must be found anew.
+            if last.state.fence != tip.state.fence {
                 break;
-            };
+            }
             tip = last;
             if may_be_end && let Some(object) = self.create_after(&tip, closing(&tip), Vec::new(), None)? {
                 appended = self.confirm(&object)?;
@@ -37,8 +39,8 @@ impl Archive {
         Ok(if let Appended::Done(tip) = appended { Some(*tip) } else { None })
     }
 
-    /// The last of a few objects that follow on from `tip`, if any does, and whether it was the last that the reads found.
-    fn read_on(&self, tip: &Tip) -> Result<Option<(Tip, bool)>, Error> {
+    /// The last of a few objects that follow on from `tip`, or else that one, and whether it was the last that the reads found.
+    fn read_on(&self, tip: &Tip) -> Result<(Tip, bool), Error> {
         let numbers = Vec::from_iter(tip.number + 1..=tip.number + READ_AHEAD);
         let mut last = tip.clone();
         for (&number, object) in numbers.iter().zip(self.read_log(&numbers)?) {
@@ -49,7 +51,7 @@ impl Archive {
                 _ => break,
             }
         }
-        let count = last.number - tip.number;
-        Ok((count > 0).then_some((last, count < READ_AHEAD)))
+        let may_be_end = last.number - tip.number < READ_AHEAD;
+        Ok((last, may_be_end))
     }
 }

@@ -1,5 +1,6 @@
 //! The archived log: objects numbered from one, each of which continues the one before or begins a [`Chain`].
 
+use crate::append::LINKS_CHECKED;
 use crate::numbered::{self, End};
 use crate::{Appended, Archive, Error, Fetched, seal};
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -144,7 +145,7 @@ pub struct Tip {
     pub number: u64,
     /// That of the last sound object.
     pub state: TipState,
-    /// The object at `number` or the one before it, if that is missing or damaged.
+    /// The object at `number` or one of the few before it, if that is missing or damaged.
     pub damage: Option<String>,
     pub(crate) header: Option<Bytes>,
     /// The headers of this object and those before it, newest first, by which its writer [confirms](Archive::confirm) the next ones.
@@ -182,11 +183,11 @@ impl Archive {
     pub fn tip(&self) -> Result<Tip, Error> {
         // The lowest run of objects in a row that are not sound, and why one of those could not be read.
         let (mut damaged, mut unreadable) = (None::<RangeInclusive<u64>>, None);
-        let (mut sound, mut is_linked) = (Tip::default(), true);
+        let (mut sound, mut hole) = (Tip::default(), None);
         for object in self.read_down::<LogObject>(LOG, u64::MAX) {
             let (number, object) = object?;
             if let Fetched::Sound(header, last) = object {
-                is_linked = last.begins_chain(number) || self.has_object(number - 1, last.previous.as_ref())?;
+                hole = self.hole_before(number, &last)?;
                 sound = Tip { number, state: last.state, header: Some(header), ..Tip::default() };
                 break;
             }
@@ -208,8 +209,29 @@ impl Archive {
             Some(number) => {
                 Tip { number, state, damage: Some(name(number)), header: self.header(number)?, ..Tip::default() }
             }
-            None if is_linked => sound,
-            None => Tip { state, damage: Some(name(sound.number - 1)), ..sound },
+            None if hole.is_none() => sound,
+            None => Tip { state, damage: hole.map(name), ..sound },
+        })
+    }
+
+    /// The nearest object of its chain that this one leads back to within [`LINKS_CHECKED`] links, and that is lost or replaced.
+    fn hole_before(&self, number: u64, last: &LogObject) -> Result<Option<u64>, Error> {
+        let first = last.state.chain.map_or(number - 1, |chain| chain.first);
+        let numbers = Vec::from_iter((first.max(number.saturating_sub(LINKS_CHECKED)).max(1)..number).rev());
+        let Some((&lowest, between)) = numbers.split_last() else { return Ok(None) };
+        let mut link = Some(last.previous.clone());
+        for (&number, object) in between.iter().zip(self.read_log(between)?) {
+            link = match (object, link) {
+                (Fetched::Sound(header, _), Some(link)) if link.as_ref() != Some(&header) => return Ok(Some(number)),
+                (Fetched::Sound(_, object), _) => Some(object.previous),
+                (_, Some(link)) if !self.has_object(number, link.as_ref())? => return Ok(Some(number)),
+                // Damage past the header is left to the scrubs, as in any older object.
+                _ => None,
+            };
+        }
+        Ok(match link {
+            Some(link) if !self.has_object(lowest, link.as_ref())? => Some(lowest),
+            _ => None,
         })
     }
 

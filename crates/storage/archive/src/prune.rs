@@ -10,7 +10,7 @@
 //! So pruning sees either the new index or a parent's, or else the writer gives up. A piece that no such index lists can never be
 //! listed again, since names are not used twice, and its removal may take any time.
 
-use crate::append::STRIDE;
+use crate::append::{LINKS_CHECKED, STRIDE};
 use crate::base::{BASES, Base, CHUNKS, Catalogue, DRAFTS};
 use crate::end::ENDS;
 use crate::index::{INDEX, Inspection, Manifest};
@@ -75,8 +75,9 @@ impl Catalogue {
             }
         }
         let oldest = kept.last().filter(|_| twice.covers(Slots::ALL))?.object;
-        // The books as of the tip come from the last summary, and the tip is checked against the object before it.
-        Some((kept, oldest.min(chain.last_summary).saturating_sub(1)))
+        // The books as of the tip come from the last summary, and the tip is checked against the objects before it.
+        let log_from = oldest.min(chain.last_summary).saturating_sub(1);
+        Some((kept, log_from.min(self.tip.number.saturating_sub(LINKS_CHECKED))))
     }
 }
 

@@ -31,8 +31,6 @@ pub(super) enum Call {
     /// The first half of a write that does not.
     Create(Tip, Draft),
     Confirm(Unconfirmed),
-    /// Ends the write of the first of these, which is orphaned.
-    Withdraw(Vec<Unconfirmed>),
 }
 
 /// The next object.
@@ -90,10 +88,6 @@ impl Task {
                 Outcome::Wrote(tip.number + 1, step)
             }
             Call::Confirm(object) => Outcome::Wrote(object.tip().number, Step::Ended(archive.confirm(&object))),
-            Call::Withdraw(objects) => {
-                let result = archive.withdraw(&objects).map(|()| Appended::Orphaned);
-                Outcome::Wrote(objects[0].tip().number, Step::Ended(result))
-            }
         };
         Done { is_former, outcome }
     }

@@ -1,15 +1,13 @@
 //! The leader's writes that are under way. Each is a create, and then a look that [confirms](tallow_archive::Archive::confirm) it.
 //!
 //! While commits wait for the archive, the next create overlaps that look. Creates never overlap one another, so whenever the
-//! leader stops, the log has no gap. See `journal/at-risk-zero.md`.
+//! leader stops, the log has no gap unless the bucket has lost objects. See `journal/at-risk-zero.md`.
 
 use super::job::{Call, Step};
 use std::collections::VecDeque;
 use std::time::Duration;
-use tallow_archive::{Appended, Error, Tip, Unconfirmed};
+use tallow_archive::{Appended, Error, Tip, UNCONFIRMED_MAX, Unconfirmed};
 
-/// One create, and the looks at two objects, so that one slow look holds up no create.
-const UNDER_WAY_MAX: usize = 3;
 /// The least time of a write is taken over so many.
 const TIMES_KEPT: usize = 16;
 
@@ -41,8 +39,6 @@ impl Attempt {
 pub(super) struct Writes {
     /// In the order of their objects, each of which follows the one before.
     attempts: VecDeque<Attempt>,
-    /// Whether the objects of those attempts are being withdrawn, or have been.
-    is_withdrawn: bool,
     /// The object of the last write, if that succeeded.
     last: Option<Tip>,
     /// How long the last writes that succeeded took.
@@ -63,7 +59,7 @@ impl Writes {
     pub fn next_after<'a>(&'a self, cursor: &'a Tip, may_overlap: bool) -> Option<&'a Tip> {
         let own = self.last.as_ref().filter(|_| self.has_written(cursor));
         let Some(newest) = self.attempts.back() else { return own.or(Some(cursor)) };
-        let has_room = self.attempts.len() < UNDER_WAY_MAX && !self.attempts.iter().any(Attempt::has_failed);
+        let has_room = self.attempts.len() < UNCONFIRMED_MAX && !self.attempts.iter().any(Attempt::has_failed);
         let may_overlap = may_overlap && has_room && own.is_some_and(Tip::is_quick_to_follow);
         newest.created.as_ref().map(Unconfirmed::tip).filter(|_| may_overlap)
     }
@@ -79,20 +75,13 @@ impl Writes {
             Step::Created(object) => return Some(Call::Confirm(attempt.created.insert(*object).clone())),
             Step::Ended(result) => attempt.result = Some(result),
         }
-        let is_orphan = |it: &Attempt| it.created.is_some() && matches!(it.result, Some(Ok(Appended::Orphaned)));
-        let first = self.attempts.iter().position(is_orphan).filter(|_| self.is_settled() && !self.is_withdrawn)?;
-        (self.is_withdrawn, self.attempts[first].result) = (true, None);
-        Some(Call::Withdraw(self.attempts.range(first..).filter_map(|it| it.created.clone()).collect()))
-    }
-
-    fn is_settled(&self) -> bool {
-        self.attempts.iter().all(|attempt| attempt.result.is_some())
+        None
     }
 
     /// The next write that has ended, in order. One that has failed takes the later ones with it, however those ended: their looks
     /// have found only its object.
     pub fn pop(&mut self, now: Duration) -> Option<(Write, Result<Appended, Error>)> {
-        let is_settled = self.is_settled();
+        let is_settled = self.attempts.iter().all(|attempt| attempt.result.is_some());
         let has_ended = |it: &mut Attempt| it.result.is_some() && (is_settled || !it.has_failed());
         let Attempt { mut write, result, .. } = self.attempts.pop_front_if(has_ended)?;
         if let Some(Ok(Appended::Done(tip))) = &result {
@@ -101,7 +90,7 @@ impl Writes {
             self.times.push_front(now - write.began_at);
         } else {
             self.attempts.drain(..).for_each(|later| write.needs_mark |= later.write.needs_mark);
-            (self.last, self.is_withdrawn) = (None, false);
+            self.last = None;
         }
         Some((write, result?))
     }

@@ -6,7 +6,7 @@ use crate::rig::{Rig, deposit, keys_of, ms};
 use std::ops::Range;
 use tallow_archive::{Bucket, Condition, SimBucket};
 use tallow_protocol::message::claim::Verdict;
-use tallow_protocol::{Generation, Message};
+use tallow_protocol::{Generation, Message, Slots};
 
 /// Each call to its bucket takes 20 ms.
 fn far_bank(seed: u64) -> (Rig, SimBucket, u32) {
@@ -49,17 +49,22 @@ fn a_busy_leader_creates_an_object_in_each_round_trip_and_tells_signers_of_the_w
 }
 
 #[test]
-fn a_bucket_that_goes_back_under_a_busy_leader_is_left_with_no_hole() {
-    for moment in 40..48 {
+fn a_restore_gets_every_payment_after_a_bucket_has_gone_back_under_a_busy_leader() {
+    // The bucket may also fail for a while, at each moment of the leader's finding out.
+    for (moment, fails_after) in (40..44).flat_map(|it| [None, Some(8), Some(12), Some(16)].map(|after| (it, after))) {
         let (mut rig, bucket, leader) = far_bank(2);
+        bucket.set_jitter(ms(60));
         let mut tags = stream(&mut rig, leader, 0..moment);
-        let chain = bucket.archive().tip().unwrap().state.chain.unwrap().first;
         log_names(&bucket).iter().rev().take(4).for_each(|name| bucket.remove(name).unwrap());
-        tags.extend(stream(&mut rig, leader, moment..100));
-        rig.run(ms(300));
-        assert_eq!(count_committed(&mut rig, &tags), 100);
+        let failure = moment + fails_after.unwrap_or(0);
+        tags.extend(stream(&mut rig, leader, moment..failure));
+        fails_after.inspect(|_| bucket.set_condition(Condition::Down));
+        tags.extend(stream(&mut rig, leader, failure..100));
+        bucket.set_condition(Condition::Sound);
+        rig.run(ms(2500));
+        assert_eq!((count_committed(&mut rig, &tags), archived_keys(&bucket)), (100, sorted(keys_of(0..100))));
         let found = bucket.archive().verify(|_| true, drop).unwrap();
-        assert!(found.is_sound() && found.catalogue.tip.state.chain.unwrap().first == chain, "{found:?}");
+        assert!(found.restorable.covers(Slots::ALL) && found.has_books(), "{:?}", found.damage);
     }
 }
 

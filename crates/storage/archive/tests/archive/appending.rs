@@ -101,40 +101,33 @@ fn a_writer_needs_no_listing_from_its_second_object_on() {
     assert_eq!(bank.bucket.calls() - calls, 2 * 3);
 }
 
+/// A leader's three objects, and the closing of a recovery that has chased it.
 #[test]
-fn objects_past_a_hole_are_withdrawn_unless_a_recovery_has_closed_the_log_after_them() {
-    for is_closed in [false, true] {
+fn no_chain_goes_on_past_a_hole_that_unconfirmed_objects_cover() {
+    for (count, is_refilled) in (1..=4).flat_map(|count| [(count, false), (count, true)]) {
         let mut bank = Bank::new();
         bank.run(20);
-        bank.bucket.roll_back(3);
-        let before = log_names(&bank.bucket);
-        let objects = create_two(&bank.archive, &bank.tip);
-        assert_eq!(bank.archive.confirm(&objects[0]).unwrap(), Appended::Orphaned);
-        if is_closed {
-            bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+        let hole = log_names(&bank.bucket).pop().unwrap();
+        bank.bucket.roll_back(1);
+        if is_refilled {
+            create(&bank.archive, &bank.archive.tip().unwrap()).unwrap();
         }
-        bank.archive.withdraw(&objects).unwrap();
-        assert_eq!(log_names(&bank.bucket).len(), before.len() + if is_closed { 3 } else { 0 });
+        let last = (0..count).fold(bank.tip.clone(), |tip, _| create(&bank.archive, &tip).unwrap().tip().clone());
+        let found = bank.archive.catalogue().unwrap();
+        assert_eq!((found.tip.number, found.tip.state.chain), (last.number, None), "{count} past the hole");
+        assert!(hole.ends_with(found.tip.damage.as_ref().unwrap()) && found.complete().is_empty());
     }
 }
 
-/// The model in `experiments/append` found that a paused leader could otherwise remove all that pruning had left of the log.
 #[test]
-fn objects_are_not_withdrawn_if_pruning_has_removed_those_before_them() {
+fn pruning_leaves_no_hole_that_ends_the_chain() {
     let mut bank = Bank::new();
-    bank.run(20);
-    let mut state = bank.tip.state.clone();
-    state.chain.iter_mut().for_each(|chain| chain.last_summary = bank.tip.number + 2);
-    let first = bank.archive.create_after(&bank.tip, state, Vec::new(), None).unwrap().unwrap();
-    let second = create(&bank.archive, first.tip()).unwrap();
-    bank.tip = second.tip().clone();
+    bank.run(23);
     for _ in 0..2 {
         bank.base(Slots::ALL);
     }
     bank.prune();
-    assert_eq!(bank.archive.confirm(&first).unwrap(), Appended::Orphaned);
-    bank.archive.withdraw(&[first, second]).unwrap();
-    assert_eq!(log_names(&bank.bucket).len(), 2);
+    assert_eq!((bank.archive.tip().unwrap(), log_names(&bank.bucket).len()), (bank.tip, 5));
 }
 
 /// A bucket in which a leader appends an object after every second call, until it is shut out.
