@@ -46,6 +46,7 @@ fn a_drill_answers_retries_and_signs_no_new_coin_whatever_its_operator_does() {
 }
 
 /// No guard can know every name of the real archive, so a drill must leave whichever it reads as it was (notary-2).
+/// That holds too for its stores while they are empty (ferry-3), and for a later recovery of the drill (ferry-4).
 #[test]
 fn a_drill_that_reads_the_real_archive_under_another_name_leaves_the_real_bank_running() {
     let [live, alias] = [(); 2].map(|()| Place::new());
@@ -53,9 +54,17 @@ fn a_drill_that_reads_the_real_archive_under_another_name_leaves_the_real_bank_r
     rig.edit_plan(|plan| plan.replace("[archive]\n", "[archive]\nat_risk = 0\n"));
     rig.run(&["apply"]);
     assert_eq!(rig.led_status()["archive"]["at_risk"], 0);
+    let first = live.objects("log").remove(0);
+    let first_bytes = std::fs::read(&first).unwrap();
+    rig.edit_plan(|plan| plan.replace("[archive]\n", "[archive]\nbase_every = '2s'\n"));
+    rig.run(&["apply"]);
+    until("the log to be pruned", || !first.exists());
     let paid = Paid::new(&rig.client(), rig.issue(1));
     await_archived(&rig);
     rig.end("all", Signal::KILL);
+    // This leaves something to prune.
+    std::fs::create_dir_all(first.parent().unwrap()).unwrap();
+    std::fs::write(&first, first_bytes).unwrap();
     let real = rig.dir().join("real");
     std::fs::create_dir(&real).unwrap();
     let parts = ["data", "admin", "machines", "vault"];
@@ -72,6 +81,10 @@ fn a_drill_that_reads_the_real_archive_under_another_name_leaves_the_real_bank_r
     rig.run(&["apply"]);
     paid.still_stands(&rig.gateways());
     rig.run(&["audit", "--recount"]);
+    assert_eq!(objects(), before, "the drill changed the real archive");
+    rig.erase("sequencer");
+    rig.start("sequencer");
+    assert!(rig.run(&["recover", "--accept-loss=0"]).contains("restore drill"));
     rig.erase("all");
     assert_eq!(objects(), before, "the drill wrote to the real archive");
 

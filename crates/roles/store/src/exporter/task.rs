@@ -87,8 +87,8 @@ fn look(
     }
     let mut drafts = archive.drafts(&catalogue)?;
     drafts.retain(|(draft, _)| draft.store != store);
-    // A region that a restore has shut out removes nothing.
-    let pruning = pruning.filter(|(generation, _)| *generation == catalogue.tip.state.fence);
+    // A region that a restore has shut out removes nothing. Nor does a store that has yet to get a log, which may be a drill's.
+    let pruning = pruning.filter(|(generation, _)| is_named && *generation == catalogue.tip.state.fence);
     let pruned = pruning.map_or(Ok(false), |(_, pruning)| archive.prune(&catalogue, pruning));
     Ok(Box::new(Look { catalogue, drafts, pruned }))
 }
