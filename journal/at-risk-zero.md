@@ -57,11 +57,12 @@ and the creates had slowed to 27 a second on the quiet machine, with objects of 
 |---|---|
 | Pruning removed one object in each round trip, which is now the leader's own pace. | It removes eight side by side, and the look goes eight back. Objects of earlier releases still go one by one, since their writers look only one back. |
 | A recovery needs four round trips from its listing to its create, and a busy old region now takes a number in each one. | After losing a number it follows by reads alone, and creates as soon as one finds nothing. A recovery that is further from the bucket than a busy leader may still lose for as long as that load lasts, as it could before. |
-| With no look first, a bucket that loses its last objects under load always got a hole, where it did one time in three. | The leader withdraws its unconfirmed objects, and writes the entries again. If it dies in between, the hole stays, and stores write new bases. |
+| With no look first, a bucket that loses its last objects under load always got a hole, where it did one time in three. | The hole stays, the leader begins a new chain, and stores write new bases. At first the leader withdrew its unconfirmed objects, which [bred two losses](bugs/ferry-1-objects-past-a-hole-hid-it.md). |
 
 ## Wrong guesses
 
-- **That a leader may withdraw any object of its own whose predecessor is gone.** In the model, stores pruned up to a paused leader's last two objects, and it then removed the whole log. It now spares them if a base is past the hole.
+- **That a leader may withdraw any object of its own whose predecessor is gone.** In the model, stores pruned up to a paused leader's last two objects, and it then removed the whole log. It then spared them if a base was past the hole, and now withdraws nothing.
+- **That a hole would be noticed if the leader died before it had withdrawn.** Two objects past it hid it.
 - **That only the first failed write can be past a hole.** The model found a second.
 - **That release 0.7.0's fence had no gap.** In the model a resumed image creates an old object again, byte for byte, after it was pruned. That then vouches for a second writer that was paused just after it. By reasoning, that is narrower now, and not closed:
   the second writer must also come while a store is half way through its eight objects. The searches of the built rules with three writers did not finish. Those with two, of up to 37 million states, did.
