@@ -24,7 +24,7 @@ Whoever finds one broken begins a new chain, as in 0.7.0. The withdrawal is dele
 **Costs.** Payments wait no longer than before.
 
 - A bucket that loses its end while payments wait for it now nearly always gets a gap, where 0.7.0 got one in about a third of cases. Unless the leader's log goes back to the bank's start, the archive is then incomplete, with an alarm, until the stores have written new bases. `verify-archive` lists the hole until it is pruned.
-- Each look for the log's end reads three more objects, in one more round trip. That was not timed.
+- Each look for the log's end reads four whole objects side by side, where it read one header. That was not timed.
 - Release 0.7.0 pruned up to the object before the older base. By reasoning, if its log ends within three objects of that base, the next leader begins a chain that it does not need.
 
 **Tests.** `no_chain_goes_on_past_a_hole_that_unconfirmed_objects_cover`, `pruning_leaves_no_hole_that_ends_the_chain`, and `a_restore_gets_every_payment_after_a_bucket_has_gone_back_under_a_busy_leader`.
@@ -33,4 +33,5 @@ The last replaces a test that demanded no hole at all, which only the withdrawal
 **Why the checks missed it.** [The model](../../experiments/append/README.md) excused a hole while its writer had writes under way, and its writers never died. It now excuses only a hole that the next writer would see, and finds the bug in five steps.
 The simulator loses the log's end too, but then asks nothing of the archive's soundness. That is still so.
 
-**Found on the way.** A recovery's chase gave up if exactly four objects were new, and had to list the log again. The extra read moved an existing test into that case.
+**Found on the way.** A recovery's chase gave up if exactly four objects were new, and had to list the log again. An extra read in a first version of the fix moved an existing test into that case.
+That version also took rot in any of the four objects for a hole, so a bank that was restored past such rot raised an alarm. Rot past the first link is still left to the scrubs.

@@ -218,21 +218,21 @@ impl Archive {
     fn hole_before(&self, number: u64, last: &LogObject) -> Result<Option<u64>, Error> {
         let first = last.state.chain.map_or(number - 1, |chain| chain.first);
         let numbers = Vec::from_iter((first.max(number.saturating_sub(LINKS_CHECKED)).max(1)..number).rev());
-        let Some((&lowest, between)) = numbers.split_last() else { return Ok(None) };
         let mut link = Some(last.previous.clone());
-        for (&number, object) in between.iter().zip(self.read_log(between)?) {
-            link = match (object, link) {
-                (Fetched::Sound(header, _), Some(link)) if link.as_ref() != Some(&header) => return Ok(Some(number)),
-                (Fetched::Sound(_, object), _) => Some(object.previous),
-                (_, Some(link)) if !self.has_object(number, link.as_ref())? => return Ok(Some(number)),
-                // Damage past the header is left to the scrubs, as in any older object.
-                _ => None,
+        for (&at, object) in numbers.iter().zip(self.read_log(&numbers)?) {
+            let is_hole = match &object {
+                Fetched::Sound(header, _) => link.is_some_and(|link| link.as_ref() != Some(header)),
+                Fetched::Damaged if at + 1 == number => !self.has_object(at, last.previous.as_ref())?,
+                // Rot further back is left to the scrubs, as in any older object.
+                Fetched::Damaged => self.header(at)?.is_none(),
+                Fetched::Unreadable(_) => false,
             };
+            if is_hole {
+                return Ok(Some(at));
+            }
+            link = if let Fetched::Sound(_, object) = object { Some(object.previous) } else { None };
         }
-        Ok(match link {
-            Some(link) if !self.has_object(lowest, link.as_ref())? => Some(lowest),
-            _ => None,
-        })
+        Ok(None)
     }
 
     /// The last object up to this number that is not damaged.
