@@ -30,7 +30,7 @@ Whoever finds one broken begins a new chain, as in 0.7.0. The withdrawal is dele
 **Tests.** `no_chain_goes_on_past_a_hole_that_unconfirmed_objects_cover`, `pruning_leaves_no_hole_that_ends_the_chain`, and `a_restore_gets_every_payment_after_a_bucket_has_gone_back_under_a_busy_leader`.
 The last replaces a test that demanded no hole at all, which only the withdrawal gave. It demands every key of a restore, and adds a bucket that fails while the leader finds out.
 
-**Why the checks missed it.** [The model](../../experiments/append/README.md) excused a hole while its writer had writes under way, and its writers never died. It now excuses only a hole that the next writer would see, and finds the bug in five steps.
+**Why the checks missed it.** [The model](../../experiments/append/README.md) excused a hole while its writer had writes under way, and its writers never died. It now excuses only a hole that the next writer would see, and finds the bug in five steps. The new rule holds there for a roll-back, also with a create that lands late. The search that adds a recovery did not finish.
 The simulator loses the log's end too, but then asks nothing of the archive's soundness. That is still so.
 
 **Found on the way.** A recovery's chase gave up if exactly four objects were new, and had to list the log again. An extra read in a first version of the fix moved an existing test into that case.

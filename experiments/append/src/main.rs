@@ -3,7 +3,7 @@
 mod rules;
 mod world;
 
-use rules::{BEFORE, BESIDE, BUILT, KEEP_FENCES, Rules};
+use rules::{BEFORE, BESIDE, BUILT, KEEP_FENCES, Rules, WITHDRAWING};
 use std::collections::{HashMap, VecDeque};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::process::ExitCode;
@@ -57,7 +57,7 @@ fn main() -> ExitCode {
     let cases = [
         ("0.7.0", BEFORE, "recovery, lost answer", holds),
         ("0.7.0", BEFORE, "image", holds),
-        ("0.7.0", BEFORE, "roll-back", breaks),
+        ("0.7.0", BEFORE, "roll-back", holds),
         ("0.7.0", BEFORE, "recovery, image", breaks),
         ("Built", BUILT, "recovery, lost answer", holds),
         ("Built", BUILT, "successor, lost answer", holds),
@@ -73,17 +73,23 @@ fn main() -> ExitCode {
         ("Prunes in any order", Rules { prunes_together: 99, ..BUILT }, "recovery", breaks),
         ("Never lists the end", Rules { lists_end: false, ..BUILT }, "recovery, successor", breaks),
         ("Looks only far back", Rules { checks_link: false, ..BUILT }, "roll-back", breaks),
-        ("Withdraws nothing", Rules { withdraws: false, ..BUILT }, "roll-back", breaks),
-        ("Withdraws past what was pruned", Rules { spares_pruned: false, ..BUILT }, "recovery", breaks),
-        ("Built", BUILT, "recovery, roll-back", breaks),
+        ("Checks one link", Rules { links_checked: 1, ..BUILT }, "roll-back", breaks),
+        ("Checks one link, and withdraws", WITHDRAWING, "roll-back", breaks),
+        ("Withdraws past what was pruned", Rules { spares_pruned: false, ..WITHDRAWING }, "recovery", breaks),
+        ("Built", BUILT, "lost answer, roll-back", holds),
         ("Overlaps creates", Rules { creates: 2, ..BUILT }, "none", breaks),
         ("One round trip", BESIDE, "recovery", breaks),
         ("One round trip, fences kept", KEEP_FENCES, "recovery, lost answer", holds),
         ("One round trip, fences kept", KEEP_FENCES, "image", breaks),
+        ("Built", BUILT, "recovery, roll-back", holds),
         ("Built", BUILT, "recovery, successor", holds),
         ("Built", BUILT, "recovery, image", breaks),
     ];
-    let searches = cases.map(|(_, rules, names, _)| std::thread::spawn(move || search(&rules, faults(names))));
+    let wanted = std::env::args().nth(1).unwrap_or_default();
+    let cases = Vec::from_iter(cases.into_iter().filter(|(_, _, names, _)| names.contains(&wanted)));
+    let searches = Vec::from_iter(
+        cases.iter().map(|&(_, rules, names, _)| std::thread::spawn(move || search(&rules, faults(names)))),
+    );
     let mut surprises = 0;
     for ((name, _, names, should_break), search) in cases.into_iter().zip(searches) {
         let (states, trace) = search.join().expect("the search has not panicked");

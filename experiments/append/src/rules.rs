@@ -33,6 +33,9 @@ pub struct Rules {
     pub checks_link: bool,
     /// Whether a writer that cannot look so far back finds the end of the log instead.
     pub lists_end: bool,
+    /// How many links a writer checks when it has listed the log's end. If one is broken, it begins a new chain.
+    pub links_checked: usize,
+    /// Whether a writer removes its unconfirmed objects if they stand past a hole.
     pub withdraws: bool,
     /// Whether it withdraws nothing if pruning may have made the hole.
     pub spares_pruned: bool,
@@ -40,7 +43,7 @@ pub struct Rules {
 
 /// Release 0.7.0.
 pub const BEFORE: Rules =
-    Rules { looks_first: true, under_way: 1, looks_back: 1, prunes_together: 1, withdraws: false, ..BUILT };
+    Rules { looks_first: true, under_way: 1, looks_back: 1, prunes_together: 1, links_checked: 1, ..BUILT };
 
 /// What the bank does, with a stride of 3 for its 8, and 2 writes under way for its 3.
 pub const BUILT: Rules = Rules {
@@ -54,9 +57,13 @@ pub const BUILT: Rules = Rules {
     prunes_together: 3,
     checks_link: true,
     lists_end: true,
-    withdraws: true,
+    links_checked: 2,
+    withdraws: false,
     spares_pruned: true,
 };
+
+/// What the bank did at first.
+pub const WITHDRAWING: Rules = Rules { links_checked: 1, withdraws: true, ..BUILT };
 
 /// One round trip.
 pub const BESIDE: Rules = Rules { look: Look::Beside, looks_first: false, ..BEFORE };

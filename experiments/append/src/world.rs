@@ -16,6 +16,7 @@ struct Object {
     content: Content,
     previous: Content,
     is_closed: bool,
+    begins_chain: bool,
 }
 
 /// What may happen, beside pauses and pruning.
@@ -69,6 +70,7 @@ struct Writer {
     /// The objects that it knows of.
     known: [Content; LAST + 1],
     has_written: bool,
+    has_seen_hole: bool,
     writes: Vec<Write>,
     /// The object that it has decided to withdraw.
     removing: Option<usize>,
@@ -98,7 +100,7 @@ impl World {
         let object = |at: usize| Object {
             content: known[at],
             previous: known[at.saturating_sub(1)] * known[at],
-            is_closed: false,
+            ..Object::default()
         };
         // With three writers, none tries again after a failure, to keep the search small.
         let lists_left = if faults.recovery && (faults.successor || faults.image) { 1 } else { 2 };
@@ -146,17 +148,22 @@ impl World {
         is_free
     }
 
-    /// Whether a restore would get from the end of the log back to the bases.
-    fn is_whole(&self) -> bool {
+    /// Whether the last so many links of the present chain hold, back to the bases at most.
+    fn is_linked(&self, links: usize) -> bool {
         let is_linked =
             |at: usize| self.bucket[at].content != 0 && self.bucket[at].previous == self.bucket[at - 1].content;
-        (self.based + 2..=self.end()).all(is_linked)
+        (self.based + 2..=self.end()).rev().take(links).take_while(|at| !self.bucket[*at].begins_chain).all(is_linked)
     }
 
-    fn judge(&mut self) {
-        // After a roll-back there is a hole until the writer has seen to its own objects.
-        let is_mending = self.has_lost_objects && self.writers.iter().any(|it| !it.writes.is_empty());
-        if !is_mending && !self.is_whole() {
+    /// Whether a restore would get from the end of the log back to the bases, or to the start of a chain that waits for new ones.
+    fn is_whole(&self) -> bool {
+        self.is_linked(LAST)
+    }
+
+    fn judge(&mut self, rules: &Rules) {
+        // A roll-back may leave a hole, but only one that the next writer will see.
+        let is_seen = self.has_lost_objects && !self.is_linked(rules.links_checked);
+        if !is_seen && !self.is_whole() {
             self.violation.get_or_insert("a gap stops a restore");
         }
     }
@@ -166,7 +173,7 @@ impl World {
         let mut step = |words: &dyn Fn() -> String, change: &dyn Fn(&mut Self)| {
             let mut next = self.clone();
             change(&mut next);
-            next.judge();
+            next.judge(rules);
             take(words, next);
         };
         (0..self.writers.len()).for_each(|who| self.writer_steps(who, rules, &mut step));
@@ -219,6 +226,7 @@ impl World {
             let end = self.end();
             if writer.lists_left > 0 && (writer.is_recovery || !self.bucket[end].is_closed) {
                 step(&|| format!("{name} finds that the log ends at {end}"), &|it| {
+                    it.writers[who].has_seen_hole = !it.is_linked(rules.links_checked);
                     let (content, writer) = (it.bucket[end].content, &mut it.writers[who]);
                     writer.known = std::array::from_fn(|at| if at == end { content } else { 0 });
                     (writer.tip, writer.lists_left, writer.content) =
@@ -234,8 +242,12 @@ impl World {
         if number <= LAST
             && (writes.is_empty() || may_overlap && writes.len() < rules.under_way && creates < rules.creates)
         {
-            let object =
-                Object { content: writer.content, previous: writer.known[number - 1], is_closed: writer.is_recovery };
+            let object = Object {
+                content: writer.content,
+                previous: writer.known[number - 1],
+                is_closed: writer.is_recovery,
+                begins_chain: writer.has_seen_hole && !writer.has_written,
+            };
             let is_by_listing = rules.lists_end && (!knows_far(number) || self.kept >> (number - 1) & 1 == 1);
             let write = Write {
                 number,
@@ -364,6 +376,7 @@ impl World {
             writer.writes.pop();
             if writer.writes.is_empty() {
                 (writer.tip, writer.has_written, writer.known) = (None, false, Default::default());
+                writer.has_seen_hole = false;
             }
         });
     }
