@@ -173,7 +173,7 @@ fn tombstones_are_uploaded_once_and_the_records_that_they_replace_are_pruned() {
         bank.prune();
         bank.check(Slots::ALL);
     }
-    (0..3).for_each(|_| _ = bank.base(Slots::ALL));
+    (0..5).for_each(|_| _ = bank.base(Slots::ALL));
     bank.prune();
     assert!(bank.stored_bytes() < 2 * 16_000 * 13, "{}", bank.stored_bytes());
 }
@@ -203,7 +203,7 @@ fn a_damaged_copy_loses_nothing_and_only_its_piece_is_written_again() {
         (copies == 1).then(|| bank.check(Slots::ALL));
         assert!((1..3 * PIECE_BYTES as u64).contains(&bank.base(Slots::ALL).up));
         bank.check(Slots::ALL);
-        (0..3).for_each(|_| _ = bank.base(Slots::ALL));
+        (0..5).for_each(|_| _ = bank.base(Slots::ALL));
         bank.prune();
         assert!(bank.archive.verify(|_| true, drop).unwrap().damage.iter().all(|name| name.starts_with("log/")));
         assert!(!bank.bucket.names().iter().any(|it| *it == victim || it.contains("damaged") || it.contains("worn")));
