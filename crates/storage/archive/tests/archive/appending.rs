@@ -130,6 +130,27 @@ fn pruning_leaves_no_hole_that_ends_the_chain() {
     assert_eq!((bank.archive.tip().unwrap(), log_names(&bank.bucket).len()), (bank.tip, 5));
 }
 
+#[test]
+#[ignore = "known bug: ferry-5"]
+#[should_panic(expected = "a writer went on after a recovery had closed the log")]
+fn creates_that_land_again_after_a_pruning_vouch_for_no_paused_writer() {
+    let mut bank = Bank::new();
+    bank.run(20);
+    let (paused, names) = (bank.tip.clone(), log_names(&bank.bucket).split_off(14));
+    let replays = bank.bucket.read(&names).unwrap();
+    bank.tip = bank.archive.close(Generation { number: 1, nonce: 0 }).unwrap().unwrap();
+    for _ in 0..2 {
+        bank.run(10);
+        bank.base(Slots::ALL);
+    }
+    bank.prune();
+    for (name, bytes) in names.iter().zip(replays) {
+        assert!(bank.bucket.create(name, bytes.unwrap()).unwrap());
+    }
+    let outcome = create(&bank.archive, &paused).map(|object| bank.archive.confirm(&object).unwrap());
+    assert!(!matches!(outcome, Some(Appended::Done(_))), "a writer went on after a recovery had closed the log");
+}
+
 /// A bucket in which a leader appends an object after every second call, until it is shut out.
 #[derive(Debug)]
 struct Racing(SimBucket, Mutex<(Tip, u32)>);
