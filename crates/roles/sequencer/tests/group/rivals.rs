@@ -203,6 +203,52 @@ fn a_claim_that_a_leader_never_sent_keeps_it_out_only_if_a_voter_may_have_gone_b
     }
 }
 
+/// Whether the bank goes on clearing once a sequencer returns after a loss. Beyond the bank's history, that one has committed
+/// what `before` adds, the first entry of a term, and what `after` adds.
+fn clears_beside_a_lost_election(before: fn(&mut Rig), after: fn(&mut Rig)) -> bool {
+    let mut rig = Rig::new(1);
+    rig.commit(0..1);
+    rig.settle();
+    let backups = [1, 2].map(|id| rig.node(id).disk.copy());
+    before(&mut rig);
+    rig.settle();
+    let (old, opening) = (rig.leader(), rig.status(3).committed + 1);
+    rig.kill(old);
+    rig.start(old);
+    rig.until(ms(5000), |rig| (rig.status(3).last > opening).then_some(())).expect("an election");
+    assert_eq!(rig.status(3).committed, opening);
+    after(&mut rig);
+    rig.isolate(3);
+    rig.run(ms(1000));
+    // Two starts leave the committed entries on disk only.
+    rig.cut_power(3);
+    rig.start(3);
+    rig.cut_power(3);
+    restore(&mut rig, &backups);
+    rig.recover_into(&lineage(2, &[1]), 1, [1, 2]);
+    rig.commit(2..3);
+    rig.cuts.clear();
+    rig.start(3);
+    assert!(rig.node(3).first_hash() >= opening);
+    rig.run(ms(5000));
+    let leader = rig.leader();
+    rig.claim(leader, rig.status(leader).committed, deposit(1, 3)) != Verdict::NotLeader
+}
+
+/// sim-1554
+#[test]
+fn an_election_that_the_bank_lacks_stops_it_only_if_a_claim_came_first() {
+    assert!(clears_beside_a_lost_election(|_| (), |_| ()), "the bank stops, though it lacks no spend");
+    assert!(!clears_beside_a_lost_election(|rig| rig.commit(1..2), |_| ()), "the bank clears, though it lacks a spend");
+}
+
+#[test]
+#[ignore = "known bug: sim-1554"]
+#[should_panic(expected = "the bank stops, though it lacks no spend")]
+fn entries_of_time_that_the_bank_lacks_do_not_stop_it() {
+    assert!(clears_beside_a_lost_election(|_| (), |rig| rig.run(ms(3000))), "the bank stops, though it lacks no spend");
+}
+
 pub fn holdings(rig: &mut Rig, id: u32, fence: Option<Fence>) -> Box<LogHoldings> {
     rig.post(CLIENT, id, Inspect { id: 77, fence, marks: Vec::new(), wants_tail: true });
     let log = rig.receive(ms(100), |message| match message {
