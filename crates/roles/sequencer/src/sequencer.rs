@@ -29,6 +29,7 @@ use tallow_protocol::message::sequencer_admin::{Action, Order, OrderReply, Outco
 use tallow_protocol::message::view::{ViewQuery, ViewReply};
 use tallow_protocol::{
     Command, Edition, Event, Fingerprint, Halt, Machine, Mark, Member, Message, Metrics, NodeId, Peer, Position, Role,
+    Switch,
 };
 
 /// How long a stopping leader waits for its heir.
@@ -70,6 +71,7 @@ pub struct Sequencer {
     view_queries: Vec<(Peer, u64, Edition, bool)>,
     /// The editions of the view and of the directory that the driver last got its addresses from.
     announced: Option<(Edition, Edition)>,
+    announced_switch: Option<Switch>,
     stop_at: Option<Duration>,
 }
 
@@ -115,6 +117,7 @@ impl Sequencer {
             inspections: Vec::new(),
             view_queries: Vec::new(),
             announced: None,
+            announced_switch: None,
             stop_at: None,
         };
         sequencer.announce_members(cx);
@@ -454,7 +457,7 @@ impl Sequencer {
         }
     }
 
-    /// Gives the driver the members of our view, and those of a newer one if a peer has that.
+    /// Gives the driver the members of our view, and those of a newer one if a peer has that, and any switch.
     fn announce_members(&mut self, cx: &mut Context) {
         if !self.group.is_fenced() && !std::mem::take(&mut self.backfillers).is_empty() {
             self.announced = None;
@@ -472,6 +475,9 @@ impl Sequencer {
             cx.members = Some(members.chain(unlisted).cloned().collect());
             let registry = &if newer.is_empty() { view } else { directory }.registry;
             (cx.access, cx.first_newcomer) = (Some(registry.access.clone()), Some(registry.first_newcomer()));
+        }
+        if view.controls.switch != self.announced_switch && self.group.may_switch() {
+            self.announced_switch.clone_from(&view.controls.switch);
             cx.switch.clone_from(&view.controls.switch);
         }
     }

@@ -91,6 +91,12 @@ impl Group {
         self.output.committed_synced >= self.state.membership_since
     }
 
+    /// Whether it may restart into another program. Not between entering a generation and noting its first commit in the
+    /// marker: nothing would vouch for the bank afterwards, and it would take another recovery.
+    pub fn may_switch(&self) -> bool {
+        self.is_serving() && !(self.rejoining.vouches && self.writer.noted == Trust::Disk)
+    }
+
     /// How long the write under way has taken so far.
     pub fn write_age(&self, now: Duration) -> Duration {
         self.output.writing.as_ref().map_or(Duration::ZERO, |writing| now - writing.since)

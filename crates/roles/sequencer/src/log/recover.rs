@@ -133,7 +133,7 @@ pub(crate) fn recover(
     let spare = if has_spare && !is_spare_unreadable { Spare::Ready } else { Spare::None };
     let spares = Spares::new(disk.clone(), config.segment_bytes, spare, strays);
     let (node, segment_bytes, written) = (config.id, config.segment_bytes, (promises.clone(), trust));
-    let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written };
+    let mut writer = Writer { disk, spares, node, segment_bytes, marker, tail: None, written, noted: trust };
 
     let sequence = sequences.last().map_or(1, |last| last + 1);
     let committed = settled.as_ref().unwrap_or(&state);

@@ -31,6 +31,8 @@ pub(crate) struct Writer {
     pub(super) tail: Option<Tail>,
     /// What the files and the marker say, or will once the write under way ends.
     pub(super) written: (Promises, Trust),
+    /// What the marker said when the last write ended.
+    pub noted: Trust,
 }
 
 /// The end of the newest segment.
@@ -141,6 +143,7 @@ impl Writer {
 
     pub fn handle_written(&mut self, tail: Tail, log: &mut Log) {
         log.sequence_durable = tail.sequence;
+        self.noted = self.written.1;
         if let Some(current) = log.segments.back_mut() {
             self.spares.note_growth(tail.end.offset.saturating_sub(current.bytes));
             current.bytes = current.bytes.max(tail.end.offset);

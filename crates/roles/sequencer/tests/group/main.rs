@@ -35,4 +35,5 @@ mod rivals;
 mod spares;
 mod starved;
 mod stoppages;
+mod switches;
 mod treasury_marks;
