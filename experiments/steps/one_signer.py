@@ -1,6 +1,6 @@
 """One signer's ceiling on 8 and on 24 cores of a 32-core machine. The rest of the bank has cores 0 to 7.
 
-scaling.py GENERATOR NAME=PROGRAM:LAYOUT... where a layout is 8, 24, or 3x8 for three signers on the same 24 cores.
+one_signer.py GENERATOR NAME=PROGRAM:LAYOUT... where a layout is 8, 24, or 3x8 for three signers on the same 24 cores.
 """
 
 import argparse
@@ -16,10 +16,10 @@ TRAFFIC = "--shape wallet --batch 32 --binary"
 KEEP_ONE = capacity.keep_one_signer
 
 
-def keep_all(folder: Path, cores: str) -> None:
+def keep_all(folder: Path, cores: str | None) -> None:
     for node in json.loads((folder / "cluster.json").read_text())["nodes"]:
         if node["role"] == "signer":
-            subprocess.run(["taskset", "-acp", cores, str(node["pid"])], check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(["taskset", "-acp", str(cores), str(node["pid"])], check=True, stdout=subprocess.DEVNULL)
 
 
 for text in sys.argv[2:]:
