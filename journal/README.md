@@ -233,6 +233,9 @@ Each bug has [a file of its own](bugs), and the designs that lost are in [experi
 - [What the archive believes](names-and-bad-objects.md), and [moving it](moving-the-archive.md)
 - [What a loss holds back, and what ends each hold](holds-after-a-loss.md)
 - [Draining a backlog](draining-a-backlog.md)
+- [Where the peak's time goes](where-the-time-goes.md#towards-080), and [the speed of 0.8.0](speed-of-0.8.md)
+- [A signer's steps on its computing threads](steps-on-the-computing-threads.md), [what the links between nodes cost](cost-of-the-links.md), and [what a gateway's wake-up costs](what-a-wake-up-costs.md)
+- [A shorter wait at `at_risk = 0`](at-risk-zero.md), [what uneven traffic waits for](bursts.md), and [the storm on many machines](storm-on-many-machines.md)
 - [Each call of the library opens the wallet anew](each-call-opens-the-wallet.md), and [which counters a copy uses after a loss](counters-after-a-loss.md)
 - [The Node wallet's file](node-wallet-file.md), and [a server's background work](background-work-of-shops.md)
 - [A second reading of the tests that changed](changed-tests-for-0.8.md)

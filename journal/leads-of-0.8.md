@@ -14,6 +14,8 @@ Every tester was a model, on real processes. The finds have files in [bugs](bugs
 | The fixes of shops and storage | e276fda2 | Wallets and a shop of 0.7.0, 19 kills and 2,452 flipped bits in Node, and about 350 failed writes in commands |
 | The wallet's fixes | ec1cbf13 | 80 payments that 0.7.0 began and this release repeated, and 40 wallets through two rollbacks. Nothing was paid twice. |
 | The gateway's queue | 2592a452, 57c10b16 | 36,027 checked spends through 21 faults, and 16 bursts, none of which stuck |
+| The core after the work on speed, by a record | 4d2c5ab9, 40842dff | 181,647 requests and about 1,500 faults in 7 records, with deposed leaders and one-way cuts, and two upgrades of a loaded bank of 0.7.0. No stale "unspent", changed retry or double spend. Three records had faults of the harness, which left totals unjudged in two and service in two. Only two had enough load to batch much. |
+| The later fixes of wallets | 40842dff | About 70 wallets with lost replies across archiving, 403 rejected payouts after restores, and a Node wallet through 46 kills, 54 cuts and 516 flipped bits. It found purse-1 and purse-2. |
 
 The checker flagged all three records of b844f19e for their service. Its probes spend the treasury's notes, which now wait for the archive, and it does not know the pause after a loss.
 A harness written for 0.7.0 must probe with coins, run `resume payments` after an accepted loss, and give `resume-mints --redemptions-repeated`. Without that, a script can pass because nothing clears.
@@ -34,6 +36,9 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - While the time is in doubt after a restore, `wallet balance` takes 60 s and exits with 4.
 - A `rotate treasury` that times out while the bucket is down takes effect when it returns.
 - After a real partial loss, `outstanding` was too high, within `unrecorded`. The manual mentions only too low.
+- After restores with 403 withdrawals at a bank with a fee, two balances were 52 and 66 short, probably by fees.
+- With starved disks or links, a bank takes 6 to over 8 s to recover. Giving a small backlog all of the room has not been ruled out as the cause.
+- The load trial `rude-clients` fails in seeds 2 and 5, which CI does not run. Two of CI's are close to their bounds: `overload-in-batches` 15, and `slower-for-good` 9.
 
 ## Leads
 
@@ -47,6 +52,8 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - A refund with an owner's password has one spend id with or without a `pubkey`, so a 12002 for the keyed form may not be final.
 - A batch over 64 MiB ends with 503s, also for spends in doubt. A paused gateway's spend is begun again as if it had made no claim.
 - The simulator has no moves of the archive, drills, redemptions with `again`, or marks in stores' folders.
+- The lasting record of each wallet's swap (ebb-12) has not been timed or sized, since the generator does not send it. A restore with `--newest-first` reads all such records before it opens, and mending after a loss does not write one again.
+- Small status queries now share the signer's computing threads with payments. A flood of them beside payments has not been timed.
 
 **Clients**
 
