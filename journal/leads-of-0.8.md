@@ -15,6 +15,7 @@ Every tester was a model, on real processes. The finds have files in [bugs](bugs
 | The wallet's fixes | ec1cbf13 | 80 payments that 0.7.0 began and this release repeated, and 40 wallets through two rollbacks. Nothing was paid twice. |
 | The gateway's queue | 2592a452, 57c10b16 | 36,027 checked spends through 21 faults, and 16 bursts, none of which stuck |
 | The core after the work on speed, by a record | 4d2c5ab9, 40842dff | 181,647 requests and about 1,500 faults in 7 records, with deposed leaders and one-way cuts, and two upgrades of a loaded bank of 0.7.0. No stale "unspent", changed retry or double spend. Three records had faults of the harness, which left totals unjudged in two and service in two. Only two had enough load to batch much. |
+| The archive's overlapped writes | 4d2c5ab9 | Four restores while the old region was under load, with 23,000 answered swaps, an upgrade, a move and faults through pruning. It found ferry-1 to ferry-4. |
 | The later fixes of wallets | 40842dff | About 70 wallets with lost replies across archiving, 403 rejected payouts after restores, and a Node wallet through 46 kills, 54 cuts and 516 flipped bits. It found purse-1 and purse-2. |
 
 The checker flagged all three records of b844f19e for their service. Its probes spend the treasury's notes, which now wait for the archive, and it does not know the pause after a loss.
@@ -54,6 +55,7 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - The simulator has no moves of the archive, drills, redemptions with `again`, or marks in stores' folders.
 - The lasting record of each wallet's swap (ebb-12) has not been timed or sized, since the generator does not send it. A restore with `--newest-first` reads all such records before it opens, and mending after a loss does not write one again.
 - Small status queries now share the signer's computing threads with payments. A flood of them beside payments has not been timed.
+- While the old region still writes, `recover --archive-is-current` refused in two tries of two. `--accept-loss 0` works, but records an unknown loss where there was none.
 
 **Clients**
 
@@ -62,3 +64,4 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - Copying a busy Node wallet's folder can fail with ENOENT. Two users on one Node wallet were not tried.
 - A tab of 0.7.0 that is still open gets `storage_damaged` once this release has opened its wallet.
 - One open order whose `PUT` gets a lasting 409 stops `examples/shop.py` from reading its feed.
+- A captive portal's 200 in plain text or UTF-16 still counts as a payee's acceptance.
