@@ -39,6 +39,7 @@ ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward
 - After a real partial loss, `outstanding` was too high, within `unrecorded`. The manual mentions only too low.
 - After restores with 403 withdrawals at a bank with a fee, two balances were 52 and 66 short, probably by fees.
 - With starved disks or links, a bank takes 6 to over 8 s to recover. Giving a small backlog all of the room has not been ruled out as the cause.
+- At full size, the slowest 1% spend longer committing than in 0.7.0, and a pause of 1 s past the peak brought 940,000 503s and reset connections. [The runs](where-the-time-goes.md#after-the-work-on-speed) are not traced.
 - The load trial `rude-clients` fails in seeds 2 and 5, which CI does not run. Two of CI's are close to their bounds: `overload-in-batches` 15, and `slower-for-good` 9.
 
 ## Leads

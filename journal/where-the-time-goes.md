@@ -276,3 +276,73 @@ This is the worst of those runs, the fourth.
 Of a signing machine's busy time, the computing threads had 31%, the gateways 30%, the signer's main thread 18% and the tunnels 19%.
 
 **Why the last were last.** One signing machine lost 64% of its time to its host, and its two gateways held payments for 225 and 283 ms where the others took about 50. Clients spread their requests evenly, so that machine's share was the slowest 1% and more.
+
+### Halfway
+
+This is 8155d38a, with [the signer's steps](steps-on-the-computing-threads.md) on its computing threads, on other hosts of that kind. From here on both banks run under the new generator, which [adds 10 ms less](storm-on-many-machines.md) to the median. The runs took 16 core-hours.
+
+| Runs, in order | Cleared, thousands a second | Median, ms | p99, ms | The bare pipeline's | Our µs a payment |
+|---|--:|--:|--:|---|--:|
+| 8155d38a | 49.4 | 44 | 230 | 22, 154 | 548 |
+| e622cbd6 | 49.8 | 44 | 348 | 18, 152 | 548 |
+| 8155d38a | 49.7 | 41 | 80 | 19, 43 | 562 |
+| e622cbd6 | 46.1 | 57 | 1,942 | 21, 453 | 595 |
+| 8155d38a, `at_risk = 0` | 49.4 | 106 | 2,179 | 27, 342 | 613 |
+| 8155d38a, 80,000 offered | 62.9 | 183 | 1,450 | 29, 143 | 634 |
+| 8155d38a, with one thread for each gateway | 49.6, 49.1 | 89, 53 | 565, 414 | 41, 206; 26, 179 | 560, 525 |
+
+The two p99s of about 2 s each came from one generator, whose host withheld 35% to 50% of its time. Signers' main threads fell to 46% busy at most, but **the work had moved and not shrunk.**
+
+### After the work on speed
+
+**The peak now waits about twice as long as the bare pipeline, and holds at `at_risk = 0`, where 0.7.0 collapsed in two runs of three. Its processor time fell by only 3%.**
+The programs are release builds of 40842dff and e622cbd6, under the generator of the first, on 22 new hosts with IFMA. No answer was wrong, and every audit passed. The runs took 27 core-hours.
+
+| Three runs, by turns | Cleared, thousands a second | Median, ms | p99, ms | The bare pipeline's median, and p99 | Stolen, % | Our µs a payment |
+|---|---|---|---|---|---|---|
+| 0.7.0, `at_risk` of 10¹² | 49.8, 49.1, 49.3 | 35, 62, 54 | 96, 270, 326 | 16, 26, 22; 52, 147, 152 | 5, 14, 13 | 511, 544, 528 |
+| 40842dff | 49.9, 49.6, 49.4 | 38, 44, 39 | 173, 279, 274 | 19, 23, 21; 94, 125, 161 | 5, 12, 9 | 505, 525, 515 |
+| 0.7.0, `at_risk = 0` | 47.9, 34.8, 39.6 | 135, 2,425, 647 | 7,373, 13,500, 14,090 | 21, 32, 40; 530, 180, 230 | 14, 15, 24 | 555, 660, 637 |
+| 40842dff | 49.6, 49.3, 49.7 | 69, 69, 81 | 492, 324, 631 | 17, 20, 25; 301, 187, 366 | 12, 11, 11 | 538, 555, 555 |
+
+- With an amount, the median is 1.8 to 2.0 times the bare pipeline's, against 2.2 to 2.5 in 0.7.0. The p99 is 1.7 to 2.2 times, against 1.8 to 2.2, which is no gain.
+- So **most of the fall from the earlier 3 to 5 times is the generator's and the hosts', and not the bank's.**
+- In every pair but the first the hosts withheld more from 0.7.0, which flatters the new program. The bucket was 2 ms away.
+- With an amount, the slowest 1% spent 19 to 29 ms committing in each new run, and 5 to 6 in each old one. That is not traced.
+
+This is the worst of the three new runs with an amount.
+
+| | Typical | Slowest 1% | Half of the machines | 90% | The last | The limit |
+|---|--:|--:|--:|--:|--:|--:|
+| **750,000 payments, offered over 15 s:** seconds until a generator's last answer | | | 15.1 | 15.1 | 15.1 | 15.0 |
+| **One payment, in ms,** from when it was due | 44 | 279 | | | | 23 and 125 |
+| Of that, inside the bank | 34 | 148 | 35 | 40 | 83 | |
+| Queued at the gateway, or failed over | 0 | 5 | 0 | 1 | 6 | 0 |
+| To the signer and back | 3 | 27 | 3 | 7 | 36 | 0 |
+| Decoding, and verifying coins and locks | 8 | 22 | 8 | 8 | 10 | Under 0.1 |
+| To the stores and back, and in them | 6 | 28 | 6 | 7 | 9 | One round trip |
+| To the leader and back | 8 | 29 | 8 | 8 | 11 | One round trip |
+| Committing | 6 | 20 | 6 | 6 | 6 | One round trip and a sync |
+| Signing | 4 | 17 | 4 | 4 | 6 | Under 0.1 |
+
+| Percent of the cores | Computing | System calls | Packets, outside our processes | Stolen by the host | Idle | Threads awaiting a core | Disk busy, % of the time | Our µs a payment |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| 8 signing machines | 32 | 7 | 14 | 18 | 30 | 24 | 1 | 445 |
+| 4 stores | 13 | 5 | 11 | 4 | 68 | 3 | 4 | 56 |
+| The leader | 12 | 9 | 26 | 11 | 42 | 8 | 22 | 17 |
+| Its follower | 5 | 4 | 15 | 1 | 74 | 1 | 18 | 8 |
+| 6 generators | 18 | 5 | 12 | 12 | 53 | 3 | 0 | 222 |
+
+**Why the last were last.** The slowest gateway's host withheld 61% of its time. The three generators of that zone had a p99 of 330 to 356 ms, and the other three about 145.
+
+**What stands in the way.**
+
+| Obstacle | The measurement |
+|---|---|
+| The hosts | The bare pipeline's own p99 was over 50 ms in every one of these runs at the peak. |
+| Batches are bought with waiting. | Decoding takes 8 ms, most of it to gather a batch. [Half the wait](steps-on-the-computing-threads.md) saves 1 to 2 ms, and costs signers 4% and stores 8% more. Verifying while the read is in flight has not been built. |
+| Processor time is five times the least of 102 µs. | A gateway pays [for each wake-up](what-a-wake-up-costs.md), and an HTTP/2 library in C would save 5% of the bank, which we declined. [The links](cost-of-the-links.md) gave 2%. |
+
+**Past the peak, with faults.** One run offered 70,000 payments a second at `at_risk = 0`. A signing machine was paused for 3 s, then a store for 2 s, and then one of the two sequencers that were up for 1 s.
+The bank cleared 64,400 a second, no answer was wrong, and the audit passed. The first two pauses left each second's p99 under 550 ms. The third, which stops all commits, raised it to 3.7 s, and it was still 1.8 s four seconds later.
+That run had 940,000 503s, 107,000 reset streams and 4,400 reset connections, which are not traced.

@@ -68,7 +68,8 @@ fn a_report_that_cannot_be_noted_stands_and_leaves_a_folder_that_doubts_itself()
     let town = Town::start(&[]);
     let ann = town.user("ann");
     let open = || {
-        let folder = Folder::new(&ann.folder, Duration::ZERO, |_| {}).unwrap();
+        // A child that another test has forked keeps this process's locks until it executes.
+        let folder = Folder::new(&ann.folder, Duration::from_secs(60), |_| {}).unwrap();
         (folder.wallet().unwrap().unwrap(), folder)
     };
     let (mut wallet, folder) = open();
