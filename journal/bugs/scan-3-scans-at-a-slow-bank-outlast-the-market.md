@@ -146,3 +146,23 @@ Four times the share for restores at the gateway changed nothing in that seed. T
 
 `119 --market` failed as Stuck once in 0.8.0, in a build just after ac1eadd4, at a bank of slowness 16. One user's scan of several keysets was still making progress when the time was up, with under a third of its last restores answered.
 The two runs of `0..200` before it had no failure, and the seed passes again on later code, which moves every seed. So we cannot say whether [the later start of searches](ebb-13-a-search-came-too-early.md) has made this more likely.
+
+## Seed 175 again
+
+`175 --market` fails as Stuck at 40842dff, and CI expects that failure. It passed at 7c5b8034, but every seed has moved since. A model traced it. The bank has slowness 16, and a keyset opens every 6 s.
+
+At 36 s user 12 loses its wallet and carries on from a copy. It must settle a payment that it made at 24 s, and that waits for the scan. The scan never stalls, but it has not ended at 90 s. No answer is wrong.
+
+| Restores | Sent | Answered |
+|---|--:|--:|
+| User 12's walks, from 36 s to 90 s | 246 | 78 |
+| All wallets, from 50 s to 90 s | 1,332 | 516 |
+
+1. **The bank answers 13 restores a second, and 15 wallets share them.** The scan gets 1.4 a second.
+2. **The scan repeats.** It finds payments of the lost copy until 64 s, and is walking the oldest keysets again at 84 s.
+3. **Each repeat also walks the keysets that opened during the scan.** `add_keyset` gives those no walk, but `scan_unknown` then walks every keyset. They were 6 of the 15 walked, and took 25 of the 78 answers.
+
+No fix was tried. Leaving the later keysets out of a repeat is the next thing to try. It must still walk one in which a swap has collided, since a copy that is still running may use it.
+That changes every scan that outlasts a keyset, so it needs a new run of all market seeds.
+
+We suspected the recent changes to restores in the wallet and the signer. The code in `scan.rs` and `searches.rs` is as at 7c5b8034. The signer's changes were not measured apart, so they are not ruled out.
