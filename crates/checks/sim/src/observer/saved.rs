@@ -13,8 +13,8 @@ use tallow_protocol::{Metrics, NodeId, Position};
 #[derive(Default)]
 pub(crate) struct Saved {
     promises: BTreeMap<NodeId, Promise>,
-    /// The furthest position that any follower has acknowledged in each term, whatever has become of its disk since.
-    acknowledged_in: BTreeMap<Term, Position>,
+    /// The furthest position whose acknowledgement has reached the leader of each term.
+    heard_in: BTreeMap<Term, Position>,
     /// The latest that has been planned. A recovery may cut short what was saved in an earlier one.
     era: Era,
 }
@@ -36,7 +36,11 @@ impl Saved {
     pub fn acknowledge(&mut self, node: NodeId, term: Term, position: Position) {
         let promise = self.promises.entry(node).or_default();
         promise.acknowledged = promise.acknowledged.max((term, position));
-        let furthest = self.acknowledged_in.entry(term).or_default();
+    }
+
+    /// Such an acknowledgement arrives.
+    pub fn hear_acknowledgement(&mut self, term: Term, position: Position) {
+        let furthest = self.heard_in.entry(term).or_default();
         *furthest = position.max(*furthest);
     }
 
@@ -64,9 +68,9 @@ impl Saved {
         self.promises.values().any(|promise| promise.acknowledged.0 == term && promise.acknowledged.1 >= position)
     }
 
-    /// The same, though that follower may since have been given another disk.
+    /// The same, or the leader has heard so from a follower that has since been given another disk.
     pub fn was_acknowledged(&self, term: Term, position: Position) -> bool {
-        self.acknowledged_in.get(&term).is_some_and(|furthest| *furthest >= position)
+        self.is_acknowledged(term, position) || self.heard_in.get(&term).is_some_and(|furthest| *furthest >= position)
     }
 
     /// The leader of `term` has committed `position`. No later leader may overwrite what was acknowledged of that.

@@ -29,6 +29,8 @@ pub(crate) struct Tree {
     generations: Vec<(Generation, Option<Duration>)>,
     /// What the sources of each had on their disks.
     pub(super) kept: BTreeMap<Generation, Arc<Kept>>,
+    /// The latest term in which the recovery that planned each knew of a commit.
+    pub(super) known_at_plan: BTreeMap<Generation, Term>,
     /// The entries to which each store has been fed, each with whether it was told to skip there.
     pub fed: BTreeMap<NodeId, BTreeSet<(Mark, bool)>>,
     /// The branch that the bank is on: the last to grow, unless that was late news of a generation that has ended.
@@ -72,7 +74,18 @@ impl Tree {
     pub fn new(genesis: View, time_error_max: Duration) -> Self {
         let ((sent, offered, kept, fed), branches) = (Default::default(), vec![Log::new(genesis, time_error_max)]);
         let generations = vec![(Generation::default(), Some(Duration::ZERO))];
-        Self { sent, offered, branches, generations, kept, fed, current: 0, grew_at: Duration::ZERO, rewritten: None }
+        Self {
+            sent,
+            offered,
+            branches,
+            generations,
+            kept,
+            known_at_plan: BTreeMap::new(),
+            fed,
+            current: 0,
+            grew_at: Duration::ZERO,
+            rewritten: None,
+        }
     }
 
     /// An operator's command sends the first entry of a generation.

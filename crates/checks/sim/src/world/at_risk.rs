@@ -12,6 +12,8 @@ pub(crate) struct RiskWatch {
     writes: u64,
     /// The furthest entry that the archive has held, and the limit that its object stated.
     end: (Mark, Option<u64>),
+    /// Whether a recovery has closed the bucket after it went back from there. The stated limit then binds no later generation.
+    is_closed_short: bool,
     /// The sequencers' processes that were running when the archive came to end there.
     witnesses: Vec<(NodeId, u32)>,
     /// When that was.
@@ -29,10 +31,10 @@ impl World {
         }
         let end = archived.snapshot().tip().expect("a copy has no faults").state;
         if end.mark < archived.risk.end.0 {
-            // A recovery's closing object withdraws the stated limit, also in a bucket that had gone back before it.
-            archived.risk.end.1.take_if(|_| end.fence > archived.risk.end.0.generation() && end.at_risk.is_none());
+            archived.risk.is_closed_short |= end.fence > archived.risk.end.0.generation() && end.at_risk.is_none();
             return Ok(());
         }
+        archived.risk.is_closed_short = false;
         let (before, _) = std::mem::replace(&mut archived.risk.end, (end.mark, end.at_risk));
         let sequencers = self.nodes.iter().filter(|(_, node)| node.member.role == Role::Sequencer);
         if end.mark > before {
@@ -64,6 +66,7 @@ impl World {
         let [then, now] = [end, head].map(|mark| log.ledger_at(mark.position));
         // A recovery commits the end of a log all at once, and with it any change of the setting.
         let old = then.at_risk.filter(|_| end.generation() == head.generation());
+        let stated = stated.filter(|_| !archived.risk.is_closed_short || end.generation() == head.generation());
         let Some(limit) = [stated, old, now.at_risk].into_iter().flatten().min() else { return Ok(()) };
         let unarchived = now.spent() - then.spent();
         self.coverage.hit("at_risk: a commit is past the archive");

@@ -357,7 +357,7 @@ mod tests {
             }
             longest
         };
-        assert!(longest_queued_millis(1) > 1 && longest_queued_millis(5) == 0);
+        assert!(longest_queued_millis(1) > 5 && longest_queued_millis(5) == 0);
     }
 
     #[test]
