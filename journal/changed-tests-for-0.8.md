@@ -3,7 +3,7 @@
 A second model, which wrote none of these changes, read them and ran nothing. It read from e622cbd6 up to f8b14603, and four branches that had not yet landed, at 9828aaf0, 9ad7b90f, 3d423a67 and b3101ced. Rows from those branches are marked †.
 
 It looked for every removed or altered line of a test, rig, judge, simulated operator, mutant, benchmark or CI script. New tests were not reviewed.
-Four changes are looser with no decision behind them, and one of those could hide a double spend. The verdicts are as of those commits.
+Four changes are looser with no decision behind them, and one of those could hide a double spend. The verdicts are as of those commits. [A reading of the later changes](#a-reading-of-the-later-changes) is at the end.
 
 ## Looser
 
@@ -93,3 +93,49 @@ Other edits only follow new fields, signatures, names and version numbers.
 | The observer of last copies | Any deletion by a store that had been told to pool | It reads that store's disk whenever the store names no slot, and judges what is missing there. |
 | Chaos's `no-leader` | Any answer to an issue's retry in a lone zone | It must come to be a 503, and before that may only clear. |
 | Chaos's `at-risk` | A stall of issuing after a restore | An issue must clear at its first attempt once `status` calls the archive complete. |
+
+## A reading of the later changes
+
+A model that wrote none of them read the changes from 7c5b8034 to 40842dff, and ran nothing. New tests were not reviewed, and the load generator only in part. Eight tests were looser, and seven have been put right.
+
+### Looser
+
+| Test | What it let pass | Put right? |
+|---|---|---|
+| Node, "a folder that cannot be synced…" | The folder's error struck in `open`, so the sync after a rename could be deleted unnoticed. | Yes. A new test demands that a rewrite fails if that sync does. |
+| Node, "a file that is deleted or damaged…", which cuts at 600 bytes and not 6,000 | A file that is cut after its compacted part opens as an old backup, with no error. | **No.** That behaviour is [decided](node-wallet-file.md). The reader proposed also cutting at 6,000 and demanding the whole balance after `renew`, which is not done. |
+| The market's judge | A wallet that was never restored lists its own withdrawal as a plain payment, and then calls it melted. | Yes. Only a wallet that has forgotten is excused. |
+| The gateway's hand-written JSON | A fault with characters of three or four bytes in a witness | Yes. The test has both. |
+| The judge of adopted claims | It ignored a log in an abandoned generation, so a recovery could keep a replaced claim if only that log showed the later commit. | Yes. Such a log shows the latest commit that its own recovery knew of. |
+| The judge of archived entries | Any acknowledgement ever sent counted, even one that never arrived and whose disk was gone. | Yes. One whose disk is gone counts only if it was delivered. |
+| The judge of `at_risk` | A closing object in a bucket that went back lifted the stated limit for the old generation too. | Yes. It lifts that limit only for later generations. |
+| The control of the intake's cold start | One thread had to queue for only over 1 ms, so a new signer could take on far too much. | Yes. It queues for 6 ms in simulated time, and must for over 5. |
+
+Each of the three judges had been loosened for a false alarm: `38 --heal --spares`, `130 --at-risk` and `60 --at-risk`. Those seeds have since moved, and now pass even with no excuse at all, so they prove nothing today.
+We therefore put each stricter judge into the draft in which its seed had failed. There the seed fails with the excuse switched off, and passes with the narrower one. We did not build a faulty bank that only the stricter judges catch.
+
+That check refuted the first idea for adopted claims, which was to let an abandoned generation show its parent if the parent had committed. In seed 38 the parent had, but no node that was left knew it, and the recovery had gone on from it as a tail.
+
+### Following a change of behaviour
+
+| Test | Verdict |
+|---|---|
+| `a_real_bank_does_not_become_a_drill_by_its_archive` is deleted, and one case of `a_drill_stays_one_…` | A drill now writes nothing, and a test on real processes compares the archive. No release wrote such an archive. |
+| helm-4's marked test | Replaced by a test of the procedure, which checks only the kind of its first order. No test sees the spare leave. |
+| Redemptions give `--redemptions-repeated` | As strict. A new test demands the refusal without it. |
+| Restored withdrawals, in the merchant's, payments' and Node's tests; `a_very_late_repeat_…`; the wallet's `archived.rs` | As strict or stricter: they demand the money. The old outcomes stay for a bank without lasting records. |
+
+### As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| sim-64's excuse is removed; the observers of pauses and of last copies; chaos's operator, `no-leader` and `at-risk`; old data's 503 | Stricter. |
+| `slower-for-good` | Stricter: 80% after an outage, and four more cases. |
+| Simulator's bucket: two more faults, and four threads | Stricter on the whole. Seeds have moved, and each old fault is rarer. |
+| Sequencers' `clears`, and the emptied inbox in `at_risk` | Stricter. An earlier verdict no longer counts, and no later one is missed. |
+| Marked tests that must now pass: annal-2, brink-1, ebb-12, famine-3, field-20, helm-1, 2, 3, 8 and 9, patron-8, scribe-3, shelf-4, steward-10 | As strict or stricter. ebb-12 and patron-8 each keep a narrower marked test. |
+| `damaged_stores_that_have_every_record_…` | Stricter. Its old case must now mend with no operator. |
+| Node's tests of a copy, a crash and a missing row | As strict. The file's mode and its drafts are checked in other tests. |
+| `a_full_disk_stops_the_node_…`; the signer's `wait_of`, queue, mending and rig; four mutants that follow moved lines; the mutant `OnlyLimitVouches`; the fuzzer of messages | As strict. |
+| Load generator's backlog and certificates | As strict. It offers more after its own stall, and still checks each handshake's signature. |
+| Alert `TallowNodeNotReady` is silent for full disks | As strict, since `TallowPaymentsStopped` names that cause. |
