@@ -33,6 +33,38 @@ impl Archived {
     pub fn snapshot(&self) -> Archive {
         self.bucket.undamaged().archive()
     }
+
+    fn look(&mut self, archive: &Archive) {
+        let catalogue = Catalogue { flaws: Vec::new(), ..archive.catalogue().expect("a copy has no faults") };
+        let (is_complete, tip) = (catalogue.complete().covers(Slots::ALL), catalogue.tip);
+        let chain = tip.state.chain.map(|chain| chain.first);
+        if !is_complete && chain.is_some() && chain != self.complete_chain {
+            return;
+        }
+        self.complete_chain = chain.or(self.complete_chain);
+        let Some(summary) = archive.summary(&tip).expect("a copy has no faults") else { return };
+        self.furthest = self.furthest.max(tip.state.mark);
+        self.last_payout = self.last_payout.max(summary.ledger.payouts.last());
+        self.last_deposit = self.last_deposit.max(summary.ledger.last_deposit());
+    }
+
+    /// Whether a complete chain has held this payout, deposit and entry.
+    ///
+    /// A new chain can begin while an answer is on its way. So what the one before it came to hold after the last look counts too.
+    fn has_held(&mut self, payout: u64, deposit: u64, entry: Option<Mark>) -> bool {
+        let was_seen = |it: &Self| payout <= it.last_payout && deposit <= it.last_deposit && entry <= Some(it.furthest);
+        if !was_seen(self) {
+            let earlier = self.bucket.undamaged();
+            let tip = || earlier.archive().tip().expect("a copy has no faults");
+            if let Some(chain) = tip().state.chain.filter(|chain| Some(chain.first) != self.complete_chain) {
+                while tip().number >= chain.first {
+                    earlier.roll_back(1);
+                }
+                self.look(&earlier.archive());
+            }
+        }
+        was_seen(self)
+    }
 }
 
 impl World {
@@ -47,19 +79,7 @@ impl World {
     /// Takes note of how far the archive has got.
     pub(crate) fn look_at_archive(&mut self) {
         self.follow_archive().unwrap_or_else(|violation| self.fail(violation));
-        let Some(archived) = &mut self.archive else { return };
-        let archive = archived.snapshot();
-        let catalogue = Catalogue { flaws: Vec::new(), ..archive.catalogue().expect("a copy has no faults") };
-        let (is_complete, tip) = (catalogue.complete().covers(Slots::ALL), catalogue.tip);
-        let chain = tip.state.chain.map(|chain| chain.first);
-        if !is_complete && chain.is_some() && chain != archived.complete_chain {
-            return;
-        }
-        archived.complete_chain = chain.or(archived.complete_chain);
-        let Some(summary) = archive.summary(&tip).expect("a copy has no faults") else { return };
-        archived.furthest = archived.furthest.max(tip.state.mark);
-        archived.last_payout = archived.last_payout.max(summary.ledger.payouts.last());
-        archived.last_deposit = archived.last_deposit.max(summary.ledger.last_deposit());
+        self.archive.iter_mut().for_each(|archived| archived.look(&archived.snapshot()));
     }
 
     /// Gives a recovery the archive. The operator waits for a bucket that is down, so that one is always in reach.
@@ -121,8 +141,8 @@ impl World {
             };
             self.look_at_archive();
             self.coverage.hit("archive: the core system is answered");
-            let Archived { furthest, last_payout, last_deposit, .. } = self.archive.as_ref().expect("it was just seen");
-            let is_archived = payout <= *last_payout && deposit <= *last_deposit && entry <= Some(*furthest);
+            let archived = self.archive.as_mut().expect("it was just seen");
+            let (is_archived, furthest) = (archived.has_held(payout, deposit, entry), archived.furthest);
             require!(is_archived, NotSaved, "the core system got {outcome:?}, and the archive ends at {furthest:?}");
         }
         Ok(())
@@ -174,5 +194,34 @@ impl World {
         let is_spared = ["bucket: RollBack", "bucket: LostEnd"].iter().all(|it| !self.coverage.0.contains_key(*it));
         require!(!is_spared || found.is_sound(), NotSaved, "the archive is not sound: {:?}", found.damage);
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use tallow_archive::{Appended, Chain, TipState};
+    use tallow_protocol::{History, Ledger, Summary, fixture};
+
+    #[test]
+    fn an_entry_counts_if_a_complete_chain_held_it_between_two_looks() {
+        for is_from_genesis in [true, false] {
+            let mut archived = Archived::default();
+            let archive = archived.bucket.archive();
+            let mark = |position| Mark { position, ..Mark::default() };
+            for (first, position) in [(1, 42), (1, 44), (3, 54)] {
+                let tip = archive.tip().unwrap();
+                let is_from_genesis = is_from_genesis && first == 1;
+                let chain = Some(Chain { first, began_at: 0, is_from_genesis, last_summary: tip.number + 1 });
+                let state = TipState { mark: mark(position), chain, ..TipState::default() };
+                let summary = Summary { history: History::default(), ledger: Ledger::new(fixture::view(1)) };
+                assert!(matches!(archive.append(&tip, state, Vec::new(), Some(summary)), Ok(Appended::Done(_))));
+            }
+            archived.look(&archive);
+            assert_eq!(archived.furthest, Mark::default(), "the present chain is incomplete");
+            assert_eq!(archived.has_held(0, 0, Some(mark(44))), is_from_genesis);
+            assert!(!archived.has_held(0, 0, Some(mark(45))) && !archived.has_held(0, 0, Some(mark(54))));
+            assert!(!archived.has_held(1, 0, None) && !archived.has_held(0, 1, None));
+        }
     }
 }
