@@ -42,6 +42,13 @@ pub trait Scenario {
     /// of simulated time is a failure.
     fn unfinished(&self, world: &World) -> Option<String>;
 
+    /// Whether the bank is bound by its promises to hold up all of this scenario's work.
+    ///
+    /// If it is as [`Phase::Healed`] begins, that must end within a minute, and the scenario's own minute begins then.
+    fn is_held(&self, _: &World) -> bool {
+        false
+    }
+
     /// Checks all that it was told. Unless `complete`, the run was cut short because the bank was stuck.
     fn judge(&self, world: &World, complete: bool) -> Result<(), Violation>;
 }
@@ -127,6 +134,7 @@ impl<S: Scenario> Run<S> {
 
         self.nemesis.heal(&mut self.world);
         self.scenario.enter(Phase::Healed, &mut self.world);
+        self.until(PATIENCE, |run| run.scenario.unfinished(&run.world).filter(|_| run.scenario.is_held(&run.world)))?;
         self.until(PATIENCE, |run| run.scenario.unfinished(&run.world).or_else(|| run.nemesis.operator.unfinished()))?;
         self.until(PATIENCE, |run| {
             let unready = run.world.ids(|member| !run.world.is_ready(member.id));

@@ -445,6 +445,13 @@ impl Scenario for Market {
         }
     }
 
+    /// After a loss, no keyset signs that the lost history may have retired. Keysets here last seconds, so that can be
+    /// every keyset in use until log time has caught up with the clocks.
+    fn is_held(&self, world: &World) -> bool {
+        let next = world.log().view().epochs.last();
+        world.log().ledger().may_lack_time() && next.is_some_and(|it| it.starts_at <= world.wall_clock().as_secs())
+    }
+
     fn judge(&self, world: &World, complete: bool) -> Result<(), Violation> {
         judge::judge(self, world, complete && !self.is_cut_short)
     }
