@@ -140,5 +140,7 @@ That check refuted the first idea for adopted claims, which was to let an abando
 | Load generator's backlog and certificates | As strict. It offers more after its own stall, and still checks each handshake's signature. |
 | Alert `TallowNodeNotReady` is silent for full disks | As strict, since `TallowPaymentsStopped` names that cause. |
 
+## Looser, after that reading
+
 The market's minute now begins once a hold of every swap after a loss has ended, and that hold has a minute of its own ([sim-126](bugs/sim-126-a-hold-used-half-of-the-markets-minute.md)).
 Only runs with such a hold get longer. Nobody else has read this change.
