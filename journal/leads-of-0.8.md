@@ -24,6 +24,7 @@ A harness written for 0.7.0 must probe with coins, run `resume payments` after a
 ## Fixes that no second tester has tried
 
 ebb-5, annal-3, annal-4, relic-19, quake-2, scribe-1, scribe-2, cairn-6, steward-3, steward-9 and sim-9100002; pouch-1, 3, 4, 7, 9 and 10; helm-6 and famine-5; the checkout page; and every fix of a find by digger, notary, porter, tinker or usher.
+Nor has one tried the fixes of ferry-1 to ferry-4 (above all, a lost end in a bank with bases and a trimmed log), purse-1, purse-2, ember-2, shelf-4, famine-3, annal-2, helm-1 to helm-9, load-11, sim-1554 or sim-1625.
 
 ## Seen, and not traced
 
