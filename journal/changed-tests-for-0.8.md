@@ -143,4 +143,12 @@ That check refuted the first idea for adopted claims, which was to let an abando
 ## Looser, after that reading
 
 The market's minute now begins once a hold of every swap after a loss has ended, and that hold has a minute of its own ([sim-126](bugs/sim-126-a-hold-used-half-of-the-markets-minute.md)).
-Only runs with such a hold get longer. Nobody else has read this change.
+Only runs with such a hold get longer. A second model read it, and found no other effect. It stays looser, since the hold is promised behaviour.
+
+| Change | Second reading |
+|---|---|
+| The judge also looks at the chain before the present one ([sim-240](bugs/sim-240-the-judge-missed-the-end-of-a-chain.md)) | As strict. It applies the same test of completeness to a state that the bucket really had. |
+| CI expects `175 --market` to fail | Looser. It marks the open bug scan-3, and any Stuck in a scan would pass for it in that seed. |
+| Two tests of stores write five bases before they demand pruning, not three | Looser by the objects that pruning now keeps (ferry-1). |
+| The test of a bucket that goes back under a busy leader allows a hole | Not read. It replaces a test of the withdrawal, which is deleted. |
+| A test of a wallet's folder waits for its lock | As strict. Another test's forked child held the lock for a moment, by our reasoning. It failed once. |
